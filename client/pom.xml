@@ -1,0 +1,9 @@
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent><groupId>wold</groupId><artifactId>wold-parent</artifactId><version>0.1.0</version></parent>
+  <artifactId>wold-client</artifactId>
+
+  <dependencies>
+    <dependency><groupId>software.amazon.awssdk</groupId><artifactId>dynamodb</artifactId></dependency>
+  </dependencies>
+</project>

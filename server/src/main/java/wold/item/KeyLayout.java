@@ -1,0 +1,44 @@
+package wold.item;
+
+import java.nio.ByteBuffer;
+
+/**
+ * The prefix of every item key: a four-byte table id, then a four-byte hash of the partition key's value, both
+ * big-endian. Shards are equal ranges of that hash, so a table's keys sort by shard.
+ */
+public final class KeyLayout {
+    public static final int PREFIX_BYTES = 8;
+
+    /** The table whose items all belong to the metadata group. Table 0 holds internal rows. */
+    public static final int METADATA_TABLE_ID = 1;
+
+    public static final int FIRST_USER_TABLE_ID = 2;
+
+    private KeyLayout() {}
+
+    public static int getTableId(byte[] key) {
+        return ByteBuffer.wrap(key).getInt(0);
+    }
+
+    /** Returns the shard of a key, or of a range bound, of at least {@link #PREFIX_BYTES} bytes. */
+    public static int getShard(byte[] key, int shardCount) {
+        return getTableId(key) == METADATA_TABLE_ID
+                ? shardCount
+                : getShardOfHash(ByteBuffer.wrap(key).getInt(Integer.BYTES), shardCount);
+    }
+
+    public static int getShardOfHash(int hash, int shardCount) {
+        return (int) ((Integer.toUnsignedLong(hash) * shardCount) >>> Integer.SIZE);
+    }
+
+    /**
+     * Returns the bound below every key of the table in part {@code partIndex} of {@code partCount} equal hash ranges.
+     * For {@code partIndex == partCount} it is the bound above the table's last key.
+     */
+    public static byte[] createBound(int tableId, int partIndex, int partCount) {
+        long firstHash = Math.ceilDiv((long) partIndex << Integer.SIZE, partCount);
+        return ByteBuffer.allocate(PREFIX_BYTES)
+                .putLong(((long) tableId << Integer.SIZE) + firstHash)
+                .array();
+    }
+}

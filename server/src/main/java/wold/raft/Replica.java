@@ -1,0 +1,53 @@
+package wold.raft;
+
+import wold.runtime.ByteWriter;
+
+/** One member of a shard's Raft group, as its {@link StateMachine} uses it. No method calls back. */
+public interface Replica {
+    int getShard();
+
+    long getTerm();
+
+    /** Returns the node that leads in the current term, or {@code PeerStatus.NO_NODE}. */
+    int getLeaderId();
+
+    long getLastIndex();
+
+    /** Returns the index of the last entry that was applied, commands and Raft's own entries alike. */
+    long getAppliedIndex();
+
+    /**
+     * Returns whether a serving leader should start new work. False while leadership is being transferred or too many
+     * bytes are uncommitted. Appending stays legal, so that work in progress can finish.
+     */
+    boolean isAcceptingWork();
+
+    /** Starts a command at index {@code getLastIndex() + 1}. Only while serving. */
+    ByteWriter beginEntry();
+
+    /**
+     * Appends the command and returns its index.
+     *
+     * @param urgent whether to sync and replicate it in this loop iteration; otherwise it travels with the next urgent
+     *     entry, or after a short delay
+     */
+    long endEntry(boolean urgent);
+
+    /** Makes every appended entry urgent. Only while serving. */
+    void expediteEntries();
+
+    /** Asks a majority to confirm the term after this call, and returns the round to wait for. Only while serving. */
+    long requestConfirmation();
+
+    /** Returns the highest round that a majority has confirmed in the current term. */
+    long getConfirmedRound();
+
+    /** Returns whether the entry at {@code index} is known to be committed with exactly {@code term}. Any role. */
+    boolean isCommitted(long term, long index);
+
+    /**
+     * Returns whether this replica and the leader of its current term are a majority: the configuration has three
+     * voters and includes both, and this replica is not recovering. On a leader: whether there are three voters.
+     */
+    boolean formsMajorityWithLeader();
+}

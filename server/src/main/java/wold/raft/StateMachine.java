@@ -1,0 +1,33 @@
+package wold.raft;
+
+import wold.runtime.ByteReader;
+import wold.runtime.ShardStore;
+
+/** The replicated state of one shard. Every method runs on the shard's loop. */
+public interface StateMachine {
+    /** Reads the state from the store, once, before any other call. {@code onLoaded} runs later on the loop. */
+    void loadState(Runnable onLoaded);
+
+    /** Puts the in-memory part of the applied state into the store, for a checkpoint or a snapshot. */
+    void saveState();
+
+    /** Applies a committed command. {@code command} is valid only during the call. Must not append. */
+    void applyEntry(long term, long index, ByteReader command);
+
+    /** The applied index or the confirmed round has advanced. May append. */
+    void onProgress();
+
+    /** This replica leads, its first entry of the term has been applied, and its log holds no later command. */
+    void onServingStarted();
+
+    /** Leadership has ended. Called before any entry is truncated or applied in a later role. */
+    void onServingStopped();
+
+    /** The replica was removed or a snapshot replaces its state. No further call follows. */
+    void close();
+
+    /** Creates a state machine at startup, for a new replica, and again after a snapshot was installed. */
+    interface Factory {
+        StateMachine createStateMachine(Replica replica, ShardStore store);
+    }
+}

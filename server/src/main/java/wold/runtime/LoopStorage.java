@@ -1,0 +1,54 @@
+package wold.runtime;
+
+/** One loop's view of the node's write-ahead log and item store. Only that loop calls it, and no method blocks. */
+public interface LoopStorage {
+    /**
+     * Replays this loop's records to {@code listener} in order, from a point at or before the start of the last
+     * completed checkpoint. Called once, before any record is written; the only method that may block.
+     */
+    void start(Listener listener);
+
+    /**
+     * Returns the identity of the disk, never 0. It is replaced, durably and before {@link #start}, whenever the node
+     * cannot prove that the disk holds everything that it has ever acknowledged.
+     */
+    long getDiskIdentity();
+
+    /** Starts a log record, whose body the caller appends to the returned writer before {@link #endRecord}. */
+    ByteWriter beginRecord(int shard);
+
+    /** Ends the record and returns the number of its batch. Batch numbers start at 1 and increase. */
+    long endRecord();
+
+    /** Hands the open batch, if it has records, to the group commit. The loop calls it once per iteration. */
+    void flush();
+
+    /** Returns the store of {@code shard}, which is empty if it was never written. */
+    ShardStore getStore(int shard);
+
+    /** Returns whether the node should admit new writes. Records and applied rows are accepted regardless. */
+    Pressure getPressure();
+
+    /** Why new writes should be refused. */
+    enum Pressure {
+        NONE,
+        CHECKPOINT_BACKLOG,
+        DISK_FULL
+    }
+
+    /** The owner of the records. Every method runs on the loop. */
+    interface Listener {
+        /** {@code body} is valid only during the call. */
+        void replayRecord(int shard, ByteReader body);
+
+        /** Every batch up to {@code batch} is durable and covered by the marker. */
+        void onSynced(long batch);
+
+        /**
+         * A checkpoint starts. The listener puts its in-memory state into the stores and writes again every record that
+         * it still needs. The stores' rows as they are when this returns become durable, no earlier than those records;
+         * records from before this call can then be deleted.
+         */
+        void prepareCheckpoint();
+    }
+}

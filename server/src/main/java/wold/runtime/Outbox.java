@@ -1,0 +1,18 @@
+package wold.runtime;
+
+/**
+ * One loop's outgoing messages, batched per destination until the end of the loop iteration. Messages can be lost,
+ * delayed, reordered and duplicated. A message to the own node is delivered later too, never inside this call.
+ */
+public interface Outbox {
+    /**
+     * Starts a message, whose body the caller appends to the returned writer before {@link #endMessage}.
+     *
+     * @param address 0 to 65,535; the receiving node's loop {@code address % loopCount} handles the message. It is a
+     *     shard number, or the index of a loop of that node.
+     * @param type 0 to 15 for transport, 16 to 47 for raft, 48 to 79 for transaction, 80 to 111 for placement
+     */
+    ByteWriter beginMessage(int nodeId, int address, int type);
+
+    void endMessage();
+}

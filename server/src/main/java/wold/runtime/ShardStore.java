@@ -1,0 +1,67 @@
+package wold.runtime;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The applied state of one replica, as ordered rows. Only the owner loop calls it, no method blocks, and callbacks run
+ * later on that loop. Writes are buffered; a checkpoint makes them durable atomically, and a crash returns the store to
+ * its last checkpoint or installed snapshot.
+ *
+ * <p>Every key starts with a four-byte table id. Table 0 holds internal rows, which are read only by {@link #scan} and
+ * are not worth caching; their fifth byte is 0 for raft, 1 for transaction and 2 for ledger.
+ */
+public interface ShardStore {
+    /** Returned by {@link #get}, and compared by identity, when the answer needs a disk read. */
+    @SuppressWarnings("MutablePublicArray")
+    byte[] NOT_CACHED = new byte[0];
+
+    /** Returns the value, null if the row is absent, or {@link #NOT_CACHED}. */
+    byte @Nullable [] get(byte[] key);
+
+    /** Reads rows beside the loop. During {@code onLoaded}, {@link #get} answers for all of {@code keys}. */
+    void load(List<byte[]> keys, Runnable onLoaded);
+
+    /** Copies a row in from slices of {@code source}. A {@code valueLength} of -1 deletes the row. */
+    void put(byte[] source, int keyOffset, int keyLength, int valueOffset, int valueLength);
+
+    /** Copies a row in. A null {@code value} deletes the row. */
+    void put(byte[] key, byte @Nullable [] value);
+
+    /** Reclaims the space of a table that is never read or written again. Its rows may disappear at any later time. */
+    void discardTable(int tableId);
+
+    /**
+     * Reads rows as they are at the time of this call. Stops after {@code maxRows}, or after the row with which the
+     * values reach {@code maxBytes}; a result below both limits has exhausted the range.
+     */
+    void scan(KeyRange range, boolean descending, int maxRows, int maxBytes, Consumer<List<Row>> onRows);
+
+    /** Opens a view of all rows as they are at the time of this call. */
+    SnapshotReader openSnapshot();
+
+    /** Starts to receive rows that will replace all rows of this store, which stays usable meanwhile. */
+    SnapshotWriter beginInstall();
+
+    /** A stream of a snapshot's rows, with one call outstanding at a time. */
+    interface SnapshotReader {
+        /** Reads about {@code maxBytes} of the next rows, checksummed. An empty chunk is the end. */
+        void readChunk(int maxBytes, Consumer<byte[]> onChunk);
+
+        void close();
+    }
+
+    /** The destination of a {@link SnapshotReader}'s chunks, in order, with one call outstanding at a time. */
+    interface SnapshotWriter {
+        void writeChunk(byte[] chunk, Runnable onWritten);
+
+        /**
+         * Replaces the store's rows atomically and durably. The caller does not use the store until
+         * {@code onInstalled}; callbacks of earlier loads and scans may be dropped.
+         */
+        void commit(Runnable onInstalled);
+
+        void abort();
+    }
+}

@@ -1,0 +1,12 @@
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent><groupId>wold</groupId><artifactId>wold-parent</artifactId><version>0.1.0</version></parent>
+  <artifactId>wold-tools</artifactId>
+
+  <dependencies>
+    <dependency><groupId>wold</groupId><artifactId>wold-server</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>wold</groupId><artifactId>wold-client</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId><version>4.7.7</version></dependency>
+    <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId></dependency>
+  </dependencies>
+</project>
