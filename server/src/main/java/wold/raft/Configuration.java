@@ -1,0 +1,67 @@
+package wold.raft;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+
+/**
+ * The members of a group. It applies from the moment that its entry is appended.
+ *
+ * @param term the term of its entry; 0 for the initial configuration
+ * @param index the index of its entry; 0 for the initial configuration
+ * @param voters node ids in ascending order
+ * @param learners node ids in ascending order
+ */
+public record Configuration(long term, long index, List<Integer> voters, List<Integer> learners) {
+    public Configuration {
+        voters = voters.stream().sorted().toList();
+        learners = learners.stream().sorted().toList();
+    }
+
+    public boolean isVoter(int nodeId) {
+        return voters.contains(nodeId);
+    }
+
+    public boolean isMember(int nodeId) {
+        return isVoter(nodeId) || learners.contains(nodeId);
+    }
+
+    /** Returns the voters, then the learners. */
+    public List<Integer> getMembers() {
+        return Stream.concat(voters.stream(), learners.stream()).toList();
+    }
+
+    /** Orders configurations as Raft orders logs: by term, then by index. */
+    public boolean isNewerThan(Configuration other) {
+        return term != other.term ? term > other.term : index > other.index;
+    }
+
+    int getMajority() {
+        return voters.size() / 2 + 1;
+    }
+
+    void writeTo(ByteWriter writer) {
+        writer.writeVarint(term).writeVarint(index);
+        writeNodeIds(writer, voters);
+        writeNodeIds(writer, learners);
+    }
+
+    static Configuration readFrom(ByteReader reader) {
+        return new Configuration(reader.readVarlong(), reader.readVarlong(), readNodeIds(reader), readNodeIds(reader));
+    }
+
+    private static void writeNodeIds(ByteWriter writer, List<Integer> nodeIds) {
+        writer.writeVarint(nodeIds.size());
+        nodeIds.forEach(writer::writeVarint);
+    }
+
+    private static List<Integer> readNodeIds(ByteReader reader) {
+        var nodeIds = new ArrayList<Integer>();
+        for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+            nodeIds.add(reader.readVarint());
+        }
+        return nodeIds;
+    }
+}

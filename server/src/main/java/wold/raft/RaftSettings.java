@@ -1,0 +1,64 @@
+package wold.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * Timeouts and limits of one {@link RaftHost}. Byte limits are per loop unless they name a shard or a peer.
+ *
+ * @param lazyDelayNanos how long an entry that is not urgent may wait for an urgent one
+ * @param retryNanos the interval of repeated pre-votes, and the unit of the other retry intervals
+ * @param heartbeatNanos the interval of a shard's heartbeat when it has nothing else to send
+ * @param electionTimeoutNanos the silence of a shard after which its leader is lost although the node is not suspected
+ * @param logRetentionNanos how long applied entries stay in memory at least, while the byte limit allows
+ * @param maxLogBytes the size of all in-memory logs above which entries are dropped although a member lacks them
+ * @param maxUncommittedBytes per shard, the size of uncommitted entries above which it accepts no new work
+ * @param maxAppendBytes the size at which a batch of entries is split into several messages
+ * @param catchUpWindowBytes per peer, the unacknowledged bytes of old entries
+ * @param snapshotChunkBytes the size of one snapshot message
+ * @param snapshotWindowChunks per snapshot, the unacknowledged chunks
+ * @param maxSnapshotsPerPeer the snapshots that are sent to one node at a time
+ */
+public record RaftSettings(
+        long lazyDelayNanos,
+        long retryNanos,
+        long heartbeatNanos,
+        long electionTimeoutNanos,
+        long logRetentionNanos,
+        long maxLogBytes,
+        int maxUncommittedBytes,
+        int maxAppendBytes,
+        int catchUpWindowBytes,
+        int snapshotChunkBytes,
+        int snapshotWindowChunks,
+        int maxSnapshotsPerPeer) {
+
+    public static final RaftSettings DEFAULT = new RaftSettings(
+            MILLISECONDS.toNanos(30),
+            MILLISECONDS.toNanos(25),
+            MILLISECONDS.toNanos(1_000),
+            MILLISECONDS.toNanos(5_000),
+            MILLISECONDS.toNanos(2_000),
+            256L << 20,
+            8 << 20,
+            256 << 10,
+            2 << 20,
+            128 << 10,
+            4,
+            8);
+
+    public RaftSettings withMaxLogBytes(long newMaxLogBytes) {
+        return new RaftSettings(
+                lazyDelayNanos,
+                retryNanos,
+                heartbeatNanos,
+                electionTimeoutNanos,
+                logRetentionNanos,
+                newMaxLogBytes,
+                maxUncommittedBytes,
+                maxAppendBytes,
+                catchUpWindowBytes,
+                snapshotChunkBytes,
+                snapshotWindowChunks,
+                maxSnapshotsPerPeer);
+    }
+}

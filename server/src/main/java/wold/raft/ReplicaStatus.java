@@ -1,0 +1,46 @@
+package wold.raft;
+
+/**
+ * One replica's state, for routing, placement and operators.
+ *
+ * @param leaderId the leader of {@code term}, or {@code PeerStatus.NO_NODE}
+ * @param configuration the newest configuration in the log, which may be uncommitted
+ * @param maxLagEntries on a leader, the most entries that a member has not acknowledged; elsewhere 0
+ * @param awaitedNodeId a node that {@code waitReason} refers to, or {@code PeerStatus.NO_NODE}
+ */
+public record ReplicaStatus(
+        int shard,
+        Role role,
+        long term,
+        int leaderId,
+        boolean isServing,
+        boolean isRecovering,
+        Configuration configuration,
+        boolean isConfigurationCommitted,
+        long lastIndex,
+        long appliedIndex,
+        long maxLagEntries,
+        WaitReason waitReason,
+        int awaitedNodeId) {
+
+    /** A learner is a follower that the configuration does not list as a voter. */
+    public enum Role {
+        FOLLOWER,
+        CANDIDATE,
+        LEADER
+    }
+
+    /** Why the replica is not a serving leader or a current follower. */
+    public enum WaitReason {
+        NONE,
+        LOADING_STATE,
+        /** The disk may be old, and the awaited member has not reported its term. */
+        TERM_OF_MEMBER,
+        /** The disk may be old, and the log has not reached the leader's. */
+        CATCH_UP,
+        SNAPSHOT,
+        ELECTION,
+        /** The leader's first entry has not committed. */
+        FIRST_COMMIT
+    }
+}

@@ -1,0 +1,22 @@
+package wold.raft;
+
+/**
+ * Where replicas and leaders should be. Called on the host's loop, for each shard a few times per second, so answers
+ * should be precomputed. Callers do not modify the returned arrays. Stale answers cost time, never safety.
+ */
+public interface ShardPlacement {
+    /** The site of a node that is not known yet. */
+    int UNKNOWN_SITE = -1;
+
+    /** Returns the voters of {@code shard} when the cluster was created. The same on every node, and never changes. */
+    int[] getInitialVoters(int shard);
+
+    /** Returns a non-negative number that identifies the node's site, or {@link #UNKNOWN_SITE}. */
+    int getSite(int nodeId);
+
+    /** Returns the voters that the leader should move to, or an empty array to keep the current members. */
+    int[] getDesiredVoters(int shard);
+
+    /** Returns the node's order as leader of {@code shard}: lower is preferred. Equal ranks cause no transfer. */
+    int getLeaderRank(int shard, int nodeId);
+}
