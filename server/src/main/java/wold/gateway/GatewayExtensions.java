@@ -1,0 +1,26 @@
+package wold.gateway;
+
+import java.util.Map;
+import java.util.function.Consumer;
+import wold.gateway.http.Response;
+
+/**
+ * What the node serves on the API's port beside the API. Handlers are called on the gateway's loop, and may call back
+ * once from any thread.
+ *
+ * @param pages by path, such as {@code /health}; served for GET without a signature, also under overload
+ * @param adminOperations by operation name; they need a signature by an access key with admin rights
+ */
+public record GatewayExtensions(Map<String, Page> pages, Map<String, AdminOperation> adminOperations) {
+    public static final GatewayExtensions NONE = new GatewayExtensions(Map.of(), Map.of());
+
+    /** Answers a GET request. */
+    public interface Page {
+        void render(Consumer<Response> callback);
+    }
+
+    /** Answers a signed request. {@code ApiError.toResponse} builds the error responses. */
+    public interface AdminOperation {
+        void execute(byte[] jsonBody, Consumer<Response> callback);
+    }
+}

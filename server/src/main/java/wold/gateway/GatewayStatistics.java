@@ -1,0 +1,19 @@
+package wold.gateway;
+
+import org.HdrHistogram.Histogram;
+
+/**
+ * A snapshot of one loop's gateway. The totals count from its start; {@code latencyMicros} is a copy that holds the
+ * time from admission to response of every signed request.
+ *
+ * @param clientErrorTotal responses with a status from 400 to 499, cancellations included and throttling excluded
+ */
+public record GatewayStatistics(
+        int connectionCount,
+        int inFlightCount,
+        long bufferedBytes,
+        long successTotal,
+        long clientErrorTotal,
+        long serverErrorTotal,
+        long throttledTotal,
+        Histogram latencyMicros) {}

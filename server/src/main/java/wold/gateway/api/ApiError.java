@@ -1,0 +1,65 @@
+package wold.gateway.api;
+
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+import wold.gateway.http.Response;
+import wold.gateway.json.Json;
+
+/** The error types of the API, with the status, namespace and message member that DynamoDB gives each. */
+public enum ApiError {
+    VALIDATION(400, "com.amazon.coral.validate#ValidationException", "message"),
+    SERIALIZATION(400, Namespace.SERVICE + "SerializationException", "Message"),
+    UNKNOWN_OPERATION(400, Namespace.SERVICE + "UnknownOperationException", "message"),
+    MISSING_AUTHENTICATION(400, Namespace.SERVICE + "MissingAuthenticationTokenException", "message"),
+    INCOMPLETE_SIGNATURE(400, Namespace.SERVICE + "IncompleteSignatureException", "message"),
+    UNRECOGNIZED_CLIENT(400, Namespace.SERVICE + "UnrecognizedClientException", "message"),
+    INVALID_SIGNATURE(400, Namespace.SERVICE + "InvalidSignatureException", "message"),
+    ACCESS_DENIED(400, Namespace.SERVICE + "AccessDeniedException", "Message"),
+    MALFORMED_REQUEST(400, Namespace.SERVICE + "MalformedHttpRequestException", "message"),
+    NOT_FOUND(404, Namespace.SERVICE + "UnknownOperationException", "message"),
+    REQUEST_TIMEOUT(408, Namespace.SERVICE + "RequestTimeoutException", "message"),
+    REQUEST_TOO_LARGE(413, Namespace.SERVICE + "RequestEntityTooLargeException", "message"),
+    RESOURCE_NOT_FOUND(400, Namespace.DYNAMODB + "ResourceNotFoundException", "message"),
+    RESOURCE_IN_USE(400, Namespace.DYNAMODB + "ResourceInUseException", "message"),
+    CONDITIONAL_CHECK_FAILED(400, Namespace.DYNAMODB + "ConditionalCheckFailedException", "message"),
+    TRANSACTION_CONFLICT(400, Namespace.DYNAMODB + "TransactionConflictException", "message"),
+    TRANSACTION_CANCELED(400, Namespace.DYNAMODB + "TransactionCanceledException", "Message"),
+    TRANSACTION_IN_PROGRESS(400, Namespace.DYNAMODB + "TransactionInProgressException", "Message"),
+    PARAMETER_MISMATCH(400, Namespace.DYNAMODB + "IdempotentParameterMismatchException", "Message"),
+    THROTTLING(400, Namespace.DYNAMODB + "ThrottlingException", "message"),
+    INTERNAL(500, Namespace.DYNAMODB + "InternalServerError", "message"),
+    UNAVAILABLE(503, Namespace.DYNAMODB + "ServiceUnavailable", "message");
+
+    /** Messages quote parts of the request, whose size the client chooses. */
+    private static final int MAX_MESSAGE_CHARS = 8192;
+
+    private final int status;
+    private final String type;
+    private final String messageMember;
+
+    private static final class Namespace {
+        static final String SERVICE = "com.amazon.coral.service#";
+        static final String DYNAMODB = "com.amazonaws.dynamodb.v20120810#";
+    }
+
+    ApiError(int status, String type, String messageMember) {
+        this.status = status;
+        this.type = type;
+        this.messageMember = messageMember;
+    }
+
+    public Response toResponse(String message) {
+        return toResponse(message, Response.NO_RETRY_HINT, _ -> {});
+    }
+
+    /** {@code members} writes the members that follow the type and the message. */
+    public Response toResponse(String message, int retryAfterMillis, Consumer<JsonGenerator> members) {
+        String shortened = message.length() > MAX_MESSAGE_CHARS ? message.substring(0, MAX_MESSAGE_CHARS) : message;
+        byte[] body = Json.writeObject(json -> {
+            json.writeStringProperty("__type", type);
+            json.writeStringProperty(messageMember, shortened);
+            members.accept(json);
+        });
+        return new Response(status, Response.EMPTY_JSON.contentType(), body, retryAfterMillis);
+    }
+}

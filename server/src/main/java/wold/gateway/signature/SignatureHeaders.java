@@ -1,0 +1,26 @@
+package wold.gateway.signature;
+
+import io.netty.util.AsciiString;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.ResolverStyle;
+
+/** The names and fixed values of the headers of a signed request. */
+public final class SignatureHeaders {
+    public static final AsciiString DATE = AsciiString.cached("x-amz-date");
+    public static final AsciiString TARGET = AsciiString.cached("x-amz-target");
+
+    /** What precedes the operation's name in {@link #TARGET}. */
+    public static final String TARGET_PREFIX = "DynamoDB_20120810.";
+
+    public static final String JSON_CONTENT_TYPE = "application/x-amz-json-1.0";
+
+    /** The format of {@link #DATE}, whose first {@link #DAY_CHARS} characters are the day of the scope. */
+    static final DateTimeFormatter TIMESTAMP_FORMAT = DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'")
+            .withZone(ZoneOffset.UTC)
+            .withResolverStyle(ResolverStyle.STRICT);
+
+    static final int DAY_CHARS = 8;
+
+    private SignatureHeaders() {}
+}
