@@ -1,0 +1,167 @@
+package wold.item;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.ByteWriter;
+import wold.runtime.KeyRange;
+
+/**
+ * Validates and encodes the keys of one table. A key is the {@link KeyLayout} prefix, the partition key's payload after
+ * its varint length, and the sort key's payload, so the keys of a partition are adjacent and in sort key order.
+ */
+public final class KeySchema {
+    private static final int MAX_PARTITION_KEY_BYTES = 2048;
+    private static final int MAX_SORT_KEY_BYTES = 1024;
+
+    /** Determines where stored items are, so it can never change. */
+    private static final Hasher64 PARTITION_HASHER = Hashing.xxh3_64();
+
+    /** A key attribute with its name encoded. */
+    public record Attribute(Value name, ValueType type) {}
+
+    private final TableDefinition table;
+    private final Attribute partitionKey;
+    private final @Nullable Attribute sortKey;
+
+    public KeySchema(TableDefinition table) {
+        this.table = table;
+        this.partitionKey = createAttribute(table.partitionKey());
+        this.sortKey = table.sortKey() == null ? null : createAttribute(table.sortKey());
+    }
+
+    private static Attribute createAttribute(TableDefinition.KeyAttribute attribute) {
+        return new Attribute(
+                Value.ofString(attribute.name()),
+                ValueType.valueOf(attribute.type().name()));
+    }
+
+    public TableDefinition getTable() {
+        return table;
+    }
+
+    public Attribute getPartitionKey() {
+        return partitionKey;
+    }
+
+    public @Nullable Attribute getSortKey() {
+        return sortKey;
+    }
+
+    public boolean isKeyAttribute(Value name) {
+        return partitionKey.name().equals(name)
+                || (sortKey != null && sortKey.name().equals(name));
+    }
+
+    /** Returns the key for a map that must have the key attributes and no others. */
+    public byte[] encodeKey(byte[] keyAttributes) {
+        Value map = Value.wrap(keyAttributes);
+        if (map.countElements() != (sortKey == null ? 1 : 2)) {
+            throw createMismatchError();
+        }
+        return encodeKey(getKeyValue(map, partitionKey), sortKey == null ? null : getKeyValue(map, sortKey));
+    }
+
+    public byte[] encodeKeyOfItem(byte[] item) {
+        Value map = Value.wrap(item);
+        return encodeKey(getItemKeyValue(map, partitionKey), sortKey == null ? null : getItemKeyValue(map, sortKey));
+    }
+
+    /** Returns a map of the key attributes of {@code item}. */
+    public byte[] extractKeyAttributes(byte[] item) {
+        Value map = Value.wrap(item);
+        ItemWriter writer = new ItemWriter(128).beginContainer(ValueType.M);
+        writer.writeValue(partitionKey.name()).writeValue(getItemKeyValue(map, partitionKey));
+        if (sortKey != null) {
+            writer.writeValue(sortKey.name()).writeValue(getItemKeyValue(map, sortKey));
+        }
+        return writer.endContainer().toByteArray();
+    }
+
+    /** Returns the keys of all items whose partition key is {@code partitionValue}. */
+    public KeyRange createPartitionRange(Value partitionValue) {
+        return createPrefixRange(partitionValue, null);
+    }
+
+    /** Returns the keys of the items of a partition whose sort key starts with {@code sortPrefix}. */
+    public KeyRange createPrefixRange(Value partitionValue, @Nullable Value sortPrefix) {
+        byte[] start = encodeKey(partitionValue, sortPrefix);
+        // The last byte of the varint length is below 0x80, so the carry never reaches the hash.
+        int endLength = start.length;
+        while (start[endLength - 1] == (byte) 0xFF) {
+            endLength--;
+        }
+        byte[] end = Arrays.copyOf(start, endLength);
+        end[endLength - 1]++;
+        return new KeyRange(start, end);
+    }
+
+    /** Encodes key values of the right types. Without {@code sortValue}, returns the lowest bound of the partition. */
+    public byte[] encodeKey(Value partitionValue, @Nullable Value sortValue) {
+        checkNotEmpty(partitionKey, partitionValue);
+        int partitionLength = partitionValue.getPayloadLength();
+        if (partitionLength > MAX_PARTITION_KEY_BYTES) {
+            throw ValidationException.createForParameter(
+                    "Size of hashkey has exceeded the maximum size limit of " + MAX_PARTITION_KEY_BYTES + " bytes");
+        }
+        int sortLength = 0;
+        if (sortKey != null && sortValue != null) {
+            checkNotEmpty(sortKey, sortValue);
+            sortLength = sortValue.getPayloadLength();
+            if (sortLength > MAX_SORT_KEY_BYTES) {
+                throw ValidationException.createForParameter("Aggregated size of all range keys has exceeded the size "
+                        + "limit of " + MAX_SORT_KEY_BYTES + " bytes");
+            }
+        }
+        byte[] source = partitionValue.getArray();
+        long hash = PARTITION_HASHER.hashBytesToLong(source, partitionValue.getPayloadOffset(), partitionLength);
+        int lengthBytes = partitionLength < 0x80 ? 1 : 2;
+        ByteWriter key = new ByteWriter(KeyLayout.PREFIX_BYTES + lengthBytes + partitionLength + sortLength)
+                .writeInt(table.id())
+                .writeInt((int) (hash >>> Integer.SIZE));
+        if (lengthBytes == 1) {
+            key.writeByte(partitionLength);
+        } else {
+            key.writeByte(partitionLength | 0x80).writeByte(partitionLength >>> 7);
+        }
+        key.writeRaw(source, partitionValue.getPayloadOffset(), partitionLength);
+        if (sortValue != null) {
+            key.writeRaw(sortValue.getArray(), sortValue.getPayloadOffset(), sortLength);
+        }
+        return key.getArray();
+    }
+
+    private static Value getKeyValue(Value keyAttributes, Attribute attribute) {
+        Value value = keyAttributes.findMember(attribute.name());
+        if (value == null || value.getType() != attribute.type()) {
+            throw createMismatchError();
+        }
+        return value;
+    }
+
+    private static Value getItemKeyValue(Value item, Attribute attribute) {
+        Value value = item.findMember(attribute.name());
+        if (value == null) {
+            throw new KeySchemaException(ValidationException.INVALID_PARAMETER + "Missing the key "
+                    + attribute.name().getString() + " in the item");
+        }
+        if (value.getType() != attribute.type()) {
+            throw new KeySchemaException(ValidationException.INVALID_PARAMETER + "Type mismatch for key "
+                    + attribute.name().getString() + " expected: " + attribute.type() + " actual: " + value.getType());
+        }
+        return value;
+    }
+
+    private static void checkNotEmpty(Attribute attribute, Value value) {
+        if (value.getPayloadLength() == 0) {
+            throw new ValidationException("One or more parameter values are not valid. The AttributeValue for a key "
+                    + "attribute cannot contain an empty " + (attribute.type() == ValueType.S ? "string" : "binary")
+                    + " value. Key: " + attribute.name().getString());
+        }
+    }
+
+    private static KeySchemaException createMismatchError() {
+        return new KeySchemaException("The provided key element does not match the schema");
+    }
+}

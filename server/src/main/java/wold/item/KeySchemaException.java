@@ -1,0 +1,10 @@
+package wold.item;
+
+/** A key attribute is missing, extra or of the wrong type. A transaction reports this as the action's reason. */
+public final class KeySchemaException extends ValidationException {
+    private static final long serialVersionUID = 1;
+
+    KeySchemaException(String message) {
+        super(message);
+    }
+}
