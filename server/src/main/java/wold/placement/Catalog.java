@@ -42,6 +42,8 @@ public interface Catalog {
         NOT_FOUND,
         /** The table has deletion protection, or the key is the last one with admin rights. */
         PROTECTED,
+        /** The cluster map has no room for another table, key or node. */
+        LIMIT_EXCEEDED,
         /** The metadata group did not answer; a change may or may not apply. */
         UNAVAILABLE
     }

@@ -1,0 +1,49 @@
+package wold.node;
+
+import java.util.List;
+import wold.placement.AccessKey;
+import wold.placement.ClusterMap;
+import wold.routing.Member;
+import wold.routing.Topology;
+
+/**
+ * Who a node is, and which cluster it belongs to. Every component but {@code self} and {@code seeds} is fixed when the
+ * cluster is created, and is the same on all nodes for good.
+ *
+ * @param founders the nodes that the cluster was created with, in exactly three sites
+ * @param seeds further nodes to learn the cluster map from and to join through; needed once the founders are gone
+ * @param replicaCount 3, or 5 for 2 + 2 + 1
+ * @param initialKey the access key that the cluster was created with
+ */
+public record NodeIdentity(
+        Member self,
+        List<Member> founders,
+        List<Member> seeds,
+        int shardCount,
+        int replicaCount,
+        AccessKey initialKey) {
+    public static final int DEFAULT_SHARD_COUNT = 1024;
+    public static final int DEFAULT_REPLICA_COUNT = 3;
+
+    /** Throws {@link IllegalArgumentException}, with the cause, if the components do not describe a valid cluster. */
+    public NodeIdentity {
+        founders = List.copyOf(founders);
+        seeds = List.copyOf(seeds);
+        List<String> sites =
+                Topology.createFounding(founders, shardCount, replicaCount).getSites();
+        if (!sites.contains(self.site())) {
+            throw new IllegalArgumentException("node site=" + self.site() + " is not one of sites=" + sites);
+        }
+        for (Member founder : founders) {
+            if (founder.id() == self.id() && !founder.hasSameIdentity(self)) {
+                throw new IllegalArgumentException("node id=" + self.id() + " belongs to the founder with name="
+                        + founder.name() + ", site=" + founder.site());
+            }
+        }
+    }
+
+    /** Returns the map before its first change. Its {@code clusterId} is a fingerprint of the creation settings. */
+    public ClusterMap createFoundingMap() {
+        return ClusterMap.createFounding(Topology.createFounding(founders, shardCount, replicaCount), initialKey);
+    }
+}

@@ -1,0 +1,15 @@
+package wold.placement;
+
+import java.util.function.Consumer;
+
+/** The nodes of the cluster as one loop sees them. A node adds itself by starting. Callbacks run later on the loop. */
+public interface Membership {
+    /** Returns the node's cached map. */
+    ClusterMap getMap();
+
+    /**
+     * Starts to move all replicas away from the node, which may be dead. The move is complete when {@link #getMap}
+     * lists the node as REMOVED. Idempotent. Answers PROTECTED if its site has no other active node to take them.
+     */
+    void removeNode(String name, Consumer<Catalog.Status> callback);
+}

@@ -1,0 +1,204 @@
+package wold.routing;
+
+import static wold.runtime.PeerStatus.NO_NODE;
+
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.IntHashSet;
+import wold.runtime.Clock;
+import wold.runtime.PeerStatus;
+
+/** Routes by the local replica's knowledge, then by hints from replies, then by the topology. One per loop. */
+public final class ShardRouter implements Router {
+    /** For how long a redirect outweighs the local replica, or marks a shard as leaderless. */
+    private static final long REDIRECT_VALIDITY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private static final int PROBES_PER_SITE = 3;
+
+    private final Member self;
+    private final Clock clock;
+    private final PeerStatus peers;
+    private final LocalReplicas localReplicas;
+    private final int[] hintByShard;
+    private final int[] siteReplicaByShard;
+
+    /** A node that the local replica took for the leader when it redirected a request or did not answer. */
+    private final int[] refutedIdByShard;
+
+    private final long[] refutedUntilNanosByShard;
+    private final long[] leaderlessUntilNanosByShard;
+    private final IntHashSet ownSiteIds = new IntHashSet();
+    private Topology topology;
+    private int[] probeIds = {};
+    private boolean majorityReachable = true;
+
+    public ShardRouter(Member self, Topology topology, Clock clock, PeerStatus peers, LocalReplicas localReplicas) {
+        this.self = self;
+        this.clock = clock;
+        this.peers = peers;
+        this.localReplicas = localReplicas;
+        this.topology = topology;
+        int groupCount = topology.getShardCount() + 1;
+        hintByShard = new int[groupCount];
+        siteReplicaByShard = new int[groupCount];
+        refutedIdByShard = new int[groupCount];
+        refutedUntilNanosByShard = new long[groupCount];
+        leaderlessUntilNanosByShard = new long[groupCount];
+        setTopology(topology);
+    }
+
+    public void setTopology(Topology newTopology) {
+        topology = newTopology;
+        ownSiteIds.clear();
+        ownSiteIds.add(self.id());
+        for (NodeEntry node : topology.getNodes()) {
+            if (node.getSite().equals(self.site())) {
+                ownSiteIds.add(node.getId());
+            }
+        }
+        for (int shard = 0; shard < hintByShard.length; shard++) {
+            int[] candidates = topology.getCandidates(shard);
+            if (findIndex(candidates, hintByShard[shard]) < 0) {
+                hintByShard[shard] = candidates[0];
+            }
+            siteReplicaByShard[shard] = NO_NODE;
+            for (int nodeId : candidates) {
+                if (isInOwnSite(nodeId) && (siteReplicaByShard[shard] == NO_NODE || nodeId == self.id())) {
+                    siteReplicaByShard[shard] = nodeId;
+                }
+            }
+        }
+        // A source stays the site's voter for most of a move, while the target is a learner.
+        for (Move move : topology.getMoves()) {
+            if (isInOwnSite(move.sourceId()) && !topology.hasState(move.sourceId(), NodeEntry.State.DEAD)) {
+                siteReplicaByShard[move.shard()] = move.sourceId();
+            }
+        }
+        probeIds = topology.getSites().stream()
+                .filter(site -> !site.equals(self.site()))
+                .flatMapToInt(site -> Arrays.stream(topology.selectCounterparts(self, site, PROBES_PER_SITE)))
+                .toArray();
+    }
+
+    /** Returns the few nodes of other sites that {@link #tick} keeps monitored. */
+    public int[] getProbeIds() {
+        return probeIds;
+    }
+
+    /** Asks about every probe, because a node that is not monitored is never suspected. */
+    public void tick() {
+        boolean reachable = probeIds.length == 0;
+        for (int nodeId : probeIds) {
+            reachable |= !peers.isSuspected(nodeId);
+        }
+        majorityReachable = reachable;
+    }
+
+    @Override
+    public int getShardCount() {
+        return hintByShard.length - 1;
+    }
+
+    @Override
+    public int getTarget(int shard) {
+        int leaderId = getLocalLeaderId(shard);
+        if (leaderId != NO_NODE) {
+            return leaderId;
+        }
+        int hint = hintByShard[shard];
+        return peers.isSuspected(hint) ? findUnsuspected(shard, 0) : hint;
+    }
+
+    @Override
+    public boolean isLeaderless(int shard) {
+        if (getLocalLeaderId(shard) != NO_NODE) {
+            return false;
+        }
+        long untilNanos = leaderlessUntilNanosByShard[shard];
+        return peers.isSuspected(hintByShard[shard]) || (untilNanos != 0 && clock.getNanos() < untilNanos);
+    }
+
+    @Override
+    public int getSiteReplica(int shard) {
+        int nodeId = siteReplicaByShard[shard];
+        return nodeId == NO_NODE || peers.isSuspected(nodeId) ? NO_NODE : nodeId;
+    }
+
+    @Override
+    public boolean isInOwnSite(int nodeId) {
+        return ownSiteIds.contains(nodeId);
+    }
+
+    @Override
+    public boolean canReachMajority() {
+        return majorityReachable;
+    }
+
+    @Override
+    public void recordLeader(int shard, int nodeId) {
+        hintByShard[shard] = nodeId;
+        leaderlessUntilNanosByShard[shard] = 0;
+        if (refutedIdByShard[shard] == nodeId) {
+            refutedIdByShard[shard] = NO_NODE;
+        }
+    }
+
+    @Override
+    public void recordRedirect(int shard, int senderId, int leaderId) {
+        if (leaderId == NO_NODE) {
+            leaderlessUntilNanosByShard[shard] = clock.getNanos() + REDIRECT_VALIDITY_NANOS;
+            recordTimeout(shard, senderId);
+        } else {
+            refuteLocalLeader(shard, senderId);
+            recordLeader(shard, leaderId);
+        }
+    }
+
+    @Override
+    public void recordTimeout(int shard, int nodeId) {
+        // Many requests report the same node, and only the first may advance the hint.
+        if (getTarget(shard) != nodeId) {
+            return;
+        }
+        refuteLocalLeader(shard, nodeId);
+        int nextId = findUnsuspected(shard, findIndex(topology.getCandidates(shard), nodeId) + 1);
+        if (nextId != NO_NODE) {
+            hintByShard[shard] = nextId;
+        }
+    }
+
+    private int getLocalLeaderId(int shard) {
+        int leaderId = localReplicas.getLeaderId(shard);
+        boolean unusable = leaderId == NO_NODE
+                || (leaderId == refutedIdByShard[shard] && clock.getNanos() < refutedUntilNanosByShard[shard])
+                || peers.isSuspected(leaderId);
+        return unusable ? NO_NODE : leaderId;
+    }
+
+    private void refuteLocalLeader(int shard, int nodeId) {
+        if (localReplicas.getLeaderId(shard) == nodeId) {
+            refutedIdByShard[shard] = nodeId;
+            refutedUntilNanosByShard[shard] = clock.getNanos() + REDIRECT_VALIDITY_NANOS;
+        }
+    }
+
+    private int findUnsuspected(int shard, int firstIndex) {
+        int[] candidates = topology.getCandidates(shard);
+        for (int offset = 0; offset < candidates.length; offset++) {
+            int nodeId = candidates[(firstIndex + offset) % candidates.length];
+            if (!peers.isSuspected(nodeId)) {
+                return nodeId;
+            }
+        }
+        return NO_NODE;
+    }
+
+    private static int findIndex(int[] nodeIds, int nodeId) {
+        for (int index = 0; index < nodeIds.length; index++) {
+            if (nodeIds[index] == nodeId) {
+                return index;
+            }
+        }
+        return -1;
+    }
+}

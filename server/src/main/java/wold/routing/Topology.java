@@ -1,0 +1,228 @@
+package wold.routing;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes of the cluster and the desired location of every replica and leader. Immutable; callers must not modify the
+ * arrays that it returns.
+ *
+ * <p>Each shard has one replica per <em>slot</em>, and a slot belongs to one site for good, so no assignment can give a
+ * site the majority. Slots 0 to 2 are the three sites in name order; slots 3 and 4, with five replicas, are the first
+ * two sites again.
+ */
+public final class Topology {
+    public static final int SITE_COUNT = 3;
+
+    /** The metadata group's number, {@code shardCount}, must fit a message address. */
+    public static final int MAX_SHARD_COUNT = 65_535;
+
+    private final List<NodeEntry> nodes;
+    private final int[][] replicasByShard;
+    private final List<Move> moves;
+    private final List<String> leaderSites;
+    private final List<String> sites;
+    private final Int2ObjectHashMap<NodeEntry> nodeById = new Int2ObjectHashMap<>();
+    private final int[][] candidatesByShard;
+
+    /**
+     * Creates a topology that takes ownership of {@code replicasByShard}.
+     *
+     * @param replicasByShard for each data shard and then the metadata group, the node id in each slot
+     * @param leaderSites the three sites, in the order in which they should lead
+     */
+    public Topology(Collection<NodeEntry> nodes, int[][] replicasByShard, List<Move> moves, List<String> leaderSites) {
+        this.nodes =
+                nodes.stream().sorted(Comparator.comparingInt(NodeEntry::getId)).toList();
+        this.replicasByShard = replicasByShard;
+        this.moves = List.copyOf(moves);
+        this.leaderSites = List.copyOf(leaderSites);
+        this.sites = leaderSites.stream().sorted().toList();
+        nodes.forEach(node -> nodeById.put(node.getId(), node));
+        this.candidatesByShard = computeCandidates();
+    }
+
+    /** Assigns each founder of a site one contiguous range of shards. The result ignores the order of the founders. */
+    public static Topology createFounding(List<Member> founders, int shardCount, int replicaCount) {
+        if (shardCount < 1 || shardCount > MAX_SHARD_COUNT) {
+            throw new IllegalArgumentException("shardCount=" + shardCount + " must be from 1 to " + MAX_SHARD_COUNT);
+        }
+        if (replicaCount != 3 && replicaCount != 5) {
+            throw new IllegalArgumentException("replicaCount=" + replicaCount + " must be 3 or 5");
+        }
+        Set<Integer> ids = new HashSet<>();
+        Set<String> names = new HashSet<>();
+        for (Member founder : founders) {
+            if (!ids.add(founder.id()) || !names.add(founder.name())) {
+                throw new IllegalArgumentException(
+                        "founder id=" + founder.id() + ", name=" + founder.name() + " repeats an id or a name");
+            }
+        }
+        List<String> sites =
+                founders.stream().map(Member::site).distinct().sorted().toList();
+        if (sites.size() != SITE_COUNT) {
+            throw new IllegalArgumentException("founders must span exactly 3 sites, got sites=" + sites);
+        }
+        int[][] replicasByShard = new int[shardCount + 1][replicaCount];
+        for (int slot = 0; slot < replicaCount; slot++) {
+            String site = sites.get(slot % SITE_COUNT);
+            int[] siteIds = founders.stream()
+                    .filter(founder -> founder.site().equals(site))
+                    .mapToInt(Member::id)
+                    .sorted()
+                    .toArray();
+            int rotation = slot / SITE_COUNT;
+            if (siteIds.length <= rotation) {
+                throw new IllegalArgumentException("replicaCount=5 needs at least 2 founders in site=" + site);
+            }
+            for (int shard = 0; shard <= shardCount; shard++) {
+                int rangeIndex = (int) ((long) shard * siteIds.length / (shardCount + 1));
+                replicasByShard[shard][slot] = siteIds[(rangeIndex + rotation) % siteIds.length];
+            }
+        }
+        List<NodeEntry> nodes = founders.stream()
+                .map(founder -> new NodeEntry(founder, NodeEntry.State.ACTIVE))
+                .toList();
+        return new Topology(nodes, replicasByShard, List.of(), sites);
+    }
+
+    /** Returns the number of data shards, which is also the number of the metadata group. */
+    public int getShardCount() {
+        return replicasByShard.length - 1;
+    }
+
+    public int getSlotCount() {
+        return replicasByShard[0].length;
+    }
+
+    /** Returns the sites in name order. */
+    public List<String> getSites() {
+        return sites;
+    }
+
+    public String getSlotSite(int slot) {
+        return sites.get(slot % SITE_COUNT);
+    }
+
+    public List<String> getLeaderSites() {
+        return leaderSites;
+    }
+
+    /** Returns all entries, removed nodes included, in id order. */
+    public List<NodeEntry> getNodes() {
+        return nodes;
+    }
+
+    public @Nullable NodeEntry getNode(int nodeId) {
+        return nodeById.get(nodeId);
+    }
+
+    public boolean hasState(int nodeId, NodeEntry.State state) {
+        NodeEntry node = nodeById.get(nodeId);
+        return node != null && node.state() == state;
+    }
+
+    /** Returns the ids of the ACTIVE nodes of {@code site} in ascending order. */
+    public int[] getActiveNodeIds(String site) {
+        return nodes.stream()
+                .filter(node ->
+                        node.state() == NodeEntry.State.ACTIVE && node.getSite().equals(site))
+                .mapToInt(NodeEntry::getId)
+                .toArray();
+    }
+
+    /**
+     * Returns up to {@code count} ACTIVE nodes of {@code site}, from the position that corresponds to that of
+     * {@code member} in its own site. In the founding layout the first one is a replica peer of {@code member}.
+     */
+    public int[] selectCounterparts(Member member, String site, int count) {
+        int[] ownIds = getActiveNodeIds(member.site());
+        int[] siteIds = getActiveNodeIds(site);
+        int rank = Math.max(0, Arrays.binarySearch(ownIds, member.id()));
+        int firstIndex = rank * siteIds.length / Math.max(1, ownIds.length);
+        return IntStream.range(0, Math.min(count, siteIds.length))
+                .map(offset -> siteIds[(firstIndex + offset) % siteIds.length])
+                .toArray();
+    }
+
+    /** Returns the desired voters of {@code shard}, by slot. */
+    public int[] getReplicas(int shard) {
+        return replicasByShard[shard];
+    }
+
+    /** Returns the desired voters of {@code shard} and the sources of its moves, in order of preference as leader. */
+    public int[] getCandidates(int shard) {
+        return candidatesByShard[shard];
+    }
+
+    public List<Move> getMoves() {
+        return moves;
+    }
+
+    public int getTargetId(Move move) {
+        return replicasByShard[move.shard()][move.slot()];
+    }
+
+    /** Returns a modifiable copy of the assignment, for {@link #withAssignment}. */
+    public int[][] copyReplicas() {
+        return Arrays.stream(replicasByShard).map(int[]::clone).toArray(int[][]::new);
+    }
+
+    public Topology withAssignment(int[][] newReplicasByShard, List<Move> newMoves) {
+        return new Topology(nodes, newReplicasByShard, newMoves, leaderSites);
+    }
+
+    public Topology withMoves(List<Move> newMoves) {
+        return withAssignment(replicasByShard, newMoves);
+    }
+
+    public Topology withNodes(Collection<NodeEntry> newNodes) {
+        return new Topology(newNodes, replicasByShard, moves, leaderSites);
+    }
+
+    /** Adds {@code node}, or replaces the entry that has its id. */
+    public Topology withNode(NodeEntry node) {
+        List<NodeEntry> newNodes = new ArrayList<>(nodes);
+        newNodes.removeIf(other -> other.getId() == node.getId());
+        newNodes.add(node);
+        return withNodes(newNodes);
+    }
+
+    public Topology withLeaderSites(List<String> newLeaderSites) {
+        return new Topology(nodes, replicasByShard, moves, newLeaderSites);
+    }
+
+    private int[][] computeCandidates() {
+        Int2ObjectHashMap<List<Move>> movesByShard = new Int2ObjectHashMap<>();
+        for (Move move : moves) {
+            movesByShard.computeIfAbsent(move.shard(), _ -> new ArrayList<>()).add(move);
+        }
+        int[][] result = new int[replicasByShard.length][];
+        IntArrayList candidates = new IntArrayList();
+        for (int shard = 0; shard < result.length; shard++) {
+            candidates.clear();
+            for (String site : leaderSites) {
+                int siteIndex = sites.indexOf(site);
+                for (int slot = siteIndex; slot < getSlotCount(); slot += SITE_COUNT) {
+                    candidates.addInt(replicasByShard[shard][slot]);
+                }
+                for (Move move : movesByShard.getOrDefault(shard, List.of())) {
+                    if (move.slot() % SITE_COUNT == siteIndex && !candidates.containsInt(move.sourceId())) {
+                        candidates.addInt(move.sourceId());
+                    }
+                }
+            }
+            result[shard] = candidates.toIntArray();
+        }
+        return result;
+    }
+}
