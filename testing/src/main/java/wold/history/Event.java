@@ -1,0 +1,22 @@
+package wold.history;
+
+import java.util.Map;
+
+/** One client call. All times come from one monotonic clock. */
+public sealed interface Event {
+    long startNanos();
+
+    long endNanos();
+
+    /** One send of a request. */
+    record Write(long startNanos, long endNanos, WriteRequest request, Outcome outcome) implements Event {}
+
+    /** A call that describes a token or, if {@code revoking}, cancels it. */
+    record Lookup(long startNanos, long endNanos, String token, boolean revoking, Outcome outcome) implements Event {}
+
+    /**
+     * A successful atomic read. A Query or Scan page lists every key of the workload in the range that the page covers,
+     * with {@link ItemState#ABSENT} for those that it did not return.
+     */
+    record Read(long startNanos, long endNanos, Map<String, ItemState> items) implements Event {}
+}

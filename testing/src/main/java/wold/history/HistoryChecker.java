@@ -1,0 +1,23 @@
+package wold.history;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Checks a recorded history against the store's promises, in time close to linear in its size.
+ *
+ * <p>The recorder must start from absent items, end with a read of every key after all writes have settled, and neither
+ * resend nor revoke a token that may have expired. A read lists every write of its item, so a long run should move on to
+ * fresh keys.
+ */
+public final class HistoryChecker {
+    private HistoryChecker() {}
+
+    /** Returns the violations, none if the history keeps every promise. {@code events} may be in any order. */
+    public static List<Violation> findViolations(List<Event> events, long tokenWindowNanos) {
+        var violations = new ArrayList<Violation>();
+        var fates = new LedgerChecker(tokenWindowNanos, violations).checkEvents(events);
+        new SerializabilityChecker(fates, violations).checkEvents(events);
+        return violations;
+    }
+}

@@ -1,0 +1,43 @@
+package wold.history;
+
+import java.util.List;
+
+/** The answer to a write or to a token lookup. */
+public sealed interface Outcome {
+    /** An answer without details. */
+    enum Status implements Outcome {
+        COMMITTED,
+        /** The token was cancelled by a client before it had an outcome. */
+        REVOKED,
+        MISMATCH,
+        /** This call started nothing. */
+        REFUSED,
+        /** "In progress", a timeout or a lost connection: the request may apply at any later time. */
+        UNKNOWN,
+        /** A lookup found no ledger entry. */
+        ABSENT
+    }
+
+    /** The request never applies. {@code reasons} are in mutation order. */
+    record Cancelled(List<Reason> reasons) implements Outcome {}
+
+    /**
+     * Why one item did or did not prevent a write.
+     *
+     * @param item for {@link ReasonCode#CONDITION_FAILED}, the item that the condition saw; otherwise absent
+     */
+    record Reason(ReasonCode code, ItemState item) {}
+
+    /** OTHER is legal only for an untracked mutation. */
+    enum ReasonCode {
+        NONE,
+        CONFLICT,
+        CONDITION_FAILED,
+        OTHER
+    }
+
+    /** Returns whether this answer is the outcome that the ledger must repeat. */
+    default boolean isFinal() {
+        return this == Status.COMMITTED || this == Status.REVOKED || this instanceof Cancelled;
+    }
+}

@@ -1,0 +1,42 @@
+package wold.history;
+
+import org.jspecify.annotations.Nullable;
+
+/** What the answers to all sends and lookups prove about one request. */
+final class RequestFate {
+    final WriteRequest request;
+
+    /** The start of the first send that was not refused. */
+    long earliestNanos = Long.MAX_VALUE;
+
+    /** The end of the first call that reported {@link #outcome}. */
+    long latestNanos = Long.MAX_VALUE;
+
+    /** The final answer or a mismatch; null if no call reported one. */
+    @Nullable
+    Outcome outcome;
+
+    RequestFate(WriteRequest request) {
+        this.request = request;
+    }
+
+    void recordOutcome(Outcome reported, long endNanos) {
+        if (outcome == null) {
+            outcome = reported;
+        }
+        latestNanos = Math.min(latestNanos, endNanos);
+    }
+
+    boolean isCommitted() {
+        return outcome == Outcome.Status.COMMITTED;
+    }
+
+    boolean mayApply() {
+        return earliestNanos != Long.MAX_VALUE && (outcome == null || isCommitted());
+    }
+
+    @Override
+    public String toString() {
+        return request + " with outcome=" + outcome;
+    }
+}
