@@ -2,8 +2,6 @@ package wold.history;
 
 /** The condition of a {@link Mutation}. */
 public sealed interface Condition {
-    Condition ALWAYS = new Always();
-    Condition ABSENT = new Absent();
 
     record Always() implements Condition {}
 

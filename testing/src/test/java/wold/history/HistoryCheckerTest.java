@@ -1,7 +1,6 @@
 package wold.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static wold.history.Condition.ALWAYS;
 import static wold.history.Mutation.createAppend;
 import static wold.history.Mutation.createCheck;
 import static wold.history.Mutation.createDebit;
@@ -26,6 +25,7 @@ import wold.history.Violation.Rule;
 
 class HistoryCheckerTest {
     private static final long WINDOW_NANOS = 600;
+    private static final Condition ALWAYS = new Condition.Always();
     private static final Reason CONFLICT = new Reason(ReasonCode.CONFLICT, ItemState.ABSENT);
     private static final Reason NONE = new Reason(ReasonCode.NONE, ItemState.ABSENT);
     private static final WriteRequest WRITE_X = createRequest(1, appendTo("x"));
@@ -72,8 +72,8 @@ class HistoryCheckerTest {
 
     @Test
     void rejectsWriteSkewBetweenConditionChecks() {
-        addWrite(0, 10, createRequest(1, createCheck("x", Condition.ABSENT), appendTo("y")), COMMITTED);
-        addWrite(0, 10, createRequest(2, createCheck("y", Condition.ABSENT), appendTo("x")), COMMITTED);
+        addWrite(0, 10, createRequest(1, createCheck("x", new Condition.Absent()), appendTo("y")), COMMITTED);
+        addWrite(0, 10, createRequest(2, createCheck("y", new Condition.Absent()), appendTo("x")), COMMITTED);
         addRead(20, 30, Map.of("x", createState(2L), "y", createState(1L)));
         assertViolated(Rule.STRICT_SERIALIZABILITY);
     }
@@ -182,7 +182,7 @@ class HistoryCheckerTest {
     void rejectsConditionCheckedAgainstUncommittedState() {
         addWrite(0, 10, WRITE_X, new Cancelled(List.of(CONFLICT)));
         var reason = new Reason(ReasonCode.CONDITION_FAILED, createState(1L));
-        addWrite(0, 10, createRequest(2, createAppend("x", 0, Condition.ABSENT)), new Cancelled(List.of(reason)));
+        addWrite(0, 10, createRequest(2, createAppend("x", 0, new Condition.Absent())), new Cancelled(List.of(reason)));
         assertViolated(Rule.NOT_APPLIED);
     }
 
