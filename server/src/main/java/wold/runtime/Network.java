@@ -1,0 +1,29 @@
+package wold.runtime;
+
+/** Carries frames between nodes. A frame arrives intact or not at all; it can be delayed, reordered and duplicated. */
+public interface Network {
+    /** The lane of the failure detector, which loop 0 uses and which never queues behind another lane. */
+    int PROBE_LANE = -1;
+
+    /**
+     * Sends a copy of the first {@code length} bytes of {@code array} to another node.
+     *
+     * @param lane the index of the calling loop, or {@link #PROBE_LANE}
+     */
+    void sendFrame(int lane, int nodeId, byte[] array, int length);
+
+    /**
+     * Sets the {@code host:port} of a node. Any loop may call it. Frames to a node are dropped until it is registered
+     * or has connected to this one.
+     */
+    void registerPeer(int nodeId, String address);
+
+    /** The inbound side. Any thread may call it. */
+    interface Receiver {
+        /** Takes ownership of {@code frame}, and never changes it. */
+        void receiveFrame(int senderId, byte[] frame);
+
+        /** The node refused or closed a connection. Silence is not reported. */
+        void onConnectionFailed(int nodeId);
+    }
+}

@@ -1,0 +1,156 @@
+package wold.transport;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wold.runtime.ByteReader;
+import wold.runtime.DecodingException;
+import wold.runtime.LoopContext;
+import wold.runtime.Network;
+import wold.runtime.PeerStatus;
+
+/** Pings the nodes that were recently asked about. It runs on loop 0, and any loop may query it. */
+final class FailureDetector implements PeerStatus {
+    private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
+    private static final int PING = 0;
+    private static final int PONG = 1;
+
+    private final LoopContext context;
+    private final TransportSettings settings;
+    private final FrameOutbox outbox;
+    private final long incarnation;
+    private final List<PeerMonitor> monitors = new ArrayList<>();
+    /** Copied on write, so that a query takes no lock. */
+    private volatile Int2ObjectHashMap<PeerMonitor> monitorByNodeId = new Int2ObjectHashMap<>();
+
+    private long lastTickNanos;
+
+    FailureDetector(LoopContext context, Network network, TransportSettings settings) {
+        this.context = context;
+        this.settings = settings;
+        outbox = new FrameOutbox(
+                (nodeId, frame) -> network.sendFrame(Network.PROBE_LANE, nodeId, frame.getArray(), frame.getLength()));
+        incarnation = context.random().nextLong(1, Long.MAX_VALUE);
+        lastTickNanos = context.clock().getNanos();
+    }
+
+    @Override
+    public boolean isSuspected(int nodeId) {
+        return isPeer(nodeId) && queryMonitor(nodeId).suspected;
+    }
+
+    @Override
+    public long getIncarnation(int nodeId) {
+        if (nodeId == context.nodeId()) {
+            return incarnation;
+        }
+        return isPeer(nodeId) ? queryMonitor(nodeId).incarnation : 0;
+    }
+
+    @Override
+    public long getRoundTripNanos(int nodeId) {
+        return isPeer(nodeId) ? queryMonitor(nodeId).roundTripNanos : 0;
+    }
+
+    /** Any thread may call it. */
+    void recordFrame(int senderId) {
+        PeerMonitor monitor = monitorByNodeId.get(senderId);
+        if (monitor != null && !monitor.heard) {
+            monitor.heard = true;
+        }
+    }
+
+    /** Any thread may call it. */
+    void postConnectionFailure(int nodeId) {
+        PeerMonitor monitor = monitorByNodeId.get(nodeId);
+        if (monitor != null && !monitor.suspected) {
+            context.executor().execute(() -> {
+                boolean wasSuspected = monitor.suspected;
+                monitor.recordConnectionFailure(context.clock().getNanos());
+                logChange(monitor, wasSuspected, "connection refused or closed");
+            });
+        }
+    }
+
+    void tick() {
+        long nowNanos = context.clock().getNanos();
+        long elapsedNanos = nowNanos - lastTickNanos;
+        lastTickNanos = nowNanos;
+        // Silence proves nothing while this node was paused or starved, because the answers may be waiting unread.
+        long stallNanos = Math.max(0, elapsedNanos - settings.pingIntervalNanos() / 2);
+        for (int i = 0; i < monitors.size(); i++) {
+            PeerMonitor monitor = monitors.get(i);
+            boolean wasSuspected = monitor.suspected;
+            if (monitor.advanceTime(nowNanos, stallNanos)) {
+                outbox.beginMessage(monitor.nodeId, 0, PING)
+                        .writeLong(incarnation)
+                        .writeLong(nowNanos);
+                outbox.endMessage();
+            }
+            logChange(monitor, wasSuspected, monitor.suspected ? "ping timeout" : "no longer monitored");
+        }
+    }
+
+    void handleProbe(int senderId, int type, ByteReader body) {
+        if (type != PING && type != PONG) {
+            throw new DecodingException("unknown transport message type=" + type);
+        }
+        long pingIncarnation = body.readLong();
+        long pingNanos = body.readLong();
+        if (type == PING) {
+            outbox.beginMessage(senderId, 0, PONG)
+                    .writeLong(pingIncarnation)
+                    .writeLong(pingNanos)
+                    .writeLong(incarnation);
+            outbox.endMessage();
+            return;
+        }
+        long peerIncarnation = body.readLong();
+        PeerMonitor monitor = monitorByNodeId.get(senderId);
+        if (monitor != null && pingIncarnation == incarnation) {
+            boolean wasSuspected = monitor.suspected;
+            monitor.recordPong(context.clock().getNanos(), pingNanos, peerIncarnation);
+            logChange(monitor, wasSuspected, "ping answered");
+        }
+    }
+
+    void flushProbes() {
+        outbox.flushFrames();
+    }
+
+    private boolean isPeer(int nodeId) {
+        return nodeId != context.nodeId() && nodeId != NO_NODE;
+    }
+
+    private PeerMonitor queryMonitor(int nodeId) {
+        PeerMonitor monitor = monitorByNodeId.get(nodeId);
+        if (monitor == null) {
+            monitor = addMonitor(nodeId);
+        }
+        if (!monitor.queried) {
+            monitor.queried = true;
+        }
+        return monitor;
+    }
+
+    private synchronized PeerMonitor addMonitor(int nodeId) {
+        PeerMonitor existing = monitorByNodeId.get(nodeId);
+        if (existing != null) {
+            return existing;
+        }
+        PeerMonitor monitor = new PeerMonitor(nodeId, settings);
+        Int2ObjectHashMap<PeerMonitor> copy = new Int2ObjectHashMap<>(monitorByNodeId);
+        copy.put(nodeId, monitor);
+        monitorByNodeId = copy;
+        context.executor().execute(() -> monitors.add(monitor));
+        return monitor;
+    }
+
+    private static void logChange(PeerMonitor monitor, boolean wasSuspected, String cause) {
+        if (monitor.suspected != wasSuspected) {
+            LOG.info("node={} is {}: {}", monitor.nodeId, wasSuspected ? "not suspected" : "suspected", cause);
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package wold.transport;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.DecodingException;
+import wold.runtime.Invariants;
+import wold.runtime.LoopContext;
+import wold.runtime.MessageHandler;
+import wold.runtime.Network;
+import wold.runtime.Outbox;
+
+/**
+ * One loop's outbox and inbox. Frames from peers and from other loops arrive as tasks of the loop's executor. Each
+ * iteration calls {@link #deliverLocalMessages} before the other components flush, and {@link #flush} last.
+ */
+public final class LoopTransport implements Outbox {
+    private static final Logger LOG = LoggerFactory.getLogger(LoopTransport.class);
+    /** Bounds one iteration if handlers keep answering each other. */
+    private static final int MAX_LOCAL_ROUNDS = 16;
+
+    private final Transport transport;
+    private final LoopContext context;
+    private final long maxInboxBytes;
+    private final FrameOutbox peerOutbox;
+    private final FrameOutbox siblingOutbox;
+    private final FrameOutbox ownOutbox;
+    private final ArrayDeque<byte[]> ownFrames = new ArrayDeque<>();
+    private final AtomicLong inboxBytes = new AtomicLong();
+    private final ByteReader body = new ByteReader(new byte[0]);
+    private FrameOutbox openOutbox;
+    private MessageHandler handler = (_, _, type, _) -> {
+        throw Invariants.createViolation("message type=%d arrived before setHandler", type);
+    };
+
+    LoopTransport(Transport transport, LoopContext context, Network network, TransportSettings settings) {
+        this.transport = transport;
+        this.context = context;
+        maxInboxBytes = settings.maxInboxBytes();
+        peerOutbox = new FrameOutbox((nodeId, frame) -> {
+            transport.getCounters().recordSentFrame(frame.getLength());
+            network.sendFrame(context.loopIndex(), nodeId, frame.getArray(), frame.getLength());
+        });
+        siblingOutbox = new FrameOutbox(
+                (loopIndex, frame) -> transport.getLoop(loopIndex).postLocalFrame(frame.toByteArray()));
+        ownOutbox = new FrameOutbox((_, frame) -> ownFrames.add(frame.toByteArray()));
+        openOutbox = peerOutbox;
+    }
+
+    /**
+     * Sets the receiver of the types from 16 on. A peer's message for which it throws {@link DecodingException} is
+     * logged and dropped, so it must not let one escape from a half-finished state change.
+     */
+    public void setHandler(MessageHandler newHandler) {
+        handler = newHandler;
+    }
+
+    @Override
+    public ByteWriter beginMessage(int nodeId, int address, int type) {
+        if (openOutbox.hasOpenMessage()) {
+            throw Invariants.createViolation("message type=%d begins inside another message", type);
+        }
+        int destination = nodeId;
+        if (nodeId == context.nodeId()) {
+            destination = address % context.loopCount();
+            openOutbox = destination == context.loopIndex() ? ownOutbox : siblingOutbox;
+        } else {
+            openOutbox = peerOutbox;
+        }
+        return openOutbox.beginMessage(destination, address, type);
+    }
+
+    @Override
+    public void endMessage() {
+        openOutbox.endMessage();
+    }
+
+    /** Delivers the messages that this loop has sent to itself, and the answers to them. */
+    public void deliverLocalMessages() {
+        for (int round = 0; round < MAX_LOCAL_ROUNDS && ownOutbox.hasMessages(); round++) {
+            ownOutbox.flushFrames();
+            for (int remaining = ownFrames.size(); remaining > 0; remaining--) {
+                deliverFrame(context.nodeId(), ownFrames.remove());
+            }
+        }
+    }
+
+    /** Runs the failure detector, on loop 0. Called every few milliseconds. */
+    public void tick() {
+        if (context.loopIndex() == 0) {
+            transport.getDetector().tick();
+        }
+    }
+
+    /** Sends the iteration's frames. Messages that remain for this loop post a task, so another iteration follows. */
+    public void flush() {
+        siblingOutbox.flushFrames();
+        peerOutbox.flushFrames();
+        if (context.loopIndex() == 0) {
+            transport.getDetector().flushProbes();
+        }
+        if (ownOutbox.hasMessages()) {
+            context.executor().execute(this::deliverLocalMessages);
+        }
+    }
+
+    /** Any thread may call it. */
+    void postPeerFrame(int senderId, byte[] frame) {
+        if (inboxBytes.get() > maxInboxBytes) {
+            transport.getCounters().droppedFrames().increment();
+            return;
+        }
+        inboxBytes.addAndGet(frame.length);
+        context.executor().execute(() -> {
+            inboxBytes.addAndGet(-frame.length);
+            deliverFrame(senderId, frame);
+        });
+    }
+
+    private void postLocalFrame(byte[] frame) {
+        context.executor().execute(() -> deliverFrame(context.nodeId(), frame));
+    }
+
+    private void deliverFrame(int senderId, byte[] frame) {
+        FrameCursor cursor = new FrameCursor(frame);
+        while (cursor.advanceMessage()) {
+            if (cursor.getAddress() % context.loopCount() != context.loopIndex()) {
+                continue;
+            }
+            try {
+                dispatchMessage(senderId, cursor.getAddress(), cursor.getType(), cursor.wrapBody(body));
+            } catch (DecodingException exception) {
+                if (senderId == context.nodeId() || openOutbox.hasOpenMessage()) {
+                    throw exception;
+                }
+                transport.getCounters().malformedMessages().increment();
+                LOG.error("dropped malformed message type={} from node={}", cursor.getType(), senderId, exception);
+            }
+        }
+    }
+
+    private void dispatchMessage(int senderId, int address, int type, ByteReader message) {
+        if (type > Transport.MAX_TRANSPORT_TYPE) {
+            handler.handleMessage(senderId, address, type, message);
+        } else if (address == 0) {
+            transport.getDetector().handleProbe(senderId, type, message);
+        } else {
+            throw new DecodingException("probe has address=" + address + ", expected 0");
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package wold.transport;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wold.runtime.DecodingException;
+import wold.runtime.Invariants;
+import wold.runtime.LoopContext;
+import wold.runtime.Network;
+import wold.runtime.PeerStatus;
+
+/** The sans-IO transport of one node: it hands each inbound frame to the loops that its messages address. */
+public final class Transport implements Network.Receiver {
+    public static final int MAX_LOOP_COUNT = Long.SIZE;
+    static final int MAX_TRANSPORT_TYPE = 15;
+    private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
+
+    private final List<LoopTransport> loops = new ArrayList<>();
+    private final TransportCounters counters = new TransportCounters();
+    private final FailureDetector detector;
+
+    /** Creates the transport for {@code contexts}, which holds every loop of the node in index order. */
+    public Transport(List<LoopContext> contexts, Network network, TransportSettings settings) {
+        if (contexts.size() > MAX_LOOP_COUNT) {
+            throw Invariants.createViolation("loopCount=%d exceeds %d", contexts.size(), MAX_LOOP_COUNT);
+        }
+        detector = new FailureDetector(contexts.getFirst(), network, settings);
+        for (LoopContext context : contexts) {
+            loops.add(new LoopTransport(this, context, network, settings));
+        }
+    }
+
+    public LoopTransport getLoop(int loopIndex) {
+        return loops.get(loopIndex);
+    }
+
+    public PeerStatus getPeerStatus() {
+        return detector;
+    }
+
+    public TransportCounters getCounters() {
+        return counters;
+    }
+
+    @Override
+    public void receiveFrame(int senderId, byte[] frame) {
+        long loopMask = 0;
+        try {
+            for (FrameCursor cursor = new FrameCursor(frame); cursor.advanceMessage(); ) {
+                loopMask |= 1L << (cursor.getAddress() % loops.size());
+            }
+        } catch (DecodingException exception) {
+            counters.malformedMessages().increment();
+            LOG.error("dropped malformed frame from node={}: {}", senderId, exception.getMessage());
+            return;
+        }
+        detector.recordFrame(senderId);
+        for (; loopMask != 0; loopMask &= loopMask - 1) {
+            loops.get(Long.numberOfTrailingZeros(loopMask)).postPeerFrame(senderId, frame);
+        }
+    }
+
+    @Override
+    public void onConnectionFailed(int nodeId) {
+        detector.postConnectionFailure(nodeId);
+    }
+
+    FailureDetector getDetector() {
+        return detector;
+    }
+}
