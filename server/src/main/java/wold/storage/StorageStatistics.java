@@ -1,0 +1,19 @@
+package wold.storage;
+
+/**
+ * Counters since the node started, and current sizes.
+ *
+ * @param memoryReadCount gets that were answered without a disk read
+ * @param diskReadCount rows that loads read from the engine
+ */
+public record StorageStatistics(
+        long syncCount,
+        long syncNanos,
+        long logBytesWritten,
+        long checkpointCount,
+        long checkpointRowCount,
+        long installCount,
+        long memoryReadCount,
+        long diskReadCount,
+        long writeBufferBytes,
+        long freeDiskBytes) {}
