@@ -16,7 +16,7 @@ final class ContainerSorter {
         }
         int entryCount = 0;
         boolean sorted = true;
-        for (int offset = start, previous = -1; offset < end; offset = getEntryEnd(type, array, offset)) {
+        for (int offset = start, previous = -1; offset < end; offset = Encoding.getEntryEnd(type, array, offset)) {
             sorted = sorted && (previous < 0 || Encoding.comparePayloads(array, previous, array, offset) < 0);
             previous = offset;
             entryCount++;
@@ -27,11 +27,11 @@ final class ContainerSorter {
         byte[] unsorted = Arrays.copyOfRange(array, start, end);
         int[] offsets = new int[entryCount];
         for (int index = 1; index < entryCount; index++) {
-            offsets[index] = getEntryEnd(type, unsorted, offsets[index - 1]);
+            offsets[index] = Encoding.getEntryEnd(type, unsorted, offsets[index - 1]);
         }
         int position = start;
         for (int offset : sortOffsets(type, unsorted, offsets)) {
-            int entryLength = getEntryEnd(type, unsorted, offset) - offset;
+            int entryLength = Encoding.getEntryEnd(type, unsorted, offset) - offset;
             System.arraycopy(unsorted, offset, array, position, entryLength);
             position += entryLength;
         }
@@ -67,10 +67,5 @@ final class ContainerSorter {
                             : "Input collection of type " + type + " contains duplicates.");
         }
         return order;
-    }
-
-    private static int getEntryEnd(ValueType type, byte[] array, int offset) {
-        int end = Encoding.getEnd(array, offset);
-        return type == ValueType.M ? Encoding.getEnd(array, end) : end;
     }
 }

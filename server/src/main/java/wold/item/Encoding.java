@@ -55,6 +55,12 @@ public final class Encoding {
         return position + length;
     }
 
+    /** Returns the offset after the member or element at {@code offset} in a container of {@code containerType}. */
+    public static int getEntryEnd(ValueType containerType, byte[] array, int offset) {
+        int end = getEnd(array, offset);
+        return containerType == ValueType.M ? getEnd(array, end) : end;
+    }
+
     /** Compares the payloads of two values as unsigned bytes. */
     public static int comparePayloads(byte[] left, int leftOffset, byte[] right, int rightOffset) {
         return Arrays.compareUnsigned(

@@ -95,6 +95,15 @@ public final class ItemWriter {
         return this;
     }
 
+    /** Like {@link #endSortedContainer}, but if the container is empty, discards everything from {@code offset} on. */
+    public void endOrDiscardContainer(int offset) {
+        boolean empty = length == containerOffset + RESERVED_HEADER_BYTES;
+        endSortedContainer();
+        if (empty) {
+            length = offset;
+        }
+    }
+
     public ItemWriter writeName(String name) {
         int offset = length;
         writeString(name);

@@ -58,6 +58,11 @@ public final class Value {
         return end - payloadOffset;
     }
 
+    /** Returns the length of the header and the payload. */
+    public int getEncodedLength() {
+        return end - offset;
+    }
+
     /** Returns the offset after the payload. */
     public int getEnd() {
         return end;

@@ -31,9 +31,4 @@ public enum ValueType {
     public boolean isDocument() {
         return this == L || this == M;
     }
-
-    /** Returns whether this is the type of a set whose elements have {@code elementType}. */
-    public boolean isSetOf(ValueType elementType) {
-        return isSet() && ordinal() - SS.ordinal() == elementType.ordinal();
-    }
 }

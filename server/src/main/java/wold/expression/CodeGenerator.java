@@ -1,0 +1,77 @@
+package wold.expression;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import wold.expression.Node.Call;
+import wold.item.Value;
+import wold.runtime.ByteWriter;
+
+/** Turns syntax trees into {@link Opcode} instructions, and collects each attribute name once. */
+final class CodeGenerator {
+    private final ByteWriter code = new ByteWriter(64);
+    private final Map<Value, Integer> indexByName = new LinkedHashMap<>();
+
+    void writeNode(Node node) {
+        switch (node) {
+            case Node.Constant(int valueIndex) -> writeOpcode(Opcode.CONSTANT).writeVarint(valueIndex);
+            case Node.Path(List<Node.Step> steps) -> {
+                writeOpcode(Opcode.PATH).writeVarint(steps.size());
+                for (Node.Step step : steps) {
+                    code.writeVarint(
+                            switch (step) {
+                                case Node.Member(Value name) -> 2L * getNameIndex(name);
+                                case Node.Element(int index) -> 2L * index + 1;
+                            });
+                }
+            }
+            case Call(Opcode opcode, List<Node> arguments) -> {
+                writeOpcode(opcode);
+                if (opcode == Opcode.IN) {
+                    code.writeVarint(arguments.size());
+                }
+                arguments.forEach(this::writeNode);
+            }
+        }
+    }
+
+    void writeUpdate(PathTree tree) {
+        Call action = tree.getAction();
+        if (action != null) {
+            writeNode(action);
+        } else if (tree.getElements().isEmpty()) {
+            writeOpcode(Opcode.UPDATE_MEMBERS).writeVarint(tree.getMembers().size());
+            tree.getMembers().forEach((name, child) -> writeChild(getNameIndex(name), child));
+        } else {
+            writeOpcode(Opcode.UPDATE_ELEMENTS).writeVarint(tree.getElements().size());
+            tree.getElements().forEach(this::writeChild);
+        }
+    }
+
+    /** Returns the part of a program between its flags and its values. */
+    byte[] createPreamble(int valueCount) {
+        ByteWriter preamble = new ByteWriter(64).writeVarint(indexByName.size()).writeVarint(valueCount);
+        for (Value name : indexByName.keySet()) {
+            preamble.writeRaw(name.getArray(), name.getOffset(), name.getEncodedLength());
+        }
+        return preamble.toByteArray();
+    }
+
+    byte[] getCode() {
+        return code.toByteArray();
+    }
+
+    private void writeChild(int index, PathTree child) {
+        code.writeVarint(index);
+        writeUpdate(child);
+    }
+
+    private ByteWriter writeOpcode(Opcode opcode) {
+        return code.writeByte(opcode.ordinal());
+    }
+
+    private int getNameIndex(Value name) {
+        int nextIndex = indexByName.size();
+        return indexByName.computeIfAbsent(name, _ -> nextIndex);
+    }
+}

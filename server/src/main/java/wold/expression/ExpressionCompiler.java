@@ -1,0 +1,142 @@
+package wold.expression;
+
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+import wold.expression.WriteAction.Kind;
+import wold.item.Items;
+import wold.item.KeySchema;
+import wold.item.ValidationException;
+import wold.item.Value;
+
+/**
+ * Validates requests and compiles them into programs. Caches templates, least recently used first out, so a repeated
+ * expression costs one lookup and a copy. One thread uses an instance. Invalid input throws {@link
+ * ValidationException}.
+ */
+public final class ExpressionCompiler {
+    private static final int MAX_SUBSTITUTION_BYTES = 2 * 1024 * 1024;
+
+    /** The weight of a template is the length of its source plus a constant. It retains up to 100 bytes per unit. */
+    static final int MAX_CACHE_WEIGHT = 256 * 1024;
+
+    private static final int ENTRY_WEIGHT = 32;
+    private static final byte[] NO_ATTRIBUTES = {};
+
+    private final LinkedHashMap<Template.Source, Template> templates = new LinkedHashMap<>(64, 0.75f, true);
+    private int cacheWeight;
+
+    /** Returns the input of {@link WritePrograms}. Actions with equal parameters have equal programs. */
+    public byte[] compileWrite(KeySchema schema, WriteAction action) {
+        checkAction(action);
+        Template template = getTemplate(createSource(action), action.names, action.values);
+        Value[] values = template.bindValues(action.values);
+        Value keyAttribute = findKeyAttribute(schema, template);
+        if (keyAttribute != null) {
+            throw ValidationException.createForParameter(
+                    "Cannot update attribute " + keyAttribute.getString() + ". This attribute is part of the key");
+        }
+        boolean storesAttributes = action.kind == Kind.PUT || action.kind == Kind.UPDATE;
+        return template.createProgram(
+                WritePrograms.encodeFlags(action), values, storesAttributes ? action.attributes : NO_ATTRIBUTES);
+    }
+
+    /** Returns the part of the old or new {@code item} that the action's ReturnValues selects, which may be empty. */
+    public byte[] projectReturnValues(WriteAction action, byte[] item) {
+        if (action.returnValues != ReturnValues.UPDATED_OLD && action.returnValues != ReturnValues.UPDATED_NEW) {
+            return item;
+        }
+        PathTree targets =
+                getTemplate(createSource(action), action.names, action.values).getPaths();
+        return (targets == null ? new PathTree() : targets)
+                .projectItem(item, action.returnValues == ReturnValues.UPDATED_OLD);
+    }
+
+    public ReadPlan compileRead(KeySchema schema, ReadExpressions read) {
+        Template.Source source = new Template.Source(
+                ExpressionKind.FILTER,
+                read.filter(),
+                null,
+                read.keyCondition(),
+                read.projection(),
+                wrapNames(read.names()));
+        Template template = getTemplate(source, read.names(), read.values());
+        Value[] values = template.bindValues(read.values());
+        Value keyAttribute = findKeyAttribute(schema, template);
+        if (keyAttribute != null) {
+            throw new ValidationException("Filter Expression can only contain non-primary key attributes: "
+                    + "Primary key attribute: " + keyAttribute.getString());
+        }
+        KeyCondition keyCondition = template.getKeyCondition();
+        return new ReadPlan(
+                keyCondition == null ? null : keyCondition.createRange(schema, values),
+                read.filter() == null ? null : template.createProgram(0, values, NO_ATTRIBUTES),
+                template.getPaths());
+    }
+
+    int getCacheWeight() {
+        return cacheWeight;
+    }
+
+    private static void checkAction(WriteAction action) {
+        if (action.kind == Kind.PUT && Items.exceedsSizeLimit(action.attributes)) {
+            throw new ValidationException("Item size has exceeded the maximum allowed size");
+        }
+        if (action.kind == Kind.CONDITION_CHECK && action.condition == null) {
+            throw new ValidationException("A ConditionCheck requires a ConditionExpression");
+        }
+        if (action.kind != Kind.UPDATE && action.update != null) {
+            throw new ValidationException("UpdateExpression can only be specified in an update");
+        }
+        if (action.kind != Kind.UPDATE
+                && action.returnValues != ReturnValues.NONE
+                && action.returnValues != ReturnValues.ALL_OLD) {
+            throw new ValidationException("ReturnValues can only be ALL_OLD or NONE");
+        }
+    }
+
+    private static Template.Source createSource(WriteAction action) {
+        return new Template.Source(
+                ExpressionKind.CONDITION, action.condition, action.update, null, null, wrapNames(action.names));
+    }
+
+    private static @Nullable Value wrapNames(byte @Nullable [] names) {
+        return names == null ? null : Value.wrap(names);
+    }
+
+    private static @Nullable Value findKeyAttribute(KeySchema schema, Template template) {
+        for (Value name : template.getNonKeyAttributes()) {
+            if (schema.isKeyAttribute(name)) {
+                return name;
+            }
+        }
+        return null;
+    }
+
+    private Template getTemplate(Template.Source source, byte @Nullable [] names, byte @Nullable [] values) {
+        Placeholders.checkMap(Placeholders.NAMES_PARAMETER, names, source.hasExpression());
+        Placeholders.checkMap(Placeholders.VALUES_PARAMETER, values, source.hasExpression());
+        checkSubstitutionSize(names, values);
+        Template template = templates.get(source);
+        if (template == null) {
+            template = new Template(source);
+            templates.put(source, template);
+            cacheWeight += ENTRY_WEIGHT + source.getLength();
+            while (cacheWeight > MAX_CACHE_WEIGHT) {
+                cacheWeight -=
+                        ENTRY_WEIGHT + templates.pollFirstEntry().getKey().getLength();
+            }
+        }
+        return template;
+    }
+
+    private static void checkSubstitutionSize(byte @Nullable [] names, byte @Nullable [] values) {
+        int encodedLength = (names == null ? 0 : names.length) + (values == null ? 0 : values.length);
+        if (encodedLength > MAX_SUBSTITUTION_BYTES / Items.MAX_SIZE_RATIO) {
+            int size = (names == null ? 0 : Items.getSize(names)) + (values == null ? 0 : Items.getSize(values));
+            if (size > MAX_SUBSTITUTION_BYTES) {
+                throw new ValidationException("ExpressionAttributeNames and ExpressionAttributeValues have exceeded "
+                        + "the maximum allowed size of " + MAX_SUBSTITUTION_BYTES + " bytes; size: " + size);
+            }
+        }
+    }
+}

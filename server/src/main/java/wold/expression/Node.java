@@ -1,0 +1,36 @@
+package wold.expression;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import wold.item.Value;
+
+/** A syntax tree with its name placeholders resolved. */
+sealed interface Node {
+    /** A value placeholder, numbered in order of first use. */
+    record Constant(int valueIndex) implements Node {}
+
+    /** An operator, function or update action. */
+    record Call(Opcode opcode, List<Node> arguments) implements Node {}
+
+    /** A document path. Its first step is a {@link Member}. */
+    record Path(List<Step> steps) implements Node {
+        Value getAttributeName() {
+            return ((Member) steps.getFirst()).name();
+        }
+
+        String formatSteps() {
+            return steps.stream()
+                    .map(step -> switch (step) {
+                        case Member(Value name) -> name.getString();
+                        case Element(int index) -> "[" + index + "]";
+                    })
+                    .collect(Collectors.joining(", ", "[", "]"));
+        }
+    }
+
+    sealed interface Step {}
+
+    record Member(Value name) implements Step {}
+
+    record Element(int index) implements Step {}
+}

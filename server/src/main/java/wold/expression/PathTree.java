@@ -1,0 +1,117 @@
+package wold.expression;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import wold.expression.Node.Call;
+import wold.expression.Node.Path;
+import wold.item.ItemWriter;
+import wold.item.ValidationException;
+import wold.item.Value;
+import wold.item.ValueType;
+
+/**
+ * The paths of a projection, or the targets of an update, as a trie in the order of the encoding. One pass over an item
+ * therefore serves all of them.
+ */
+final class PathTree {
+    private final NavigableMap<Value, PathTree> members = new TreeMap<>(Value::comparePayload);
+    private final NavigableMap<Integer, PathTree> elements = new TreeMap<>();
+
+    /** The first path through this node. */
+    private @Nullable Path firstPath;
+
+    private boolean leaf;
+    private @Nullable Call action;
+
+    NavigableMap<Value, PathTree> getMembers() {
+        return members;
+    }
+
+    NavigableMap<Integer, PathTree> getElements() {
+        return elements;
+    }
+
+    /** Returns the action of a leaf of an update. */
+    @Nullable
+    Call getAction() {
+        return action;
+    }
+
+    void addPath(ExpressionKind kind, Path path, @Nullable Call pathAction) {
+        PathTree node = this;
+        for (Node.Step step : path.steps()) {
+            if (node.firstPath == null) {
+                node.firstPath = path;
+            } else if (node.leaf) {
+                throw createError(kind, "overlap", node.firstPath, path);
+            } else if ((step instanceof Node.Member) != node.elements.isEmpty()) {
+                throw createError(kind, "conflict", node.firstPath, path);
+            }
+            node = switch (step) {
+                case Node.Member(Value name) -> node.members.computeIfAbsent(name, _ -> new PathTree());
+                case Node.Element(int index) -> node.elements.computeIfAbsent(index, _ -> new PathTree());
+            };
+        }
+        if (node.firstPath != null) {
+            throw createError(kind, "overlap", node.firstPath, path);
+        }
+        node.firstPath = path;
+        node.leaf = true;
+        node.action = pathAction;
+    }
+
+    /** Returns the parts of {@code item} at these paths, without the targets of REMOVE unless {@code withRemoved}. */
+    byte[] projectItem(byte[] item, boolean withRemoved) {
+        ItemWriter writer = new ItemWriter(Math.min(item.length, 1024));
+        writeChildren(Value.wrap(item), withRemoved, writer.beginContainer(ValueType.M));
+        return writer.endSortedContainer().toByteArray();
+    }
+
+    private void writeChildren(Value container, boolean withRemoved, ItemWriter writer) {
+        Value child = container.getFirstChild();
+        for (Map.Entry<Value, PathTree> member : members.entrySet()) {
+            while (child != null && child.comparePayload(member.getKey()) < 0) {
+                child = container.getNextChild(child.getMemberValue());
+            }
+            if (child != null && child.equals(member.getKey())) {
+                member.getValue().writeEntry(child, child.getMemberValue(), withRemoved, writer);
+            }
+        }
+        int childIndex = 0;
+        for (Map.Entry<Integer, PathTree> element : elements.entrySet()) {
+            for (; child != null && childIndex < element.getKey(); childIndex++) {
+                child = container.getNextChild(child);
+            }
+            if (child != null) {
+                element.getValue().writeEntry(null, child, withRemoved, writer);
+            }
+        }
+    }
+
+    /** Writes nothing if no path below this node exists in {@code value}. */
+    private void writeEntry(@Nullable Value name, Value value, boolean withRemoved, ItemWriter writer) {
+        boolean selected = leaf
+                ? withRemoved || action == null || action.opcode() != Opcode.REMOVE
+                : value.getType() == (members.isEmpty() ? ValueType.L : ValueType.M);
+        if (!selected) {
+            return;
+        }
+        int entryOffset = writer.getLength();
+        if (name != null) {
+            writer.writeValue(name);
+        }
+        if (leaf) {
+            writer.writeValue(value);
+        } else {
+            writeChildren(value, withRemoved, writer.beginContainer(value.getType()));
+            writer.endOrDiscardContainer(entryOffset);
+        }
+    }
+
+    private static ValidationException createError(ExpressionKind kind, String relation, Path first, Path second) {
+        return kind.createError("Two document paths " + relation + " with each other; must remove or rewrite one of "
+                + "these paths; path one: " + first.formatSteps() + ", path two: " + second.formatSteps());
+    }
+}

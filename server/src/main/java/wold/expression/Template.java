@@ -1,0 +1,113 @@
+package wold.expression;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wold.item.Value;
+import wold.runtime.ByteWriter;
+
+/** The compiled expressions of a request, independent of its table and values. Immutable. */
+final class Template {
+    /**
+     * Everything that a template depends on.
+     *
+     * @param condition the ConditionExpression of a write, or the FilterExpression of a read
+     */
+    record Source(
+            ExpressionKind conditionKind,
+            @Nullable String condition,
+            @Nullable String update,
+            @Nullable String keyCondition,
+            @Nullable String projection,
+            @Nullable Value names) {
+
+        boolean hasExpression() {
+            return condition != null || update != null || keyCondition != null || projection != null;
+        }
+
+        int getLength() {
+            return getLength(condition)
+                    + getLength(update)
+                    + getLength(keyCondition)
+                    + getLength(projection)
+                    + (names == null ? 0 : names.getEncodedLength());
+        }
+
+        private static int getLength(@Nullable String text) {
+            return text == null ? 0 : text.length();
+        }
+    }
+
+    private final @Nullable KeyCondition keyCondition;
+    private final @Nullable PathTree paths;
+    private final Value[] nonKeyAttributes;
+    private final ValueBinder binder;
+    private final byte[] preamble;
+    private final byte[] code;
+
+    Template(Source source) {
+        Placeholders placeholders = new Placeholders(source.names());
+        CodeGenerator generator = new CodeGenerator();
+        List<Value> attributes = List.of();
+        keyCondition = source.keyCondition() == null
+                ? null
+                : new KeyCondition(
+                        new Parser(ExpressionKind.KEY_CONDITION, source.keyCondition(), placeholders).parseCondition());
+        if (source.condition() != null) {
+            Parser parser = new Parser(source.conditionKind(), source.condition(), placeholders);
+            generator.writeNode(parser.parseCondition());
+            if (keyCondition != null) {
+                attributes = parser.getPaths().stream()
+                        .map(Node.Path::getAttributeName)
+                        .toList();
+            }
+        }
+        if (source.update() != null) {
+            paths = new Parser(ExpressionKind.UPDATE, source.update(), placeholders).parseUpdate();
+            generator.writeUpdate(paths);
+            attributes = List.copyOf(paths.getMembers().keySet());
+        } else {
+            paths = source.projection() == null
+                    ? null
+                    : new Parser(ExpressionKind.PROJECTION, source.projection(), placeholders).parseProjection();
+        }
+        nonKeyAttributes = attributes.toArray(Value[]::new);
+        binder = placeholders.createBinder();
+        preamble = generator.createPreamble(binder.getValueCount());
+        code = generator.getCode();
+    }
+
+    @Nullable
+    KeyCondition getKeyCondition() {
+        return keyCondition;
+    }
+
+    /** Returns the projection of a read, or the targets of an update. */
+    @Nullable
+    PathTree getPaths() {
+        return paths;
+    }
+
+    /** Returns the attributes that must not be keys: the targets of an update, or those in the filter of a query. */
+    Value[] getNonKeyAttributes() {
+        return nonKeyAttributes;
+    }
+
+    Value[] bindValues(byte @Nullable [] valueMap) {
+        return binder.bindValues(valueMap);
+    }
+
+    /** Returns a program in the format that {@link ProgramReader} describes. */
+    byte[] createProgram(int flags, Value[] values, byte[] attributes) {
+        int length = 1 + preamble.length + attributes.length + code.length;
+        for (Value value : values) {
+            length += value.getEncodedLength();
+        }
+        ByteWriter program = new ByteWriter(length).writeByte(flags).writeRaw(preamble, 0, preamble.length);
+        for (Value value : values) {
+            program.writeRaw(value.getArray(), value.getOffset(), value.getEncodedLength());
+        }
+        return program.writeRaw(attributes, 0, attributes.length)
+                .writeRaw(code, 0, code.length)
+                .getArray();
+    }
+}

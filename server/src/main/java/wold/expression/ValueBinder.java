@@ -1,0 +1,74 @@
+package wold.expression;
+
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import wold.item.ValidationException;
+import wold.item.Value;
+
+/** Matches the ExpressionAttributeValues of a request with the placeholders of a template, in one pass. */
+final class ValueBinder {
+    private static final Value[] NO_VALUES = {};
+
+    /** A value placeholder, and the expression that uses it first. */
+    record Slot(Value placeholder, int valueIndex, ExpressionKind kind) {}
+
+    private final Slot[] sortedSlots;
+    private final ValueCheck[] checks;
+
+    ValueBinder(Collection<Slot> sortedSlots, Collection<ValueCheck> checks) {
+        this.sortedSlots = sortedSlots.toArray(Slot[]::new);
+        this.checks = checks.toArray(ValueCheck[]::new);
+    }
+
+    int getValueCount() {
+        return sortedSlots.length;
+    }
+
+    /** Returns the values by value index. */
+    Value[] bindValues(byte @Nullable [] valueMap) {
+        if (valueMap == null) {
+            if (sortedSlots.length > 0) {
+                throw createUndefinedError(sortedSlots[0]);
+            }
+            return NO_VALUES;
+        }
+        Value[] values = new Value[sortedSlots.length];
+        int position = Value.wrap(valueMap).getPayloadOffset();
+        for (Slot slot : sortedSlots) {
+            if (position == valueMap.length || !slot.placeholder().equals(Value.wrap(valueMap, position))) {
+                throw createMismatchError(Value.wrap(valueMap));
+            }
+            Value value = Value.wrap(valueMap, position + slot.placeholder().getEncodedLength());
+            values[slot.valueIndex()] = value;
+            position = value.getEnd();
+        }
+        if (position != valueMap.length) {
+            throw createMismatchError(Value.wrap(valueMap));
+        }
+        for (ValueCheck check : checks) {
+            check.checkValues(values);
+        }
+        return values;
+    }
+
+    private ValidationException createMismatchError(Value map) {
+        Set<String> unused = new LinkedHashSet<>();
+        for (Value key = map.getFirstChild(); key != null; key = map.getNextChild(key.getMemberValue())) {
+            unused.add(key.getString());
+        }
+        for (Slot slot : sortedSlots) {
+            if (!unused.remove(slot.placeholder().getString())) {
+                return createUndefinedError(slot);
+            }
+        }
+        return Placeholders.createUnusedError(Placeholders.VALUES_PARAMETER, ':', unused);
+    }
+
+    private static ValidationException createUndefinedError(Slot slot) {
+        return slot.kind()
+                .createError("An expression attribute value used in expression is not defined; attribute value: "
+                        + slot.placeholder().getString());
+    }
+}
