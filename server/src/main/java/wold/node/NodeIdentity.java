@@ -3,6 +3,7 @@ package wold.node;
 import java.util.List;
 import wold.placement.AccessKey;
 import wold.placement.ClusterMap;
+import wold.placement.Seed;
 import wold.routing.Member;
 import wold.routing.Topology;
 
@@ -16,12 +17,7 @@ import wold.routing.Topology;
  * @param initialKey the access key that the cluster was created with
  */
 public record NodeIdentity(
-        Member self,
-        List<Member> founders,
-        List<Member> seeds,
-        int shardCount,
-        int replicaCount,
-        AccessKey initialKey) {
+        Member self, List<Member> founders, List<Seed> seeds, int shardCount, int replicaCount, AccessKey initialKey) {
     public static final int DEFAULT_SHARD_COUNT = 1024;
     public static final int DEFAULT_REPLICA_COUNT = 3;
 

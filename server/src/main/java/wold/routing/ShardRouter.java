@@ -58,7 +58,7 @@ public final class ShardRouter implements Router {
         }
         for (int shard = 0; shard < hintByShard.length; shard++) {
             int[] candidates = topology.getCandidates(shard);
-            if (findIndex(candidates, hintByShard[shard]) < 0) {
+            if (topology.getCandidateRank(shard, hintByShard[shard]) == candidates.length) {
                 hintByShard[shard] = candidates[0];
             }
             siteReplicaByShard[shard] = NO_NODE;
@@ -111,8 +111,12 @@ public final class ShardRouter implements Router {
 
     @Override
     public boolean isLeaderless(int shard) {
-        if (getLocalLeaderId(shard) != NO_NODE) {
-            return false;
+        int leaderId = localReplicas.getLeaderId(shard);
+        if (leaderId != NO_NODE) {
+            return peers.isSuspected(leaderId);
+        }
+        if (localReplicas.hasReplica(shard)) {
+            return true;
         }
         long untilNanos = leaderlessUntilNanosByShard[shard];
         return peers.isSuspected(hintByShard[shard]) || (untilNanos != 0 && clock.getNanos() < untilNanos);
@@ -161,7 +165,7 @@ public final class ShardRouter implements Router {
             return;
         }
         refuteLocalLeader(shard, nodeId);
-        int nextId = findUnsuspected(shard, findIndex(topology.getCandidates(shard), nodeId) + 1);
+        int nextId = findUnsuspected(shard, topology.getCandidateRank(shard, nodeId) + 1);
         if (nextId != NO_NODE) {
             hintByShard[shard] = nextId;
         }
@@ -191,14 +195,5 @@ public final class ShardRouter implements Router {
             }
         }
         return NO_NODE;
-    }
-
-    private static int findIndex(int[] nodeIds, int nodeId) {
-        for (int index = 0; index < nodeIds.length; index++) {
-            if (nodeIds[index] == nodeId) {
-                return index;
-            }
-        }
-        return -1;
     }
 }

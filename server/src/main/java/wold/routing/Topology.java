@@ -126,6 +126,12 @@ public final class Topology {
         return nodeById.get(nodeId);
     }
 
+    /** Returns whether {@code member} is listed with exactly these addresses, in any state. */
+    public boolean hasMember(Member member) {
+        NodeEntry node = nodeById.get(member.id());
+        return node != null && node.member().equals(member);
+    }
+
     public boolean hasState(int nodeId, NodeEntry.State state) {
         NodeEntry node = nodeById.get(nodeId);
         return node != null && node.state() == state;
@@ -162,6 +168,16 @@ public final class Topology {
     /** Returns the desired voters of {@code shard} and the sources of its moves, in order of preference as leader. */
     public int[] getCandidates(int shard) {
         return candidatesByShard[shard];
+    }
+
+    /** Returns the node's index in {@link #getCandidates}, or the length of that array if the node is not in it. */
+    public int getCandidateRank(int shard, int nodeId) {
+        int[] candidates = candidatesByShard[shard];
+        int rank = 0;
+        while (rank < candidates.length && candidates[rank] != nodeId) {
+            rank++;
+        }
+        return rank;
     }
 
     public List<Move> getMoves() {

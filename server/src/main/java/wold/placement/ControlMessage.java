@@ -1,0 +1,110 @@
+package wold.placement;
+
+import java.util.List;
+import wold.routing.Member;
+import wold.routing.Move;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.DecodingException;
+
+/** A message of the control plane. All are idempotent, and their senders repeat them for as long as they matter. */
+sealed interface ControlMessage {
+    int MAP_VERSION = 80;
+    int MAP = 81;
+    int JOIN = 82;
+    int JOIN_REFUSAL = 83;
+    int HEARTBEAT = 84;
+    int FINISHED_MOVES = 85;
+
+    int getType();
+
+    void writeTo(ByteWriter writer);
+
+    static ControlMessage readFrom(int type, ByteReader reader) {
+        return switch (type) {
+            case MAP_VERSION -> new MapVersion(reader.readVarlong());
+            case MAP -> new EncodedMap(reader.readVarlong(), reader.readBytes());
+            case JOIN -> new Join(ClusterMapCodec.readMember(reader));
+            case JOIN_REFUSAL -> new JoinRefusal(ClusterMapCodec.readString(reader));
+            case HEARTBEAT -> new Heartbeat(ClusterMapCodec.readList(reader, ByteReader::readVarlong));
+            case FINISHED_MOVES -> new FinishedMoves(ClusterMapCodec.readList(reader, ClusterMapCodec::readMove));
+            default -> throw new DecodingException("unknown control message type=" + type);
+        };
+    }
+
+    /** The sender's version. A receiver with a newer map sends it; one with an older map sends its own version. */
+    record MapVersion(long version) implements ControlMessage {
+        @Override
+        public int getType() {
+            return MAP_VERSION;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(version);
+        }
+    }
+
+    record EncodedMap(long version, byte[] bytes) implements ControlMessage {
+        @Override
+        public int getType() {
+            return MAP;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(version).writeBytes(bytes);
+        }
+    }
+
+    /** Asks the receiver to add the sender to the map, or to update its addresses. */
+    record Join(Member member) implements ControlMessage {
+        @Override
+        public int getType() {
+            return JOIN;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            ClusterMapCodec.writeMember(writer, member);
+        }
+    }
+
+    record JoinRefusal(String reason) implements ControlMessage {
+        @Override
+        public int getType() {
+            return JOIN_REFUSAL;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            ClusterMapCodec.writeString(writer, reason);
+        }
+    }
+
+    /** The sender is alive. Carries its round trip to each site, in name order; 0 if it is not known. */
+    record Heartbeat(List<Long> roundTripNanosBySite) implements ControlMessage {
+        @Override
+        public int getType() {
+            return HEARTBEAT;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            ClusterMapCodec.writeList(writer, roundTripNanosBySite, ByteWriter::writeVarint);
+        }
+    }
+
+    /** The sender leads these shards, and their committed configurations reflect the moves. */
+    record FinishedMoves(List<Move> moves) implements ControlMessage {
+        @Override
+        public int getType() {
+            return FINISHED_MOVES;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            ClusterMapCodec.writeList(writer, moves, ClusterMapCodec::writeMove);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package wold.placement;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wold.placement.ControlMessage.Join;
+import wold.placement.ControlMessage.JoinRefusal;
+import wold.routing.Member;
+
+/** A node that its map does not list as configured asks seeds to add it; any member can act as a seed. */
+final class JoinProtocol {
+    private static final Logger LOGGER = LoggerFactory.getLogger(JoinProtocol.class);
+
+    private final ControlContext context;
+    private final MetadataClient metadata;
+    private final int[] seedIds;
+    private int seedIndex;
+    private @Nullable String refusal;
+
+    JoinProtocol(ControlContext context, MetadataClient metadata, int[] seedIds) {
+        this.context = context;
+        this.metadata = metadata;
+        this.seedIds = seedIds;
+        context.timers().schedulePeriodic(context.settings().heartbeatIntervalNanos(), this::requestJoin);
+    }
+
+    /** Returns why the last attempt to join was refused, or null. */
+    @Nullable
+    String getRefusal() {
+        return refusal;
+    }
+
+    void handleJoin(Member member) {
+        metadata.updateMap(map -> MembershipChanges.addNode(map, member), status -> {
+            switch (status) {
+                case OK -> context.sendMessage(member.id(), context.cache().getEncodedMap());
+                case UNAVAILABLE -> {}
+                case ALREADY_EXISTS, NOT_FOUND, PROTECTED, LIMIT_EXCEEDED -> refuseJoin(member);
+            }
+        });
+    }
+
+    void handleRefusal(JoinRefusal message) {
+        // The refusal of a node that duplicates an id reaches the id's owner.
+        if (!context.getTopology().hasMember(context.self())
+                && !message.reason().equals(refusal)) {
+            refusal = message.reason();
+            LOGGER.error("cannot join the cluster: {}", refusal);
+        }
+    }
+
+    private void refuseJoin(Member member) {
+        String reason = Objects.requireNonNullElse(
+                MembershipChanges.findJoinConflict(context.getTopology(), member), "the cluster map is full");
+        LOGGER.warn("refused to add the node at address={}: {}", member.peerAddress(), reason);
+        context.sendMessage(member.id(), new JoinRefusal(reason));
+    }
+
+    private void requestJoin() {
+        if (context.getTopology().hasMember(context.self())) {
+            refusal = null;
+            return;
+        }
+        context.sendMessage(seedIds[seedIndex], new Join(context.self()));
+        seedIndex = (seedIndex + 1) % seedIds.length;
+    }
+}

@@ -1,0 +1,63 @@
+package wold.placement;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongBiFunction;
+
+/**
+ * Orders the sites by the round trip of their quorum. That is the round trip to the nearest other site, so the two
+ * nearest sites always tie: they come first, in name order, and the only choice is which site comes last.
+ */
+final class LeaderSiteSelector {
+    private static final long TIE_NANOS = MILLISECONDS.toNanos(3);
+    private static final long MIN_GAIN_NANOS = MILLISECONDS.toNanos(5);
+    private static final int MIN_GAIN_PERCENT = 15;
+
+    private final long delayNanos;
+    private List<String> proposal = List.of();
+    private long proposalSinceNanos;
+
+    LeaderSiteSelector(long delayNanos) {
+        this.delayNanos = delayNanos;
+    }
+
+    /**
+     * Returns {@code current} unless another order has been clearly better for the whole delay.
+     *
+     * @param roundTripNanos between two sites; 0 if it is not known, as when one of them is down
+     */
+    List<String> selectOrder(List<String> current, ToLongBiFunction<String, String> roundTripNanos, long nowNanos) {
+        List<String> best = findBestOrder(current, roundTripNanos);
+        if (!best.equals(proposal)) {
+            proposal = best;
+            proposalSinceNanos = nowNanos;
+        }
+        return nowNanos - proposalSinceNanos >= delayNanos ? best : current;
+    }
+
+    private static List<String> findBestOrder(List<String> current, ToLongBiFunction<String, String> roundTripNanos) {
+        List<String> best = current;
+        long bestNanos = Long.MAX_VALUE;
+        // The last site is tried in descending name order, so a tie puts the first names in front.
+        List<String> sites = current.stream().sorted().toList();
+        for (String lastSite : sites.reversed()) {
+            List<String> order = new ArrayList<>(sites);
+            order.remove(lastSite);
+            order.add(lastSite);
+            long nanos = roundTripNanos.applyAsLong(order.get(0), order.get(1));
+            if (nanos == 0) {
+                return current;
+            }
+            if (nanos < bestNanos - TIE_NANOS) {
+                best = order;
+                bestNanos = nanos;
+            }
+        }
+        long currentNanos = roundTripNanos.applyAsLong(current.get(0), current.get(1));
+        return currentNanos - bestNanos > Math.max(MIN_GAIN_NANOS, currentNanos * MIN_GAIN_PERCENT / 100)
+                ? best
+                : current;
+    }
+}

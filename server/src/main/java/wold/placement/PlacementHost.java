@@ -1,0 +1,160 @@
+package wold.placement;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import wold.expression.ExpressionCompiler;
+import wold.raft.ReplicaStatus;
+import wold.routing.Member;
+import wold.routing.NodeEntry;
+import wold.routing.ShardRouter;
+import wold.runtime.ByteReader;
+import wold.runtime.LoopContext;
+import wold.runtime.MessageHandler;
+import wold.runtime.Outbox;
+import wold.runtime.PeerStatus;
+import wold.transaction.Database;
+
+/**
+ * The control plane of one loop. Every loop has a catalog, reports its finished moves and expires items. The control
+ * loop, which would own the metadata group, also gossips, joins, sends heartbeats, and runs the controller while it
+ * leads that group.
+ */
+public final class PlacementHost implements MessageHandler, Membership {
+    public static final int FIRST_MESSAGE_TYPE = 80;
+
+    /**
+     * The other components of the loop.
+     *
+     * @param getLeaderStatus returns null unless this loop has the serving leader of the shard
+     */
+    public record Collaborators(
+            Outbox outbox,
+            PeerStatus peers,
+            ShardRouter router,
+            Database database,
+            IntFunction<@Nullable ReplicaStatus> getLeaderStatus) {}
+
+    private final ControlContext context;
+    private final Collaborators collaborators;
+    private final MetadataClient metadata;
+    private final TableDropper dropper;
+    private final Catalog catalog;
+    private final ItemExpiry expiry;
+    private @Nullable MapGossip gossip;
+    private @Nullable JoinProtocol join;
+    private @Nullable Controller controller;
+    private long appliedVersion = -1;
+
+    public PlacementHost(
+            Member self,
+            List<Seed> seeds,
+            LoopContext loop,
+            MapCache cache,
+            Collaborators collaborators,
+            PlacementSettings settings) {
+        this.collaborators = collaborators;
+        context = new ControlContext(self, loop, collaborators.outbox(), cache, new TimerQueue(loop), settings);
+        Database database = collaborators.database();
+        ExpressionCompiler compiler = new ExpressionCompiler();
+        metadata = new MetadataClient(context, database, compiler);
+        dropper = new TableDropper(context, database, metadata);
+        catalog = new MapCatalog(cache, metadata, dropper);
+        expiry = new ItemExpiry(
+                context,
+                database,
+                compiler,
+                shard -> collaborators.getLeaderStatus().apply(shard) != null);
+        Reporter reporter =
+                new Reporter(context, collaborators.peers(), collaborators.router(), collaborators.getLeaderStatus());
+        if (context.getTopology().getShardCount() % loop.loopCount() == loop.loopIndex()) {
+            int[] seedIds = IntStream.concat(
+                            seeds.stream().mapToInt(Seed::nodeId),
+                            cache.getFoundingMap().topology().getNodes().stream()
+                                    .mapToInt(NodeEntry::getId))
+                    .filter(id -> id != self.id())
+                    .distinct()
+                    .toArray();
+            gossip = new MapGossip(context, seedIds);
+            join = new JoinProtocol(context, metadata, seedIds);
+            reporter.startHeartbeats();
+            context.timers().schedulePeriodic(settings.controlIntervalNanos(), this::runController);
+        }
+    }
+
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    public long getExpiredItemCount() {
+        return expiry.getDeletedCount();
+    }
+
+    /** Returns why the cluster refuses this node, or null. Only the control loop knows. */
+    public @Nullable String getJoinRefusal() {
+        return join == null ? null : join.getRefusal();
+    }
+
+    @Override
+    public ClusterMap getMap() {
+        return context.getMap();
+    }
+
+    @Override
+    public void removeNode(String name, Consumer<Catalog.Status> callback) {
+        metadata.updateMap(map -> MembershipChanges.drainNode(map, name), callback);
+    }
+
+    public void tick() {
+        ClusterMap map = context.getMap();
+        if (map.version() != appliedVersion) {
+            appliedVersion = map.version();
+            collaborators.router().setTopology(map.topology());
+            if (gossip != null) {
+                gossip.handleMapChange(map);
+            }
+        }
+        collaborators.router().tick();
+        context.timers().runDueTasks();
+        expiry.tick();
+    }
+
+    @Override
+    public void handleMessage(int senderId, int address, int type, ByteReader body) {
+        if (gossip == null
+                || join == null
+                || body.readLong() != context.getMap().clusterId()) {
+            return;
+        }
+        switch (ControlMessage.readFrom(type, body)) {
+            case ControlMessage.MapVersion version -> gossip.handleVersion(senderId, version);
+            case ControlMessage.EncodedMap map -> gossip.handleMap(map);
+            case ControlMessage.Join request -> join.handleJoin(request.member());
+            case ControlMessage.JoinRefusal refusal -> join.handleRefusal(refusal);
+            case ControlMessage.Heartbeat heartbeat -> {
+                if (controller != null) {
+                    controller.handleHeartbeat(senderId, heartbeat);
+                }
+            }
+            case ControlMessage.FinishedMoves report -> {
+                if (controller != null) {
+                    controller.handleFinishedMoves(report);
+                }
+            }
+        }
+    }
+
+    private void runController() {
+        ReplicaStatus status =
+                collaborators.getLeaderStatus().apply(context.getTopology().getShardCount());
+        if (status == null) {
+            controller = null;
+        } else if (controller == null || controller.getTerm() != status.term()) {
+            controller = new Controller(context, metadata, dropper, status.term());
+        } else {
+            controller.runStep();
+        }
+    }
+}

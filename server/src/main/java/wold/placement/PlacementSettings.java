@@ -1,0 +1,58 @@
+package wold.placement;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * Intervals and limits of the control plane.
+ *
+ * @param gossipIntervalNanos the interval at which a node compares its map version with one neighbor
+ * @param heartbeatIntervalNanos the interval of a node's heartbeat to the metadata group; longer in large clusters
+ * @param controlIntervalNanos the interval of the controller's steps and of reports of finished moves
+ * @param updateTimeoutNanos for how long a change of the map, or the deletion of a table, is retried
+ * @param replacementDelayNanos the silence after which a node's replicas move to other nodes of its site
+ * @param leaderSiteDelayNanos for how long another site order must be better before leaders move
+ * @param maxMovesPerNode the unfinished moves toward one node
+ * @param expiryRowsPerSecond per loop, the unexpired rows that item expiry may scan
+ * @param expiryPassIntervalNanos the shortest interval between the starts of two expiry scans of a shard
+ */
+public record PlacementSettings(
+        long gossipIntervalNanos,
+        long heartbeatIntervalNanos,
+        long controlIntervalNanos,
+        long updateTimeoutNanos,
+        long replacementDelayNanos,
+        long leaderSiteDelayNanos,
+        int maxMovesPerNode,
+        int expiryRowsPerSecond,
+        long expiryPassIntervalNanos) {
+
+    public static final PlacementSettings DEFAULT = new PlacementSettings(
+            MILLISECONDS.toNanos(200),
+            MILLISECONDS.toNanos(500),
+            MILLISECONDS.toNanos(200),
+            SECONDS.toNanos(5),
+            SECONDS.toNanos(30),
+            SECONDS.toNanos(5),
+            64,
+            5_000,
+            SECONDS.toNanos(10));
+
+    /** Bounds the heartbeats of the whole cluster to 1,000 per second at each replica of the metadata group. */
+    long getHeartbeatIntervalNanos(int nodeCount) {
+        return Math.max(heartbeatIntervalNanos, MILLISECONDS.toNanos(nodeCount));
+    }
+
+    public PlacementSettings withReplacementDelayNanos(long newReplacementDelayNanos) {
+        return new PlacementSettings(
+                gossipIntervalNanos,
+                heartbeatIntervalNanos,
+                controlIntervalNanos,
+                updateTimeoutNanos,
+                newReplacementDelayNanos,
+                leaderSiteDelayNanos,
+                maxMovesPerNode,
+                expiryRowsPerSecond,
+                expiryPassIntervalNanos);
+    }
+}

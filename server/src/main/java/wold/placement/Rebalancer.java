@@ -1,0 +1,143 @@
+package wold.placement;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.IntHashSet;
+import wold.routing.Move;
+import wold.routing.NodeEntry.State;
+import wold.routing.Topology;
+
+/**
+ * Starts the moves that empty the nodes that are not ACTIVE and give the others equal shares of each slot. It moves
+ * only a node's excess, from one end of its range, so ranges stay contiguous and nodes keep few replica peers.
+ */
+final class Rebalancer {
+    /** Bounds the size of the map. */
+    private static final int MAX_MOVES = 4096;
+
+    private record Reassignment(int shard, int slot, int targetId, boolean isRepair) {}
+
+    private final Topology topology;
+
+    /** The assignment once all reassignments are done. */
+    private final int[][] plannedReplicas;
+
+    private final List<Reassignment> reassignments = new ArrayList<>();
+
+    private Rebalancer(Topology topology) {
+        this.topology = topology;
+        this.plannedReplicas = topology.copyReplicas();
+    }
+
+    /**
+     * Returns {@code topology} itself if no move can start.
+     *
+     * @param isLive whether a node can be the target of a new move
+     * @param mapVersion the version of the map that will hold the result
+     */
+    static Topology startMoves(Topology topology, IntPredicate isLive, int maxMovesPerNode, long mapVersion) {
+        Rebalancer rebalancer = new Rebalancer(topology);
+        for (int slot = 0; slot < topology.getSlotCount(); slot++) {
+            rebalancer.planSlot(slot);
+        }
+        return rebalancer.startReassignments(isLive, maxMovesPerNode, mapVersion);
+    }
+
+    private void planSlot(int slot) {
+        int[] nodeIds = topology.getActiveNodeIds(topology.getSlotSite(slot));
+        Int2IntCounterMap excessByNodeId = computeExcess(slot, nodeIds);
+        int[] receiverIds =
+                Arrays.stream(nodeIds).filter(id -> excessByNodeId.get(id) < 0).toArray();
+        int groupCount = plannedReplicas.length;
+        for (int index = 0; index < groupCount; index++) {
+            // A site's two slots give up opposite ends, because a receiver cannot hold both replicas of a shard.
+            int shard = slot < Topology.SITE_COUNT ? groupCount - 1 - index : index;
+            int ownerId = plannedReplicas[shard][slot];
+            if (excessByNodeId.get(ownerId) <= 0) {
+                continue;
+            }
+            boolean isRepair = !topology.hasState(ownerId, State.ACTIVE);
+            IntPredicate isEligible = id -> canHold(shard, slot, id);
+            int targetId = Arrays.stream(receiverIds)
+                    .filter(id -> excessByNodeId.get(id) < 0 && isEligible.test(id))
+                    .findFirst()
+                    .orElse(ownerId);
+            if (targetId == ownerId && isRepair) {
+                targetId = Arrays.stream(nodeIds)
+                        .filter(isEligible)
+                        .boxed()
+                        .min(Comparator.comparingInt(excessByNodeId::get))
+                        .orElse(ownerId);
+            }
+            if (targetId != ownerId) {
+                excessByNodeId.decrementAndGet(ownerId);
+                excessByNodeId.incrementAndGet(targetId);
+                plannedReplicas[shard][slot] = targetId;
+                reassignments.add(new Reassignment(shard, slot, targetId, isRepair));
+            }
+        }
+    }
+
+    /** Returns each node's replicas above its share. The fullest nodes get the larger shares, which saves moves. */
+    private Int2IntCounterMap computeExcess(int slot, int[] nodeIds) {
+        Int2IntCounterMap excessByNodeId = new Int2IntCounterMap(0);
+        for (int[] replicas : plannedReplicas) {
+            excessByNodeId.incrementAndGet(replicas[slot]);
+        }
+        List<Integer> fullestFirst = Arrays.stream(nodeIds)
+                .boxed()
+                .sorted(Comparator.comparingInt(id -> -excessByNodeId.get(id)))
+                .toList();
+        for (int rank = 0; rank < nodeIds.length; rank++) {
+            int remainder = rank < plannedReplicas.length % nodeIds.length ? 1 : 0;
+            excessByNodeId.addAndGet(fullestFirst.get(rank), -(plannedReplicas.length / nodeIds.length + remainder));
+        }
+        return excessByNodeId;
+    }
+
+    /** The site's other slot must not hold the node, whether or not its own reassignment starts in this step. */
+    private boolean canHold(int shard, int slot, int nodeId) {
+        int[] current = topology.getReplicas(shard);
+        return IntStream.range(0, current.length)
+                .noneMatch(other ->
+                        other != slot && (current[other] == nodeId || plannedReplicas[shard][other] == nodeId));
+    }
+
+    private Topology startReassignments(IntPredicate isLive, int maxMovesPerNode, long mapVersion) {
+        Int2IntCounterMap moveCountByTargetId = new Int2IntCounterMap(0);
+        IntHashSet movingShards = new IntHashSet();
+        for (Move move : topology.getMoves()) {
+            moveCountByTargetId.incrementAndGet(topology.getTargetId(move));
+            movingShards.add(move.shard());
+        }
+        int[][] replicas = topology.copyReplicas();
+        List<Move> moves = new ArrayList<>(topology.getMoves());
+        reassignments.sort(Comparator.comparing(reassignment -> !reassignment.isRepair()));
+        for (Reassignment next : reassignments) {
+            if (isLive.test(next.targetId())
+                    && moveCountByTargetId.get(next.targetId()) < maxMovesPerNode
+                    && (movingShards.contains(next.shard()) ? next.isRepair() : moves.size() < MAX_MOVES)) {
+                if (!movingShards.add(next.shard())) {
+                    retargetMoves(moves, next, mapVersion);
+                }
+                moves.add(new Move(next.shard(), next.slot(), replicas[next.shard()][next.slot()], mapVersion));
+                replicas[next.shard()][next.slot()] = next.targetId();
+                moveCountByTargetId.incrementAndGet(next.targetId());
+            }
+        }
+        return moves.equals(topology.getMoves()) ? topology : topology.withAssignment(replicas, moves);
+    }
+
+    /** Ends a move away from the new target, and invalidates the reports that rest on the slot's old target. */
+    private static void retargetMoves(List<Move> moves, Reassignment next, long mapVersion) {
+        moves.removeIf(move -> move.shard() == next.shard() && move.sourceId() == next.targetId());
+        moves.replaceAll(move -> move.shard() == next.shard() && move.slot() == next.slot()
+                ? new Move(move.shard(), move.slot(), move.sourceId(), mapVersion)
+                : move);
+    }
+}

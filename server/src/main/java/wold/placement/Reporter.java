@@ -1,0 +1,93 @@
+package wold.placement;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import wold.placement.ControlMessage.FinishedMoves;
+import wold.placement.ControlMessage.Heartbeat;
+import wold.raft.ReplicaStatus;
+import wold.routing.Move;
+import wold.routing.NodeEntry;
+import wold.routing.ShardRouter;
+import wold.routing.Topology;
+import wold.runtime.PeerStatus;
+
+/**
+ * Tells the controller what it cannot see itself. Reports go to every replica of the metadata group, so they need no
+ * redirect, and a failure adds no traffic: the reports of a dead node just stop.
+ */
+final class Reporter {
+    private final ControlContext context;
+    private final PeerStatus peers;
+    private final ShardRouter router;
+    private final IntFunction<@Nullable ReplicaStatus> getLeaderStatus;
+
+    /** {@code getLeaderStatus} returns null unless this loop has the serving leader of the shard. */
+    Reporter(
+            ControlContext context,
+            PeerStatus peers,
+            ShardRouter router,
+            IntFunction<@Nullable ReplicaStatus> getLeaderStatus) {
+        this.context = context;
+        this.peers = peers;
+        this.router = router;
+        this.getLeaderStatus = getLeaderStatus;
+        context.timers().schedulePeriodic(context.settings().controlIntervalNanos(), this::reportFinishedMoves);
+    }
+
+    /** Called on one loop of the node. */
+    void startHeartbeats() {
+        context.timers().scheduleWithJitter(context.settings().heartbeatIntervalNanos(), this::sendHeartbeat);
+    }
+
+    private void sendHeartbeat() {
+        Topology topology = context.getTopology();
+        long intervalNanos =
+                context.settings().getHeartbeatIntervalNanos(topology.getNodes().size());
+        context.timers().scheduleOnce(intervalNanos, this::sendHeartbeat);
+        if (topology.hasMember(context.self())
+                && !topology.hasState(context.self().id(), NodeEntry.State.REMOVED)) {
+            sendToController(new Heartbeat(topology.getSites().stream()
+                    .map(site -> measureRoundTripNanos(topology, site))
+                    .toList()));
+        }
+    }
+
+    private long measureRoundTripNanos(Topology topology, String site) {
+        return Arrays.stream(router.getProbeIds())
+                .filter(nodeId -> {
+                    NodeEntry node = topology.getNode(nodeId);
+                    return node != null && node.getSite().equals(site) && !peers.isSuspected(nodeId);
+                })
+                .mapToLong(peers::getRoundTripNanos)
+                .filter(nanos -> nanos > 0)
+                .min()
+                .orElse(0);
+    }
+
+    private void reportFinishedMoves() {
+        Topology topology = context.getTopology();
+        List<Move> finished = topology.getMoves().stream()
+                .filter(move -> isFinished(topology, move))
+                .toList();
+        if (!finished.isEmpty()) {
+            sendToController(new FinishedMoves(finished));
+        }
+    }
+
+    private boolean isFinished(Topology topology, Move move) {
+        ReplicaStatus status = getLeaderStatus.apply(move.shard());
+        return status != null
+                && status.isConfigurationCommitted()
+                && status.configuration().isVoter(topology.getTargetId(move))
+                && !status.configuration().isMember(move.sourceId());
+    }
+
+    private void sendToController(ControlMessage message) {
+        Topology topology = context.getTopology();
+        for (int nodeId : topology.getCandidates(topology.getShardCount())) {
+            context.sendMessage(nodeId, message);
+        }
+    }
+}
