@@ -104,7 +104,7 @@ final class ItemExpiry {
         }
         List<Operation> deletes = createDeletes(scan, page.rows());
         // Only fruitless rows are throttled, so a backlog of expired items is deleted as fast as the window allows.
-        long chargedRowCount = PAGE_OVERHEAD_ROWS + page.rows().size() - deletes.size();
+        int chargedRowCount = PAGE_OVERHEAD_ROWS + page.rows().size() - deletes.size();
         nextPageNanos = Math.max(nextPageNanos, context.getNanos())
                 + SECONDS.toNanos(chargedRowCount) / context.settings().expiryRowsPerSecond();
         if (deletes.isEmpty()) {
