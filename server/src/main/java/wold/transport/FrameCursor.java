@@ -7,7 +7,7 @@ import wold.runtime.ByteWriter;
  * Iterates over the messages of a frame, and defines their header: a type byte, a two-byte address and a two-byte body
  * length. The length {@code 0xFFFF} means that the actual length follows in four bytes.
  */
-final class FrameCursor {
+public final class FrameCursor {
     static final int MAX_FRAME_BYTES = 64 << 20;
     static final int HEADER_BYTES = 5;
     static final int MAX_ADDRESS = 0xFFFF;
@@ -19,7 +19,7 @@ final class FrameCursor {
     private int bodyOffset;
     private int bodyLength;
 
-    FrameCursor(byte[] frame) {
+    public FrameCursor(byte[] frame) {
         reader = new ByteReader(frame);
     }
 
@@ -40,7 +40,7 @@ final class FrameCursor {
     }
 
     /** Returns false at the end of the frame. Throws {@code DecodingException} if the next message is truncated. */
-    boolean advanceMessage() {
+    public boolean advanceMessage() {
         if (!reader.hasRemaining()) {
             return false;
         }
@@ -55,15 +55,15 @@ final class FrameCursor {
         return true;
     }
 
-    int getType() {
+    public int getType() {
         return type;
     }
 
-    int getAddress() {
+    public int getAddress() {
         return address;
     }
 
-    ByteReader wrapBody(ByteReader body) {
+    public ByteReader wrapBody(ByteReader body) {
         return body.wrap(reader.getArray(), bodyOffset, bodyLength);
     }
 }
