@@ -35,7 +35,7 @@ final class Rebalancer {
     }
 
     /**
-     * Returns {@code topology} itself if no move can start.
+     * Returns {@code topology} itself if there is nothing to change.
      *
      * @param isLive whether a node can be the target of a new move
      * @param mapVersion the version of the map that will hold the result
@@ -45,7 +45,33 @@ final class Rebalancer {
         for (int slot = 0; slot < topology.getSlotCount(); slot++) {
             rebalancer.planSlot(slot);
         }
-        return rebalancer.startReassignments(isLive, maxMovesPerNode, mapVersion);
+        return rebalancer.reassignments.isEmpty() && topology.getMoves().isEmpty()
+                ? rebalancer.swapSlots()
+                : rebalancer.startReassignments(isLive, maxMovesPerNode, mapVersion);
+    }
+
+    /**
+     * Exchanges a site's two replicas of a shard where that balances the first slot, which leads. No move can do so if
+     * the node that lacks leaders already holds the second replicas, as always in a site of two nodes.
+     */
+    private Topology swapSlots() {
+        boolean swapped = false;
+        for (int slot = 0; slot + Topology.SITE_COUNT < topology.getSlotCount(); slot++) {
+            Int2IntCounterMap excessByNodeId =
+                    computeExcess(slot, topology.getActiveNodeIds(topology.getSlotSite(slot)));
+            for (int[] replicas : plannedReplicas) {
+                int firstId = replicas[slot];
+                int secondId = replicas[slot + Topology.SITE_COUNT];
+                if (excessByNodeId.get(firstId) > 0 && excessByNodeId.get(secondId) < 0) {
+                    excessByNodeId.decrementAndGet(firstId);
+                    excessByNodeId.incrementAndGet(secondId);
+                    replicas[slot] = secondId;
+                    replicas[slot + Topology.SITE_COUNT] = firstId;
+                    swapped = true;
+                }
+            }
+        }
+        return swapped ? topology.withAssignment(plannedReplicas, List.of()) : topology;
     }
 
     private void planSlot(int slot) {

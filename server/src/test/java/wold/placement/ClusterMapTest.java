@@ -1,0 +1,101 @@
+package wold.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static wold.routing.Topologies.createMember;
+import static wold.routing.Topologies.createTopology;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import wold.item.TableDefinition;
+import wold.item.TableDefinition.KeyAttribute;
+import wold.item.TableDefinition.KeyType;
+import wold.placement.Catalog.Status;
+import wold.routing.Member;
+import wold.routing.Move;
+import wold.routing.NodeEntry.State;
+import wold.routing.Topologies;
+import wold.routing.Topology;
+import wold.runtime.DecodingException;
+
+class ClusterMapTest {
+    private static final AccessKey KEY = new AccessKey("key", "secret", true, true);
+
+    private final ClusterMap map = ClusterMap.createFounding(createTopology(2, 8, 3), KEY);
+
+    @Test
+    void decodesWhatItEncoded() {
+        KeyAttribute id = new KeyAttribute("id", KeyType.S);
+        ClusterMap changed = map.withVersion(9)
+                .withTable(new TableDefinition(2, "plain", id, null, 5, false, null, true))
+                .withTable(new TableDefinition(7, "full", id, new KeyAttribute("é", KeyType.B), 6, true, "ttl", false))
+                .withTopology(Topologies.setState(map.topology(), 5, State.DRAINING)
+                        .withMoves(List.of(new Move(0, 1, 5, 8)))
+                        .withLeaderSites(List.of("b", "c", "a")));
+        assertThat(ClusterMapCodec.decode(ClusterMapCodec.encode(changed)))
+                .usingRecursiveComparison()
+                .isEqualTo(changed);
+    }
+
+    @Test
+    void rejectsDamagedEncoding() {
+        byte[] encoded = ClusterMapCodec.encode(map);
+        encoded[encoded.length / 2] ^= 1;
+        assertThatThrownBy(() -> ClusterMapCodec.decode(encoded)).isInstanceOf(DecodingException.class);
+    }
+
+    @Test
+    void threeThousandNodesTakeLessThanQuarterOfOneItem() {
+        byte[] encoded = ClusterMapCodec.encode(ClusterMap.createFounding(createTopology(1000, 1024, 5), KEY));
+        assertThat(encoded.length).isLessThan(100 << 10);
+    }
+
+    @Test
+    void gossipReachesThreeThousandNodesInFewHopsWithFewNeighbors() {
+        Topology topology = createTopology(1000, 1024, 3);
+        Set<Integer> reachedIds = new HashSet<>(Set.of(1));
+        Set<Integer> frontierIds = Set.of(1);
+        for (int hop = 0; hop < 16; hop++) {
+            Set<Integer> nextIds = new HashSet<>();
+            for (int nodeId : frontierIds) {
+                int[] neighborIds = MapGossip.selectNeighbors(
+                        topology, topology.getNode(nodeId).member());
+                assertThat(neighborIds).hasSizeLessThanOrEqualTo(8);
+                for (int neighborId : neighborIds) {
+                    if (reachedIds.add(neighborId)) {
+                        nextIds.add(neighborId);
+                    }
+                }
+            }
+            frontierIds = nextIds;
+        }
+        assertThat(reachedIds).hasSize(3000);
+    }
+
+    @Test
+    void joinUpdatesAddressesButRefusesTakenIdOrNameAndRemovedId() {
+        Member moved = new Member(1, "a0", "a", "127.0.0.1:1", "http://127.0.0.1:2");
+        assertThat(MembershipChanges.addNode(map, moved).map().topology().hasMember(moved))
+                .isTrue();
+        Topology topology = Topologies.setState(map.topology(), 4, State.REMOVED);
+        assertThat(MembershipChanges.findJoinConflict(topology, new Member(1, "a9", "a", "x", "y")))
+                .contains("conflicts with the node that has id=1");
+        assertThat(MembershipChanges.findJoinConflict(topology, new Member(99, "a0", "a", "x", "y")))
+                .contains("conflicts with the node that has id=1");
+        assertThat(MembershipChanges.findJoinConflict(topology, createMember("a", 1)))
+                .contains("was removed");
+        assertThat(MembershipChanges.findJoinConflict(topology, new Member(99, "a1", "a", "x", "y")))
+                .isNull();
+    }
+
+    @Test
+    void drainsAnyNodeButTheLastOfItsSite() {
+        MapChange.Outcome first = MembershipChanges.drainNode(map, "a0");
+        assertThat(first.map().topology().hasState(1, State.DRAINING)).isTrue();
+        assertThat(MembershipChanges.drainNode(first.map(), "a0").status()).isEqualTo(Status.OK);
+        assertThat(MembershipChanges.drainNode(first.map(), "a1").status()).isEqualTo(Status.PROTECTED);
+        assertThat(MembershipChanges.drainNode(map, "a7").status()).isEqualTo(Status.NOT_FOUND);
+    }
+}

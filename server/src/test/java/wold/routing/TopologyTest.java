@@ -1,0 +1,72 @@
+package wold.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static wold.routing.Topologies.createMember;
+import static wold.routing.Topologies.createMembers;
+import static wold.routing.Topologies.createTopology;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TopologyTest {
+    @Test
+    void foundingLayoutIgnoresOrderOfFounders() {
+        Topology reversed = Topology.createFounding(createMembers(4).reversed(), 64, 3);
+        assertThat(reversed.copyReplicas()).isDeepEqualTo(createTopology(4, 64, 3).copyReplicas());
+    }
+
+    @Test
+    void founderHasOneContiguousRangeAndTwoReplicaPeers() {
+        Topology topology = createTopology(8, 1024, 3);
+        int[] shards = IntStream.rangeClosed(0, 1024)
+                .filter(shard -> topology.getReplicas(shard)[0] == 4)
+                .toArray();
+        assertThat(shards).isEqualTo(IntStream.range(129, 257).toArray());
+        assertThat(Arrays.stream(shards).flatMap(shard -> Arrays.stream(topology.getReplicas(shard))))
+                .containsOnly(4, 5, 6);
+    }
+
+    @Test
+    void fiveReplicasAreTwoPlusTwoPlusOneOnDistinctNodes() {
+        Topology topology = createTopology(2, 16, 5);
+        for (int shard = 0; shard <= 16; shard++) {
+            assertThat(topology.getReplicas(shard)).doesNotHaveDuplicates();
+            assertThat(Arrays.stream(topology.getCandidates(shard))
+                            .mapToObj(id -> topology.getNode(id).getSite()))
+                    .containsExactly("a", "a", "b", "b", "c");
+        }
+    }
+
+    @Test
+    void candidatesFollowLeaderSitesWithSourceAfterTarget() {
+        Topology topology = createTopology(2, 4, 3).withLeaderSites(List.of("c", "a", "b"));
+        int[][] replicas = topology.copyReplicas();
+        replicas[0][0] = 4;
+        assertThat(topology.withAssignment(replicas, List.of(new Move(0, 0, 1, 1)))
+                        .getCandidates(0))
+                .containsExactly(3, 4, 1, 2);
+    }
+
+    @Test
+    void rejectsInvalidCreationSettingsByName() {
+        List<Member> members = createMembers(1);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Topology.createFounding(members.subList(0, 2), 8, 3))
+                .withMessageContaining("exactly 3 sites");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Topology.createFounding(members, 8, 5))
+                .withMessageContaining("2 founders in site=a");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Topology.createFounding(members, 65_536, 3))
+                .withMessageContaining("shardCount=65536");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Topology.createFounding(List.of(createMember("a", 0), createMember("a", 0)), 8, 3))
+                .withMessageContaining("repeats");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new Member(1, "a 0", "a", "127.0.0.1:1", "http://127.0.0.1:2"))
+                .withMessageContaining("name='a 0'");
+    }
+}
