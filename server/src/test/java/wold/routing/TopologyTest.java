@@ -15,7 +15,8 @@ class TopologyTest {
     @Test
     void foundingLayoutIgnoresOrderOfFounders() {
         Topology reversed = Topology.createFounding(createMembers(4).reversed(), 64, 3);
-        assertThat(reversed.copyReplicas()).isDeepEqualTo(createTopology(4, 64, 3).copyReplicas());
+        assertThat(reversed.copyReplicas())
+                .isDeepEqualTo(createTopology(4, 64, 3).copyReplicas());
     }
 
     @Test

@@ -1,0 +1,125 @@
+package wold.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import wold.item.TableDefinition;
+import wold.placement.Catalog.Status;
+import wold.routing.Topologies;
+
+class CatalogTest {
+    private static final int SHARD_COUNT = 600;
+
+    private final ControlPlaneCluster cluster = new ControlPlaneCluster(2, SHARD_COUNT);
+    private final Catalog catalog = cluster.getHost(6).getCatalog();
+
+    static TableDefinition createDefinition(String name, boolean deletionProtected, String timeToLiveAttribute) {
+        var partitionKey = new TableDefinition.KeyAttribute("id", TableDefinition.KeyType.S);
+        return new TableDefinition(0, name, partitionKey, null, 1, deletionProtected, timeToLiveAttribute, false);
+    }
+
+    @Test
+    void racingCreatorsGetOneWinnerPerNameAndDistinctIds() {
+        List<Status> statuses = new ArrayList<>();
+        for (int nodeId = 1; nodeId <= 6; nodeId++) {
+            for (String name : List.of("shared", "own" + nodeId)) {
+                cluster.getHost(nodeId).getCatalog().createTable(createDefinition(name, false, null), statuses::add);
+            }
+        }
+        cluster.runFor(3_000);
+        assertThat(statuses).filteredOn(Status.OK::equals).hasSize(7);
+        assertThat(statuses).filteredOn(Status.ALREADY_EXISTS::equals).hasSize(5);
+        assertThat(catalog.getTables()).extracting(TableDefinition::id).containsOnly(2, 3, 4, 5, 6, 7, 8);
+    }
+
+    @Test
+    void appliesChangeOnceWhenRepliesAreLost() {
+        cluster.database.lostReplyCount = 3;
+        assertThat(createTable("events")).isEqualTo(Status.OK);
+        assertThat(cluster.getHost(6).getMap().version()).isEqualTo(1);
+    }
+
+    @Test
+    void spreadsChangeToAllNodesWithoutTheirReading() {
+        createTable("events");
+        cluster.database.available = false;
+        cluster.runUntil(
+                300,
+                () -> cluster.listMaps().stream().allMatch(map -> map.tables().containsKey("events")));
+    }
+
+    @Test
+    void keepsCachedTablesAcrossRestartWhileMetadataGroupIsDown() {
+        createTable("first");
+        createTable("second");
+        cluster.database.available = false;
+        assertThat(createTable("third")).isEqualTo(Status.UNAVAILABLE);
+        assertThat(cluster.awaitStatus(catalog::refresh)).isEqualTo(Status.UNAVAILABLE);
+        cluster.startNode(Topologies.createMember("c", 1));
+        assertThat(cluster.getHost(6).getMap().tables()).containsOnlyKeys("first", "second");
+
+        cluster.diskByNodeId.get(6).contentByName.get("cluster-map-1")[40] ^= 1;
+        cluster.startNode(Topologies.createMember("c", 1));
+        assertThat(cluster.getHost(6).getMap().tables()).containsOnlyKeys("first");
+        cluster.runUntil(500, () -> cluster.getHost(6).getMap().tables().size() == 2);
+    }
+
+    @Test
+    void deletesTableOnEveryShardAndNeverReusesItsId() {
+        createTable("events");
+        assertThat(deleteTable("events")).isEqualTo(Status.OK);
+        assertThat(cluster.database.droppedShards).hasSize(SHARD_COUNT);
+        assertThat(deleteTable("events")).isEqualTo(Status.NOT_FOUND);
+        createTable("events");
+        assertThat(catalog.getTable("events").id()).isEqualTo(3);
+    }
+
+    @Test
+    void controllerFinishesDeletionThatCallerGaveUp() {
+        createTable("events");
+        cluster.database.unavailableDropShard = 7;
+        assertThat(deleteTable("events")).isEqualTo(Status.UNAVAILABLE);
+        assertThat(createTable("events")).isEqualTo(Status.ALREADY_EXISTS);
+        cluster.database.unavailableDropShard = -1;
+        cluster.runUntil(15_000, () -> catalog.getTable("events") == null);
+        assertThat(cluster.database.droppedShards).hasSize(SHARD_COUNT);
+    }
+
+    @Test
+    void protectsTableAndLastAdminKey() {
+        cluster.awaitStatus(callback -> catalog.createTable(createDefinition("money", true, null), callback));
+        assertThat(deleteTable("money")).isEqualTo(Status.PROTECTED);
+        assertThat(revokeAccessKey("initial")).isEqualTo(Status.PROTECTED);
+        cluster.awaitStatus(callback -> catalog.addAccessKey(new AccessKey("next", "secret", false, true), callback));
+        assertThat(revokeAccessKey("initial")).isEqualTo(Status.OK);
+        assertThat(catalog.getAccessKeys()).extracting(AccessKey::id).containsExactly("next");
+    }
+
+    @Test
+    void refusesTablesOnceMapIsFull() {
+        Random random = new Random(1);
+        List<Status> statuses = new ArrayList<>();
+        for (int index = 0; index < 5; index++) {
+            byte[] name = new byte[60 << 10];
+            random.nextBytes(name);
+            statuses.add(createTable(Base64.getEncoder().encodeToString(name)));
+        }
+        assertThat(statuses).containsExactly(Status.OK, Status.OK, Status.OK, Status.OK, Status.LIMIT_EXCEEDED);
+    }
+
+    private Status createTable(String name) {
+        return cluster.awaitStatus(callback -> catalog.createTable(createDefinition(name, false, null), callback));
+    }
+
+    private Status deleteTable(String name) {
+        return cluster.awaitStatus(callback -> catalog.deleteTable(name, callback));
+    }
+
+    private Status revokeAccessKey(String id) {
+        return cluster.awaitStatus(callback -> catalog.revokeAccessKey(id, callback));
+    }
+}

@@ -1,0 +1,200 @@
+package wold.placement;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import wold.raft.Configuration;
+import wold.raft.ReplicaStatus;
+import wold.routing.LocalReplicas;
+import wold.routing.Member;
+import wold.routing.ShardRouter;
+import wold.routing.Topologies;
+import wold.routing.Topology;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.Clock;
+import wold.runtime.FaultInjector;
+import wold.runtime.LoopContext;
+import wold.runtime.Network;
+import wold.runtime.Outbox;
+import wold.runtime.PeerStatus;
+
+/**
+ * Real {@link PlacementHost}s over a fake data plane: the first running candidate leads each shard, its configuration
+ * is always the desired one, and every message takes one step.
+ */
+final class ControlPlaneCluster implements Clock {
+    static final AccessKey INITIAL_KEY = new AccessKey("initial", "secret", true, true);
+    static final long START_WALL_MILLIS = 1_800_000_000_000L;
+    private static final long STEP_MILLIS = 20;
+
+    final FakeDatabase database = new FakeDatabase(this::runLater);
+    final Map<Integer, FakeDisk> diskByNodeId = new HashMap<>();
+    Map<String, Integer> roundTripMillisByPair = Map.of("ab", 40, "ac", 60, "bc", 80);
+    long messageCount;
+
+    private final ClusterMap foundingMap;
+    private final SortedMap<Integer, FakeNode> runningNodes = new TreeMap<>();
+    private List<Runnable> tasks = new ArrayList<>();
+    private long nowMillis;
+
+    ControlPlaneCluster(int nodesPerSite, int shardCount) {
+        foundingMap = ClusterMap.createFounding(Topologies.createTopology(nodesPerSite, shardCount, 3), INITIAL_KEY);
+        Topologies.createMembers(nodesPerSite).forEach(this::startNode);
+    }
+
+    void startNode(Member member, Seed... seeds) {
+        runningNodes.put(member.id(), new FakeNode(member, List.of(seeds)));
+    }
+
+    void stopNode(int nodeId) {
+        runningNodes.remove(nodeId);
+    }
+
+    PlacementHost getHost(int nodeId) {
+        return runningNodes.get(nodeId).host;
+    }
+
+    List<ClusterMap> listMaps() {
+        return runningNodes.values().stream().map(node -> node.host.getMap()).toList();
+    }
+
+    void runFor(long millis) {
+        long endMillis = nowMillis + millis;
+        runUntil(millis, () -> nowMillis >= endMillis);
+    }
+
+    void runUntil(long timeoutMillis, BooleanSupplier condition) {
+        for (long deadlineMillis = nowMillis + timeoutMillis; !condition.getAsBoolean(); ) {
+            if (nowMillis >= deadlineMillis) {
+                throw new AssertionError("the condition does not hold after timeoutMillis=" + timeoutMillis);
+            }
+            nowMillis += STEP_MILLIS;
+            List<Runnable> dueTasks = tasks;
+            tasks = new ArrayList<>();
+            dueTasks.forEach(Runnable::run);
+            runningNodes.values().forEach(node -> node.host.tick());
+        }
+    }
+
+    Catalog.Status awaitStatus(Consumer<Consumer<Catalog.Status>> call) {
+        List<Catalog.Status> statuses = new ArrayList<>();
+        call.accept(statuses::add);
+        runUntil(20_000, () -> !statuses.isEmpty());
+        return statuses.getFirst();
+    }
+
+    @Override
+    public long getNanos() {
+        return MILLISECONDS.toNanos(nowMillis);
+    }
+
+    @Override
+    public long getWallMillis() {
+        return START_WALL_MILLIS + nowMillis;
+    }
+
+    private void runLater(Runnable task) {
+        tasks.add(task);
+    }
+
+    private final class FakeNode implements Outbox, Network, LocalReplicas, PeerStatus {
+        private final Member self;
+        private final PlacementHost host;
+
+        FakeNode(Member self, List<Seed> seeds) {
+            this.self = self;
+            Clock clock = ControlPlaneCluster.this;
+            var loop = new LoopContext(
+                    self.id(),
+                    0,
+                    1,
+                    clock,
+                    new SplittableRandom(self.id()),
+                    ControlPlaneCluster.this::runLater,
+                    FaultInjector.NONE);
+            var files = new MapFiles(diskByNodeId.computeIfAbsent(self.id(), _ -> new FakeDisk()), Runnable::run);
+            var cache = new MapCache(foundingMap, seeds, files, this);
+            var router = new ShardRouter(self, cache.getMap().topology(), clock, this, this);
+            var collaborators = new PlacementHost.Collaborators(this, this, router, database, this::getLeaderStatus);
+            host = new PlacementHost(self, seeds, loop, cache, collaborators, PlacementSettings.DEFAULT);
+        }
+
+        private ReplicaStatus getLeaderStatus(int shard) {
+            if (getLeaderId(shard) != self.id()) {
+                return null;
+            }
+            int[] voterIds = host.getMap().topology().getReplicas(shard);
+            var configuration =
+                    new Configuration(1, 1, Arrays.stream(voterIds).boxed().toList(), List.of());
+            var role = ReplicaStatus.Role.LEADER;
+            var reason = ReplicaStatus.WaitReason.NONE;
+            return new ReplicaStatus(shard, role, 1, self.id(), true, false, configuration, true, 1, 1, 0, reason, 0);
+        }
+
+        @Override
+        public int getLeaderId(int shard) {
+            for (int nodeId : host.getMap().topology().getCandidates(shard)) {
+                if (!isSuspected(nodeId)) {
+                    return nodeId;
+                }
+            }
+            return NO_NODE;
+        }
+
+        @Override
+        public boolean hasReplica(int shard) {
+            return true;
+        }
+
+        @Override
+        public ByteWriter beginMessage(int nodeId, int address, int type) {
+            ByteWriter writer = new ByteWriter(32);
+            messageCount++;
+            runLater(() -> {
+                if (!isSuspected(nodeId)) {
+                    getHost(nodeId).handleMessage(self.id(), address, type, new ByteReader(writer.toByteArray()));
+                }
+            });
+            return writer;
+        }
+
+        @Override
+        public void endMessage() {}
+
+        @Override
+        public void sendFrame(int lane, int nodeId, byte[] array, int length) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void registerPeer(int nodeId, String address) {}
+
+        @Override
+        public boolean isSuspected(int nodeId) {
+            return !runningNodes.containsKey(nodeId);
+        }
+
+        @Override
+        public long getIncarnation(int nodeId) {
+            return 1;
+        }
+
+        @Override
+        public long getRoundTripNanos(int nodeId) {
+            Topology topology = host.getMap().topology();
+            String site = topology.getNode(nodeId).getSite();
+            String pair = site.compareTo(self.site()) < 0 ? site + self.site() : self.site() + site;
+            return MILLISECONDS.toNanos(roundTripMillisByPair.get(pair));
+        }
+    }
+}

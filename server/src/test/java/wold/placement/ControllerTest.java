@@ -1,0 +1,112 @@
+package wold.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.routing.Topologies.createMember;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wold.routing.Member;
+import wold.routing.NodeEntry.State;
+import wold.routing.Topologies;
+import wold.routing.Topology;
+
+class ControllerTest {
+    private ControlPlaneCluster cluster = new ControlPlaneCluster(2, 255);
+
+    @Test
+    void healthyClusterNeverWritesMap() {
+        cluster.runFor(60_000);
+        assertThat(cluster.listMaps()).allMatch(map -> map.version() == 0);
+    }
+
+    @Test
+    void movesLeadersToNearestPairOfSites() {
+        cluster.roundTripMillisByPair = Map.of("ab", 80, "ac", 60, "bc", 40);
+        cluster.runFor(10_000);
+        assertThat(getTopology().getLeaderSites()).containsExactly("b", "c", "a");
+    }
+
+    @Test
+    void replacesDeadNodeAndRebalancesWhenItReturns() {
+        cluster.stopNode(4);
+        cluster.runFor(25_000);
+        assertThat(countReplicas(4)).isEqualTo(128);
+        cluster.runFor(10_000);
+        assertThat(countReplicas(1)).isEqualTo(256);
+        cluster.startNode(createMember("a", 1));
+        cluster.runFor(10_000);
+        assertThat(countReplicas(4)).isEqualTo(128);
+        assertThat(getTopology().getMoves()).isEmpty();
+    }
+
+    @Test
+    void rebuildsDestroyedSiteOnNewNodes() {
+        cluster.stopNode(1);
+        cluster.stopNode(4);
+        cluster.runFor(60_000);
+        cluster.startNode(createMember("a", 2));
+        cluster.startNode(createMember("a", 3));
+        cluster.runFor(40_000);
+        assertThat(List.of(countReplicas(7), countReplicas(10))).containsExactly(128L, 128L);
+        cluster.awaitStatus(callback -> cluster.getHost(2).removeNode("a0", callback));
+        cluster.runUntil(2_000, () -> getTopology().hasState(1, State.REMOVED));
+    }
+
+    @Test
+    void joinsThroughSeedAfterAllFoundersWereRemoved() {
+        cluster = new ControlPlaneCluster(1, 255);
+        Topologies.SITES.forEach(site -> cluster.startNode(createMember(site, 1)));
+        cluster.runFor(3_000);
+        for (Member founder : Topologies.createMembers(1)) {
+            cluster.awaitStatus(callback -> cluster.getHost(4).removeNode(founder.name(), callback));
+            cluster.runUntil(
+                    10_000,
+                    () -> cluster.getHost(founder.id()).getMap().topology().hasState(founder.id(), State.REMOVED));
+            cluster.stopNode(founder.id());
+        }
+        cluster.startNode(createMember("b", 2), new Seed(6, "127.0.0.1:1"));
+        cluster.runFor(10_000);
+        assertThat(countReplicas(8)).isEqualTo(128);
+    }
+
+    @Test
+    void tellsNodeWhyItCannotJoin() {
+        cluster.startNode(new Member(50, "a0", "a", "127.0.0.1:1", "http://127.0.0.1:2"));
+        cluster.runFor(2_000);
+        assertThat(cluster.getHost(50).getJoinRefusal()).contains("name=a0 conflicts");
+        assertThat(getTopology().getNode(50)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 30})
+    void messagesPerNodeDoNotGrowWithClusterOrWithLossOfSite(int nodesPerSite) {
+        cluster = new ControlPlaneCluster(nodesPerSite, 255);
+        cluster.runFor(5_000);
+        assertThat(measureMessagesPerSecond(10) / (3 * nodesPerSite)).isBetween(10L, 12L);
+        for (int index = 0; index < nodesPerSite; index++) {
+            cluster.stopNode(createMember("a", index).id());
+        }
+        assertThat(measureMessagesPerSecond(40) / (2 * nodesPerSite)).isBetween(10L, 12L);
+    }
+
+    private long measureMessagesPerSecond(int secondCount) {
+        cluster.messageCount = 0;
+        cluster.runFor(secondCount * 1000L);
+        return cluster.messageCount / secondCount;
+    }
+
+    private Topology getTopology() {
+        return cluster.listMaps().getFirst().topology();
+    }
+
+    private long countReplicas(int nodeId) {
+        return Arrays.stream(getTopology().copyReplicas())
+                .flatMapToInt(Arrays::stream)
+                .filter(id -> id == nodeId)
+                .count();
+    }
+}

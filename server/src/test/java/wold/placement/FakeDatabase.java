@@ -1,0 +1,115 @@
+package wold.placement;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import wold.expression.Evaluation;
+import wold.expression.WritePrograms;
+import wold.item.Digest;
+import wold.runtime.KeyRange;
+import wold.runtime.Row;
+import wold.transaction.Database;
+import wold.transaction.Operation;
+import wold.transaction.Reason;
+import wold.transaction.Result;
+
+/** One unreplicated store for all nodes of a {@link ControlPlaneCluster}. */
+final class FakeDatabase implements Database {
+    final NavigableMap<byte[], byte[]> items = new TreeMap<>(Arrays::compareUnsigned);
+    final Set<Integer> droppedShards = new HashSet<>();
+    boolean available = true;
+    int unavailableDropShard = -1;
+
+    /** The number of further writes that apply and then answer Unknown. */
+    int lostReplyCount;
+
+    Consumer<List<Row>> onPageRead = _ -> {};
+    int scannedRowCount;
+
+    private final Executor delay;
+    private final Map<Digest, Result> resultByRequestId = new HashMap<>();
+
+    FakeDatabase(Executor delay) {
+        this.delay = delay;
+    }
+
+    @Override
+    public void writeItem(Digest requestId, Operation operation, Consumer<Result> callback) {
+        answerLater(callback, () -> {
+            Result result = requestId == null
+                    ? applyOperation(operation)
+                    : resultByRequestId.computeIfAbsent(requestId, _ -> applyOperation(operation));
+            return lostReplyCount-- > 0 ? new Result.Unknown() : result;
+        });
+    }
+
+    @Override
+    public void readItems(List<byte[]> keys, boolean allowSubset, Consumer<Result> callback) {
+        answerLater(
+                callback, () -> new Result.Items(keys.stream().map(items::get).toList(), new BitSet()));
+    }
+
+    @Override
+    public void readRange(KeyRange range, boolean descending, int maxRows, Consumer<Result> callback) {
+        answerLater(callback, () -> {
+            List<Row> rows = new ArrayList<>();
+            items.subMap(range.start(), range.end()).entrySet().stream()
+                    .limit(maxRows)
+                    .forEach(entry -> rows.add(new Row(entry.getKey(), entry.getValue())));
+            scannedRowCount += rows.size();
+            onPageRead.accept(rows);
+            return new Result.Page(rows, rows.size() < maxRows);
+        });
+    }
+
+    @Override
+    public void dropTable(int tableId, int shard, Consumer<Result> callback) {
+        answerLater(callback, () -> {
+            if (shard == unavailableDropShard) {
+                return new Result.Unknown();
+            }
+            droppedShards.add(shard);
+            return new Result.Committed();
+        });
+    }
+
+    @Override
+    public void writeTransaction(Digest token, List<Operation> operations, Consumer<Result> callback) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void describeTransaction(Digest token, Consumer<Result> callback) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void cancelTransaction(Digest token, Consumer<Result> callback) {
+        throw new UnsupportedOperationException();
+    }
+
+    private Result applyOperation(Operation operation) {
+        if (WritePrograms.evaluate(operation.program(), items.get(operation.key())) instanceof Evaluation.Write write) {
+            items.compute(operation.key(), (_, _) -> write.newItem());
+            return new Result.Written(null, null);
+        }
+        return new Result.Cancelled(List.of(new Reason(Reason.Code.CONDITION_FAILED, null)), -1);
+    }
+
+    private void answerLater(Consumer<Result> callback, Supplier<Result> execute) {
+        delay.execute(() -> {
+            Result result = available ? execute.get() : new Result.Refused(Result.Cause.NO_MAJORITY);
+            delay.execute(() -> callback.accept(result));
+        });
+    }
+}

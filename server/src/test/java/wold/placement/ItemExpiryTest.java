@@ -1,0 +1,69 @@
+package wold.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import wold.item.Items;
+import wold.item.KeySchema;
+
+class ItemExpiryTest {
+    private static final long START_SECONDS = ControlPlaneCluster.START_WALL_MILLIS / 1000;
+
+    private final ControlPlaneCluster cluster = new ControlPlaneCluster(1, 4);
+    private KeySchema schema;
+
+    @BeforeEach
+    void createTable() {
+        Catalog catalog = cluster.getHost(1).getCatalog();
+        cluster.awaitStatus(
+                callback -> catalog.createTable(CatalogTest.createDefinition("events", false, "expires"), callback));
+        schema = new KeySchema(catalog.getTable("events"));
+    }
+
+    @Test
+    void deletesOnlyNumbersInLastFiveYears() {
+        for (int index = 0; index < 2_000; index++) {
+            putItem("expired" + index, START_SECONDS - index);
+        }
+        putItem("future", START_SECONDS + 3_600);
+        putItem("ancient", 1_000);
+        putItem("text", Long.toString(START_SECONDS));
+        cluster.runFor(15_000);
+        assertThat(listIds()).containsExactlyInAnyOrder("future", "ancient", "text");
+        assertThat(cluster.getHost(1).getExpiredItemCount()).isEqualTo(2_000);
+    }
+
+    @Test
+    void keepsItemWhoseTimeWasExtendedAfterScan() {
+        putItem("extended", START_SECONDS);
+        cluster.database.onPageRead = rows -> rows.forEach(_ -> putItem("extended", START_SECONDS + 3_600));
+        cluster.runFor(15_000);
+        assertThat(cluster.database.scannedRowCount).isPositive();
+        assertThat(listIds()).containsExactly("extended");
+    }
+
+    @Test
+    void throttlesScanOfUnexpiredItems() {
+        for (int index = 0; index < 30_000; index++) {
+            putItem("future" + index, START_SECONDS + 3_600);
+        }
+        cluster.runUntil(11_000, () -> cluster.database.scannedRowCount > 0);
+        cluster.runFor(2_000);
+        assertThat(cluster.database.scannedRowCount).isBetween(5_000, 11_000);
+    }
+
+    private void putItem(String id, Object expires) {
+        byte[] item = Items.encode(Map.of("id", id, "expires", expires));
+        cluster.database.items.put(schema.encodeKeyOfItem(item), item);
+    }
+
+    private List<String> listIds() {
+        return cluster.database.items.values().stream()
+                .map(item -> Items.getString(item, "id"))
+                .filter(id -> !id.equals("cluster-map"))
+                .toList();
+    }
+}
