@@ -86,11 +86,11 @@ class ControllerTest {
     void messagesPerNodeDoNotGrowWithClusterOrWithLossOfSite(int nodesPerSite) {
         cluster = new ControlPlaneCluster(nodesPerSite, 255);
         cluster.runFor(5_000);
-        assertThat(measureMessagesPerSecond(10) / (3 * nodesPerSite)).isBetween(10L, 12L);
+        assertThat(measureMessagesPerSecond(10) / (3L * nodesPerSite)).isBetween(10L, 12L);
         for (int index = 0; index < nodesPerSite; index++) {
             cluster.stopNode(createMember("a", index).id());
         }
-        assertThat(measureMessagesPerSecond(40) / (2 * nodesPerSite)).isBetween(10L, 12L);
+        assertThat(measureMessagesPerSecond(40) / (2L * nodesPerSite)).isBetween(10L, 12L);
     }
 
     private long measureMessagesPerSecond(int secondCount) {
