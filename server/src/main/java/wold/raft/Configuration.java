@@ -1,6 +1,7 @@
 package wold.raft;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import wold.runtime.ByteReader;
@@ -36,6 +37,10 @@ public record Configuration(long term, long index, List<Integer> voters, List<In
     /** Orders configurations as Raft orders logs: by term, then by index. */
     public boolean isNewerThan(Configuration other) {
         return term != other.term ? term > other.term : index > other.index;
+    }
+
+    static Configuration createInitial(int[] voters) {
+        return new Configuration(0, 0, Arrays.stream(voters).boxed().toList(), List.of());
     }
 
     int getMajority() {

@@ -1,8 +1,10 @@
 package wold.raft;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.ByteReader;
+import wold.runtime.DecodingException;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.MessageHandler;
@@ -10,10 +12,26 @@ import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
 
 /** The replicas of one loop. Every method runs on that loop. */
-@SuppressWarnings("UnusedVariable")
 public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     public static final int FIRST_MESSAGE_TYPE = 16;
     public static final int LAST_MESSAGE_TYPE = 47;
+
+    /** Each group is visited once in this many retry intervals. */
+    private static final int RETRIES_PER_SWEEP = 4;
+    /** Bounds the time that one iteration spends on a backlog, as after a restart. */
+    private static final int MAX_BACKLOG_ENTRIES_PER_ITERATION = 4096;
+    /** A checkpoint writes applied entries again up to this fraction of {@code maxLogBytes}. */
+    private static final int CHECKPOINT_LOG_DIVISOR = 16;
+
+    private final RaftLoop loop;
+    private final @Nullable RaftGroup[] groupsByShard;
+    /** Includes removed groups, which keep their hard state. */
+    private final List<RaftGroup> groups = new ArrayList<>();
+
+    private long tickClockNanos;
+    private long sweepStartNanos;
+    private int sweptGroupCount;
+    private boolean isBacklogScheduled;
 
     /** {@code groupCount} is the number of data shards plus one for the metadata group. */
     public RaftHost(
@@ -24,49 +42,181 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
             ShardPlacement placement,
             StateMachine.Factory stateMachines,
             int groupCount,
-            RaftSettings settings) {}
+            RaftSettings settings) {
+        this.loop = new RaftLoop(context, outbox, peers, storage, placement, stateMachines, settings);
+        this.groupsByShard = new RaftGroup[groupCount];
+    }
 
     /** Calls {@link LoopStorage#start}, and starts to load the replicas. */
-    public void start() {}
+    public void start() {
+        loop.storage.start(this);
+        for (int shard = loop.context.loopIndex(); shard < groupsByShard.length; shard += loop.context.loopCount()) {
+            if (loop.getInitialConfiguration(shard).isVoter(loop.nodeId)) {
+                getOrCreateGroup(shard);
+            }
+        }
+        groups.forEach(group -> group.lifecycle.start());
+        tickClockNanos = loop.context.clock().getNanos();
+    }
 
-    public void tick() {}
+    /** Drives every timeout. Call it about every 5 ms. */
+    public void tick() {
+        long clockNanos = loop.context.clock().getNanos();
+        long sweepNanos = RETRIES_PER_SWEEP * loop.settings.retryNanos();
+        loop.nowNanos += Math.min(clockNanos - tickClockNanos, sweepNanos);
+        tickClockNanos = clockNanos;
+        loop.isDiskStalled = loop.syncQueue.getStallNanos(loop.nowNanos) > 2 * loop.settings.heartbeatNanos();
+        pollPeers();
+        for (int remaining = loop.tickingGroups.size(); remaining > 0; remaining--) {
+            loop.tickingGroups.remove().tick();
+        }
+        sweepGroups(sweepNanos);
+        loop.lazyLeaders.removeIf(Leader::expireLazyEntries);
+        loop.peers.forEach(Peer::sendBacklog);
+    }
 
-    public void flush() {}
+    /** Writes this iteration's urgent entries and sends its confirmations. Call it before {@link LoopStorage#flush}. */
+    public void flush() {
+        while (!loop.dirtyLeaders.isEmpty()) {
+            loop.dirtyLeaders.remove().flush();
+        }
+        loop.remainingApplyCount = MAX_BACKLOG_ENTRIES_PER_ITERATION;
+        if (!loop.applyingGroups.isEmpty() && !isBacklogScheduled) {
+            isBacklogScheduled = true;
+            loop.context.executor().execute(this::applyBacklog);
+        }
+    }
 
     /** Returns null if this node has no replica of {@code shard}. Allocates. */
     public @Nullable ReplicaStatus getStatus(int shard) {
-        return null;
+        RaftGroup group = groupsByShard[shard];
+        return group == null || group.lifecycle.isRemoved() ? null : group.getStatus();
     }
 
     public List<ReplicaStatus> listStatuses() {
-        return List.of();
+        return groups.stream()
+                .filter(group -> !group.lifecycle.isRemoved())
+                .map(RaftGroup::getStatus)
+                .toList();
     }
 
     /** Returns the leader that the local replica knows, or {@code PeerStatus.NO_NODE}. Cheap. */
     public int getLeaderId(int shard) {
-        return 0;
+        RaftGroup group = groupsByShard[shard];
+        return group == null ? PeerStatus.NO_NODE : group.leaderId;
     }
 
     public RaftStatistics getStatistics() {
-        return new RaftStatistics(0, 0, 0, 0, 0);
+        return new RaftStatistics(
+                loop.electionCount,
+                loop.retransmissionCount,
+                loop.sentSnapshotCount,
+                loop.installedSnapshotCount,
+                loop.logBytes);
     }
 
     /** Hands off all leadership and campaigns no more. Poll {@link #getLeaderCount} for 0, with a deadline. */
-    public void beginShutdown() {}
+    public void beginShutdown() {
+        loop.isShuttingDown = true;
+    }
 
     public int getLeaderCount() {
-        return 0;
+        return (int) groups.stream().filter(group -> group.leader != null).count();
     }
 
     @Override
-    public void handleMessage(int senderId, int address, int type, ByteReader body) {}
+    public void handleMessage(int senderId, int address, int type, ByteReader body) {
+        RaftGroup group = findGroup(address);
+        if (group != null && group.isReady) {
+            MessageDispatcher.dispatchMessage(group, senderId, type, body);
+        } else if (group == null || group.lifecycle.isRemoved()) {
+            handleMessageWithoutReplica(group, senderId, address, type, body);
+        }
+    }
 
     @Override
-    public void replayRecord(int shard, ByteReader body) {}
+    public void replayRecord(int shard, ByteReader body) {
+        getOrCreateGroup(shard).storage.replayRecord(body);
+    }
 
     @Override
-    public void onSynced(long batch) {}
+    public void onSynced(long batch) {
+        loop.syncQueue.onSynced(batch, loop.nowNanos);
+    }
 
     @Override
-    public void prepareCheckpoint() {}
+    public void prepareCheckpoint() {
+        for (RaftGroup group : groups) {
+            group.lifecycle.prepareCheckpoint(getLogShareBytes() / CHECKPOINT_LOG_DIVISOR);
+        }
+    }
+
+    /** A sender that takes this node for a member creates the replica. The message is dropped, and will be repeated. */
+    private void handleMessageWithoutReplica(
+            @Nullable RaftGroup removedGroup, int senderId, int shard, int type, ByteReader body) {
+        if (type == Message.TERM_QUERY && Message.readFrom(type, body) instanceof Message.TermQuery(long nonce)) {
+            MessageDispatcher.answerTermQuery(
+                    removedGroup != null ? removedGroup : new RaftGroup(loop, shard), senderId, nonce);
+        } else if (removedGroup == null && (type == Message.APPEND || type == Message.VOTE_REQUEST)) {
+            getOrCreateGroup(shard).lifecycle.start();
+        } else if (removedGroup != null && type == Message.APPEND) {
+            removedGroup.lifecycle.recreate();
+        } else if (removedGroup != null && type == Message.VOTE_REQUEST) {
+            Message.Ballot request = Message.Ballot.readFrom(body);
+            if (!removedGroup.storage.getHardState().isBeforeRemoval(request.lastTerm(), request.lastIndex())) {
+                removedGroup.lifecycle.recreate();
+            }
+        }
+    }
+
+    private @Nullable RaftGroup findGroup(int shard) {
+        if (shard >= groupsByShard.length) {
+            throw new DecodingException("shard=" + shard + " is not below groupCount=" + groupsByShard.length);
+        }
+        return groupsByShard[shard];
+    }
+
+    private RaftGroup getOrCreateGroup(int shard) {
+        RaftGroup group = findGroup(shard);
+        if (group == null) {
+            group = new RaftGroup(loop, shard);
+            groupsByShard[shard] = group;
+            groups.add(group);
+        }
+        return group;
+    }
+
+    private void pollPeers() {
+        // Handling a change can add peers.
+        for (int index = 0; index < loop.peers.size(); index++) {
+            Peer peer = loop.peers.get(index);
+            Peer.Change change = peer.pollChange();
+            if (change != Peer.Change.NONE) {
+                groups.forEach(group -> group.onPeerChanged(peer, change));
+            }
+        }
+    }
+
+    /** Visits an even share of the groups in each tick. */
+    private void sweepGroups(long sweepNanos) {
+        long elapsedNanos = Math.min(loop.nowNanos - sweepStartNanos, sweepNanos);
+        while (sweptGroupCount < groups.size() * elapsedNanos / sweepNanos) {
+            groups.get(sweptGroupCount++).sweep(getLogShareBytes());
+        }
+        if (elapsedNanos == sweepNanos) {
+            sweepStartNanos = loop.nowNanos;
+            sweptGroupCount = 0;
+        }
+    }
+
+    private void applyBacklog() {
+        isBacklogScheduled = false;
+        while (!loop.applyingGroups.isEmpty() && loop.remainingApplyCount > 0) {
+            loop.applyingGroups.remove().applier.applyBacklog();
+        }
+    }
+
+    private long getLogShareBytes() {
+        return loop.settings.maxLogBytes() / groups.size();
+    }
 }

@@ -9,11 +9,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * @param retryNanos the interval of repeated pre-votes, and the unit of the other retry intervals
  * @param heartbeatNanos the interval of a shard's heartbeat when it has nothing else to send
  * @param electionTimeoutNanos the silence of a shard after which its leader is lost although the node is not suspected
- * @param logRetentionNanos how long applied entries stay in memory at least, while the byte limit allows
  * @param maxLogBytes the size of all in-memory logs above which entries are dropped although a member lacks them
  * @param maxUncommittedBytes per shard, the size of uncommitted entries above which it accepts no new work
  * @param maxAppendBytes the size at which a batch of entries is split into several messages
- * @param catchUpWindowBytes per peer, the unacknowledged bytes of old entries
+ * @param catchUpWindowBytes per peer, the unacknowledged bytes of old entries and snapshots
  * @param snapshotChunkBytes the size of one snapshot message
  * @param snapshotWindowChunks per snapshot, the unacknowledged chunks
  * @param maxSnapshotsPerPeer the snapshots that are sent to one node at a time
@@ -23,7 +22,6 @@ public record RaftSettings(
         long retryNanos,
         long heartbeatNanos,
         long electionTimeoutNanos,
-        long logRetentionNanos,
         long maxLogBytes,
         int maxUncommittedBytes,
         int maxAppendBytes,
@@ -37,14 +35,13 @@ public record RaftSettings(
             MILLISECONDS.toNanos(25),
             MILLISECONDS.toNanos(1_000),
             MILLISECONDS.toNanos(5_000),
-            MILLISECONDS.toNanos(2_000),
             256L << 20,
             8 << 20,
             256 << 10,
-            2 << 20,
+            4 << 20,
             128 << 10,
-            4,
-            8);
+            16,
+            16);
 
     public RaftSettings withMaxLogBytes(long newMaxLogBytes) {
         return new RaftSettings(
@@ -52,7 +49,6 @@ public record RaftSettings(
                 retryNanos,
                 heartbeatNanos,
                 electionTimeoutNanos,
-                logRetentionNanos,
                 newMaxLogBytes,
                 maxUncommittedBytes,
                 maxAppendBytes,

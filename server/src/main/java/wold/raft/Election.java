@@ -1,0 +1,263 @@
+package wold.raft;
+
+import static wold.runtime.PeerStatus.NO_NODE;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import wold.raft.Message.Ballot;
+
+/**
+ * Campaigns and votes. Voters that have lost the leader start a pre-vote in preference order. A candidate keeps
+ * collecting the votes of its term while it runs the pre-vote for the next, so slow disks cannot prevent a result.
+ */
+final class Election {
+    /** Voters notice a failure at slightly different times, so the first repeats of a request come quickly. */
+    private static final int QUICK_REQUEST_COUNT = 12;
+
+    private static final int SLOW_RETRY_FACTOR = 8;
+    private static final int MAX_BACKOFF_EXPONENT = 3;
+
+    private final RaftLoop loop;
+    private final RaftGroup group;
+    private @Nullable Map<Integer, Ballot> preVotes;
+    private @Nullable Map<Integer, Ballot> votes;
+    private long campaignNanos;
+    private long requestNanos;
+    private int requestCount;
+    private int leaderlessTermCount;
+    private boolean hasYielded;
+
+    Election(RaftGroup group) {
+        this.loop = group.loop;
+        this.group = group;
+    }
+
+    boolean isCampaigning() {
+        return preVotes != null || votes != null;
+    }
+
+    void cancelCampaign() {
+        preVotes = null;
+        votes = null;
+        hasYielded = false;
+    }
+
+    void onLeaderFound() {
+        cancelCampaign();
+        leaderlessTermCount = 0;
+    }
+
+    void onTermChanged() {
+        cancelCampaign();
+        long timeoutNanos = getStaggerNanos() << Math.min(leaderlessTermCount++, MAX_BACKOFF_EXPONENT);
+        campaignNanos = loop.nowNanos + timeoutNanos + loop.context.random().nextLong(timeoutNanos);
+        group.requestTicks();
+    }
+
+    /** Waits one stagger interval for each live voter that is preferred, other than {@code lostLeaderId}. */
+    void scheduleCampaign(int lostLeaderId) {
+        int precedingCount = 0;
+        for (int nodeId : group.configuration.voters()) {
+            if (nodeId != loop.nodeId
+                    && nodeId != lostLeaderId
+                    && isPreferred(nodeId)
+                    && !loop.getPeer(nodeId).isSuspected()) {
+                precedingCount++;
+            }
+        }
+        campaignNanos = loop.nowNanos + precedingCount * getStaggerNanos();
+        group.requestTicks();
+    }
+
+    void tick() {
+        group.requestTicks();
+        if (!canCampaign()) {
+            return;
+        }
+        if (preVotes == null && loop.nowNanos >= campaignNanos) {
+            startPreVote();
+        } else if (isCampaigning() && loop.nowNanos >= requestNanos) {
+            sendRequests();
+        }
+    }
+
+    void handleCampaignOrder(Message.CampaignOrder order) {
+        if (order.term() == group.term && group.follower.getMatchIndex() >= order.lastIndex() && canCampaign()) {
+            startElection();
+        }
+    }
+
+    void handleVoteRequest(int candidateId, Ballot request) {
+        if (request.isPreVote() && candidateId == group.leaderId && request.term() >= group.term) {
+            group.forgetLeader();
+        }
+        if (request.isPreVote() && group.leader != null) {
+            group.notifyIfRemoved(candidateId);
+            Progress member = group.leader.findMember(candidateId);
+            if (member != null) {
+                member.sendHeartbeat();
+            }
+        }
+        if (!canVote() || (request.isPreVote() && group.leaderId != NO_NODE)) {
+            return;
+        }
+        if (!group.observeTerm(request.term())) {
+            group.sendMessage(candidateId, new Message.TermNotice(group.term));
+            return;
+        }
+        int order = group.log.compareEnd(request.lastTerm(), request.lastIndex());
+        boolean isEligible =
+                order <= 0 && !group.storage.getHardState().isBeforeRemoval(request.lastTerm(), request.lastIndex());
+        if (isEligible && request.isPreVote()) {
+            grantPreVote(candidateId, request, order < 0);
+        } else if (isEligible) {
+            grantVote(candidateId, request);
+        } else if (request.isPreVote() && order > 0 && votes == null && canCampaign()) {
+            // The candidate has lost the leader and its log is behind, so its request amounts to a granted pre-vote.
+            if (preVotes == null) {
+                startPreVote();
+            }
+            countBallot(candidateId, request);
+        }
+    }
+
+    void handleVoteReply(int voterId, Ballot reply) {
+        if (reply.term() == group.term && reply.nonce() == loop.nonce) {
+            countBallot(voterId, reply);
+        }
+    }
+
+    private void grantPreVote(int candidateId, Ballot request, boolean isCandidateAhead) {
+        group.sendMessage(candidateId, new Message.VoteReply(createBallot(true, request.nonce())));
+        // Yielding avoids a split vote. It happens once per term, because the candidate may be unable to win.
+        if (!hasYielded && (preVotes == null || isCandidateAhead || isPreferred(candidateId))) {
+            hasYielded = true;
+            preVotes = null;
+            campaignNanos = Math.max(campaignNanos, loop.nowNanos + getStaggerNanos());
+        }
+    }
+
+    private void grantVote(int candidateId, Ballot request) {
+        HardState hardState = group.storage.getHardState();
+        if (hardState.votedFor() == HardState.NO_VOTE) {
+            group.storage.writeHardState(hardState.withVote(group.term, candidateId));
+        } else if (hardState.votedFor() != candidateId) {
+            return;
+        }
+        var reply = new Message.VoteReply(createBallot(false, request.nonce()));
+        loop.syncQueue.runAfterSync(() -> {
+            loop.reachFaultPoint("raft.beforeVoteReply");
+            group.sendMessage(candidateId, reply);
+        });
+    }
+
+    private void startPreVote() {
+        preVotes = new TreeMap<>(Map.of(loop.nodeId, createBallot(true, loop.nonce)));
+        requestCount = 0;
+        sendRequests();
+    }
+
+    private void startElection() {
+        long term = group.term + 1;
+        loop.electionCount++;
+        group.enterTerm(term, loop.nodeId);
+        loop.syncQueue.runAfterSync(() -> {
+            if (group.term == term && group.leaderId == NO_NODE && group.isReady) {
+                loop.reachFaultPoint("raft.beforeVoteRequest");
+                votes = new TreeMap<>(Map.of(loop.nodeId, createBallot(false, loop.nonce)));
+                requestCount = 0;
+                sendRequests();
+            }
+        });
+    }
+
+    private void sendRequests() {
+        boolean isQuick = preVotes != null && requestCount++ < QUICK_REQUEST_COUNT;
+        requestNanos = loop.nowNanos + loop.settings.retryNanos() * (isQuick ? 1 : SLOW_RETRY_FACTOR);
+        for (int nodeId : group.configuration.voters()) {
+            if (votes != null && !votes.containsKey(nodeId)) {
+                group.sendMessage(nodeId, new Message.VoteRequest(createBallot(false, loop.nonce)));
+            }
+            if (preVotes != null && !preVotes.containsKey(nodeId)) {
+                group.sendMessage(nodeId, new Message.VoteRequest(createBallot(true, loop.nonce)));
+            }
+        }
+    }
+
+    private void countBallot(int voterId, Ballot ballot) {
+        Map<Integer, Ballot> ballots = ballot.isPreVote() ? preVotes : votes;
+        if (ballots == null) {
+            return;
+        }
+        ballots.put(voterId, ballot);
+        if (hasWon(ballots) && ballot.isPreVote()) {
+            startElection();
+        } else if (hasWon(ballots)) {
+            becomeLeader(ballots);
+        }
+    }
+
+    /** A recovering replica may have lost committed entries, so its vote proves nothing unless every voter agrees. */
+    private boolean hasWon(Map<Integer, Ballot> ballots) {
+        Configuration configuration = group.configuration;
+        int regularCount = 0;
+        for (int nodeId : configuration.voters()) {
+            Ballot ballot = ballots.get(nodeId);
+            regularCount += ballot != null && !ballot.isRecovering() ? 1 : 0;
+        }
+        return ballots.keySet().containsAll(configuration.voters())
+                || (group.recovery == null && regularCount >= configuration.getMajority());
+    }
+
+    private void becomeLeader(Map<Integer, Ballot> ballots) {
+        onLeaderFound();
+        if (group.recovery != null) {
+            group.recovery.finishAsLeader();
+        }
+        group.setLeaderId(loop.nodeId);
+        var leader = new Leader(group);
+        group.leader = leader;
+        leader.start(ballots);
+        loop.reachFaultPoint("raft.afterElection");
+    }
+
+    private Ballot createBallot(boolean isPreVote, long nonce) {
+        return new Ballot(
+                isPreVote,
+                group.term,
+                nonce,
+                group.recovery != null,
+                group.log.getLastTerm(),
+                group.log.getLastIndex());
+    }
+
+    private boolean canVote() {
+        return group.recovery == null || group.recovery.hasAdoptedTerm();
+    }
+
+    private boolean canCampaign() {
+        return canVote()
+                && !loop.isShuttingDown
+                && !loop.isDiskStalled
+                && !group.storage.getHardState().isBeforeRemoval(group.log.getLastTerm(), group.log.getLastIndex());
+    }
+
+    /** Returns whether the voter {@code nodeId} should campaign before this replica. */
+    private boolean isPreferred(int nodeId) {
+        int rank = loop.placement.getLeaderRank(group.shard, nodeId);
+        int ownRank = loop.placement.getLeaderRank(group.shard, loop.nodeId);
+        return !group.configuration.isVoter(loop.nodeId) || rank < ownRank || (rank == ownRank && nodeId < loop.nodeId);
+    }
+
+    /** Returns the time in which another voter's campaign would have reached this replica. */
+    private long getStaggerNanos() {
+        long staggerNanos = loop.settings.retryNanos();
+        for (int nodeId : group.configuration.voters()) {
+            if (nodeId != loop.nodeId) {
+                staggerNanos = Math.max(staggerNanos, loop.getPeer(nodeId).getReplyTimeoutNanos());
+            }
+        }
+        return staggerNanos;
+    }
+}

@@ -1,0 +1,217 @@
+package wold.raft;
+
+import static wold.runtime.PeerStatus.NO_NODE;
+
+import org.jspecify.annotations.Nullable;
+import wold.runtime.ByteReader;
+import wold.runtime.Invariants;
+
+/** Accepts the leader's entries and snapshots, acknowledges them once they are durable, and infers commits. */
+final class Follower {
+    private final RaftLoop loop;
+    private final RaftGroup group;
+    private final RaftLog log;
+    /** The leader of the current term, even while it is presumed lost. */
+    private int sourceId = NO_NODE;
+    /** The log is known to equal the current leader's through this index. */
+    private long matchIndex;
+
+    private long round;
+    private long retainedIndex;
+    private long contactNanos;
+    private long membershipQueryNanos;
+    private @Nullable SnapshotReceiver snapshotReceiver;
+
+    Follower(RaftGroup group) {
+        this.loop = group.loop;
+        this.group = group;
+        this.log = group.log;
+    }
+
+    long getMatchIndex() {
+        return matchIndex;
+    }
+
+    /** Returns the index through which the leader last reported that no member needs entries. */
+    long getRetainedIndex() {
+        return retainedIndex;
+    }
+
+    boolean isReceivingSnapshot() {
+        return snapshotReceiver != null;
+    }
+
+    void recordContact() {
+        contactNanos = loop.nowNanos;
+    }
+
+    void resetTermState() {
+        sourceId = NO_NODE;
+        matchIndex = 0;
+        round = 0;
+        retainedIndex = 0;
+        abortSnapshot();
+    }
+
+    /** Decodes what {@link Progress#sendAppend} encodes. */
+    void handleAppend(int senderId, ByteReader body) {
+        if (!acceptLeader(senderId, body.readVarlong())) {
+            return;
+        }
+        int epoch = body.readVarint();
+        round = Math.max(round, body.readVarlong());
+        long commitIndex = body.readVarlong();
+        retainedIndex = body.readVarlong();
+        long previousIndex = body.readVarlong();
+        long previousTerm = body.readVarlong();
+        if (!log.hasPosition(previousTerm, previousIndex)) {
+            rejectAppend(epoch, previousTerm, previousIndex);
+            return;
+        }
+        long oldLastIndex = log.getLastIndex();
+        long oldLastTerm = log.getLastTerm();
+        long endIndex = log.mergeRuns(previousIndex, body, group.applier.getCommitIndex());
+        if (endIndex == RaftLog.UNKNOWN) {
+            // Only a replica that has forgotten its term can be reached by a leader that lacks committed entries.
+            if (group.recovery == null) {
+                throw Invariants.createViolation(
+                        "append conflicts with committed entries: shard=%d, term=%d, previousIndex=%d, commitIndex=%d",
+                        group.shard, group.term, previousIndex, group.applier.getCommitIndex());
+            }
+            return;
+        }
+        if (log.compareEnd(oldLastTerm, oldLastIndex) != 0) {
+            group.storage.writeEntries(previousIndex, endIndex);
+            if (log.pollConfigurationChange()) {
+                group.refreshConfiguration();
+            }
+        }
+        acknowledgeThrough(endIndex);
+        group.applier.commitThrough(Math.min(commitIndex, matchIndex));
+    }
+
+    /** Records that the log matches the leader's through {@code index}, and tells the leader once that is durable. */
+    void acknowledgeThrough(long index) {
+        matchIndex = Math.max(matchIndex, index);
+        if (group.recovery != null) {
+            group.recovery.finishIfCaughtUp();
+        }
+        if (group.storage.isSynced()) {
+            onEntriesSynced(matchIndex);
+        } else {
+            loop.syncQueue.addEntries(group, group.term, matchIndex);
+        }
+    }
+
+    void onEntriesSynced(long index) {
+        if (sourceId == NO_NODE) {
+            return;
+        }
+        boolean isBusy = loop.isShuttingDown || loop.isDiskStalled || group.applier.hasBacklog();
+        loop.outbox
+                .beginMessage(sourceId, group.shard, Message.ACKNOWLEDGEMENT)
+                .writeVarint(group.term)
+                .writeVarint(index)
+                .writeVarint(round)
+                .writeByte((group.recovery != null ? Message.RECOVERING_FLAG : 0) | (isBusy ? Message.BUSY_FLAG : 0));
+        loop.outbox.endMessage();
+        // The leader sends only what it has synced, so the entry is now durable on two of its three voters.
+        if (group.formsMajorityWithLeader()
+                && index >= group.configuration.index()
+                && log.getTerm(index) == group.term) {
+            group.applier.commitThrough(index);
+        }
+    }
+
+    void handleSnapshotChunk(int senderId, Message.SnapshotChunk chunk) {
+        if (!acceptLeader(senderId, chunk.term())) {
+            return;
+        }
+        if (isSnapshotRedundant(chunk)) {
+            if (log.getTerm(chunk.lastIndex()) == chunk.lastTerm()) {
+                acknowledgeThrough(chunk.lastIndex());
+            }
+            return;
+        }
+        if (snapshotReceiver == null || snapshotReceiver.transferId < chunk.transferId()) {
+            abortSnapshot();
+            snapshotReceiver = new SnapshotReceiver(group, senderId, chunk.transferId());
+        }
+        snapshotReceiver.handleChunk(chunk);
+    }
+
+    /** Every chunk before {@code endChunk} has been written. */
+    void finishSnapshot(SnapshotReceiver receiver, Message.SnapshotChunk endChunk) {
+        if (isSnapshotRedundant(endChunk)) {
+            abortSnapshot();
+            return;
+        }
+        snapshotReceiver = null;
+        group.lifecycle.installSnapshot(receiver.writer, () -> {
+            if (group.term == endChunk.term()) {
+                acknowledgeThrough(endChunk.lastIndex());
+            }
+        });
+    }
+
+    void sweep() {
+        long silenceNanos = loop.nowNanos - contactNanos;
+        long timeoutNanos = loop.settings.electionTimeoutNanos();
+        if (snapshotReceiver != null && snapshotReceiver.hasTimedOut()) {
+            abortSnapshot();
+        }
+        if (group.leaderId != NO_NODE) {
+            if (silenceNanos > timeoutNanos || loop.getPeer(group.leaderId).isSuspected()) {
+                group.forgetLeader();
+            }
+        } else if (silenceNanos > timeoutNanos && loop.nowNanos - membershipQueryNanos > timeoutNanos) {
+            // This replica may have been removed while it was away, and may know none of the current members.
+            membershipQueryNanos = loop.nowNanos;
+            for (int nodeId : loop.placement.getDesiredVoters(group.shard)) {
+                if (nodeId != loop.nodeId) {
+                    group.sendMessage(nodeId, new Message.TermQuery(loop.nonce));
+                }
+            }
+        }
+    }
+
+    private boolean isSnapshotRedundant(Message.SnapshotChunk chunk) {
+        return chunk.lastIndex() <= group.applier.getCommitIndex()
+                || log.hasPosition(chunk.lastTerm(), chunk.lastIndex());
+    }
+
+    private boolean acceptLeader(int senderId, long term) {
+        if (!group.observeTerm(term)) {
+            group.sendMessage(senderId, new Message.TermNotice(group.term));
+            return false;
+        }
+        if (group.leaderId != senderId) {
+            if (group.leader != null || (sourceId != NO_NODE && sourceId != senderId)) {
+                throw Invariants.createViolation(
+                        "two leaders: shard=%d, term=%d, senderId=%d, leaderId=%d",
+                        group.shard, term, senderId, group.leader != null ? loop.nodeId : sourceId);
+            }
+            sourceId = senderId;
+            group.setLeaderId(senderId);
+            group.election.onLeaderFound();
+            if (group.recovery != null) {
+                group.recovery.sendQuery(senderId);
+            }
+        }
+        recordContact();
+        return true;
+    }
+
+    private void rejectAppend(int epoch, long previousTerm, long previousIndex) {
+        long hintIndex = Math.max(log.findIndexAtMost(previousTerm, previousIndex), group.applier.getCommitIndex());
+        group.sendMessage(
+                sourceId, new Message.Rejection(group.term, epoch, previousIndex, log.getTerm(hintIndex), hintIndex));
+    }
+
+    private void abortSnapshot() {
+        if (snapshotReceiver != null) {
+            snapshotReceiver.abort();
+            snapshotReceiver = null;
+        }
+    }
+}

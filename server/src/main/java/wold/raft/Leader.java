@@ -1,0 +1,362 @@
+package wold.raft;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.ByteReader;
+
+/**
+ * A group's leadership in one term. An entry is appended, then written to the WAL, then synced, and only then sent, so
+ * every acknowledgement implies that the leader holds the entry durably too.
+ */
+final class Leader {
+    /** The index of the empty entry that starts the term. */
+    final long firstIndex;
+
+    final LeaderTransfer transfer;
+    /** The other members. */
+    Progress[] members = new Progress[0];
+
+    /** A learner's term query, which is answered conclusively once {@code round} is confirmed. */
+    private record LearnerQuery(long nonce, long round) {}
+
+    private final RaftLoop loop;
+    private final RaftGroup group;
+    private final RaftLog log;
+    private final Map<Integer, LearnerQuery> learnerQueries = new TreeMap<>();
+    private long writtenIndex;
+    private long syncedIndex;
+    private long retainedIndex;
+    private long sentRound;
+    private long confirmedRound;
+    private long lazyDeadlineNanos;
+    /** How many other voters form a majority with the leader, or without it if it is no voter. */
+    private int requiredVoterCount;
+
+    private boolean isServing;
+    private boolean isClosed;
+    private boolean isDirty;
+    private boolean isLazy;
+    private boolean hasUrgentEntries;
+    private boolean isConfirmationRequested;
+
+    /** The whole log must be synced, which the vote for itself implies. */
+    Leader(RaftGroup group) {
+        this.loop = group.loop;
+        this.group = group;
+        this.log = group.log;
+        this.writtenIndex = log.getLastIndex();
+        this.syncedIndex = writtenIndex;
+        this.firstIndex = writtenIndex + 1;
+        this.transfer = new LeaderTransfer(group, this);
+    }
+
+    /** The voters' ballots tell where their logs end, which saves a round trip to those that are behind. */
+    void start(Map<Integer, Message.Ballot> ballots) {
+        updateMembers();
+        for (Progress member : members) {
+            Message.Ballot ballot = ballots.get(member.nodeId);
+            if (ballot != null) {
+                member.seekPosition(ballot.lastTerm(), ballot.lastIndex());
+            }
+        }
+        log.beginEntry();
+        endEntry(RaftLog.NO_OPERATION, true);
+    }
+
+    boolean isServing() {
+        return isServing;
+    }
+
+    boolean isAcceptingWork() {
+        return isServing
+                && !transfer.isActive()
+                && log.getByteCount(group.applier.getCommitIndex(), log.getLastIndex())
+                        <= loop.settings.maxUncommittedBytes();
+    }
+
+    long getWrittenIndex() {
+        return writtenIndex;
+    }
+
+    long getSyncedIndex() {
+        return syncedIndex;
+    }
+
+    /** Returns the index through which no member needs entries. */
+    long getRetainedIndex() {
+        return retainedIndex;
+    }
+
+    long getSentRound() {
+        return sentRound;
+    }
+
+    long getConfirmedRound() {
+        return confirmedRound;
+    }
+
+    long getMaxLagEntries() {
+        return Arrays.stream(members)
+                .mapToLong(member -> log.getLastIndex() - member.getMatchIndex())
+                .max()
+                .orElse(0);
+    }
+
+    boolean isServingCatchUp() {
+        for (Progress member : members) {
+            if (member.isReadingBacklog()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Nullable
+    Progress findMember(int nodeId) {
+        for (Progress member : members) {
+            if (member.nodeId == nodeId) {
+                return member;
+            }
+        }
+        return null;
+    }
+
+    long endEntry(int kind, boolean isUrgent) {
+        long index = log.endEntry(group.term, kind);
+        if (isUrgent) {
+            expediteEntries();
+        } else if (index == writtenIndex + 1) {
+            lazyDeadlineNanos = loop.nowNanos + loop.settings.lazyDelayNanos();
+            if (!isLazy) {
+                isLazy = true;
+                loop.lazyLeaders.add(this);
+            }
+        }
+        return index;
+    }
+
+    void appendConfiguration(List<Integer> voters, List<Integer> learners) {
+        new Configuration(group.term, log.getLastIndex() + 1, voters, learners).writeTo(log.beginEntry());
+        endEntry(RaftLog.CONFIGURATION, true);
+        group.refreshConfiguration();
+        updateMembers();
+        loop.reachFaultPoint("raft.afterConfigurationAppend");
+    }
+
+    void expediteEntries() {
+        hasUrgentEntries = true;
+        markDirty();
+    }
+
+    /** Expedites entries that have waited long enough. Returns whether the leader leaves the lazy list. */
+    boolean expireLazyEntries() {
+        if (!isClosed && writtenIndex < log.getLastIndex()) {
+            if (loop.nowNanos < lazyDeadlineNanos) {
+                return false;
+            }
+            expediteEntries();
+        }
+        isLazy = false;
+        return true;
+    }
+
+    long requestConfirmation() {
+        isConfirmationRequested = true;
+        markDirty();
+        return sentRound + 1;
+    }
+
+    void flush() {
+        isDirty = false;
+        if (isClosed) {
+            return;
+        }
+        if (hasUrgentEntries && !transfer.isLogFrozen()) {
+            writeEntries();
+        }
+        if (isConfirmationRequested) {
+            isConfirmationRequested = false;
+            sentRound++;
+            // Entries that are being synced will carry the round.
+            if (syncedIndex == writtenIndex) {
+                for (Progress member : members) {
+                    if (member.isVoter) {
+                        member.sendHeartbeatIfStreaming();
+                    }
+                }
+            }
+        }
+    }
+
+    void writeEntries() {
+        hasUrgentEntries = false;
+        if (writtenIndex < log.getLastIndex()) {
+            group.storage.writeEntries(writtenIndex, log.getLastIndex());
+            writtenIndex = log.getLastIndex();
+            loop.syncQueue.addEntries(group, group.term, writtenIndex);
+        }
+    }
+
+    void onEntriesSynced(long index) {
+        syncedIndex = index;
+        for (Progress member : members) {
+            member.streamEntries();
+        }
+    }
+
+    /** Decodes what {@link Follower#onEntriesSynced} encodes after the term. */
+    void handleAcknowledgement(int senderId, ByteReader body) {
+        Progress member = findMember(senderId);
+        if (member == null) {
+            return;
+        }
+        member.recordAcknowledgement(body.readVarlong(), body.readVarlong(), body.readByte());
+        boolean hasConfirmed = member.quorumRound > confirmedRound && advanceConfirmedRound();
+        if (member.quorumIndex > group.applier.getCommitIndex()) {
+            advanceCommitIndex();
+        }
+        if (hasConfirmed) {
+            answerLearnerQueries();
+            group.applier.notifyProgress();
+        }
+    }
+
+    void onApplied(long appliedIndex) {
+        if (!isServing && appliedIndex >= firstIndex) {
+            isServing = true;
+            loop.reachFaultPoint("raft.beforeServing");
+            group.applier.notifyServing(true);
+        }
+    }
+
+    void onPeerChanged(Peer peer, Peer.Change change) {
+        Progress member = findMember(peer.nodeId);
+        if (member != null && (change != Peer.Change.RETURNED || !member.isCaughtUp())) {
+            member.probe();
+        }
+    }
+
+    /** Starts to confirm the leadership for a learner, which then need not wait for members that may be gone. */
+    void handleTermQuery(int senderId, long nonce) {
+        LearnerQuery query = learnerQueries.get(senderId);
+        if (isCommittedLearner(senderId) && (query == null || query.nonce() != nonce)) {
+            learnerQueries.put(senderId, new LearnerQuery(nonce, requestConfirmation()));
+        }
+    }
+
+    void sweep() {
+        int reachableVoterCount = 0;
+        retainedIndex = group.applier.getCommitIndex();
+        for (Progress member : members) {
+            member.sweep();
+            reachableVoterCount += member.isVoter && member.isReachable() ? 1 : 0;
+            if (member.retainedIndex >= log.getBaseIndex()) {
+                retainedIndex = Math.min(retainedIndex, member.retainedIndex);
+            }
+        }
+        if (reachableVoterCount < requiredVoterCount) {
+            group.forgetLeader();
+        } else if (isServing && !transfer.isActive() && group.isConfigurationCommitted()) {
+            Reconciler.reconcile(group, this);
+        }
+    }
+
+    void close() {
+        isClosed = true;
+        if (isServing) {
+            isServing = false;
+            group.applier.notifyServing(false);
+        }
+        for (Progress member : members) {
+            member.close();
+        }
+        // Every other role assumes that the whole log is in the WAL.
+        log.truncateAfter(writtenIndex);
+    }
+
+    private void markDirty() {
+        if (!isDirty) {
+            isDirty = true;
+            loop.dirtyLeaders.add(this);
+        }
+    }
+
+    private void updateMembers() {
+        Configuration configuration = group.configuration;
+        for (Progress member : members) {
+            if (!configuration.isMember(member.nodeId)) {
+                member.close();
+            }
+        }
+        members = configuration.getMembers().stream()
+                .filter(nodeId -> nodeId != loop.nodeId)
+                .map(nodeId -> {
+                    Progress existing = findMember(nodeId);
+                    Progress member = existing != null ? existing : new Progress(group, this, nodeId);
+                    member.isVoter = configuration.isVoter(nodeId);
+                    return member;
+                })
+                .toArray(Progress[]::new);
+        requiredVoterCount = configuration.getMajority() - (configuration.isVoter(loop.nodeId) ? 1 : 0);
+    }
+
+    private void advanceCommitIndex() {
+        long index = findQuorumValue(false);
+        if (index < firstIndex || index <= group.applier.getCommitIndex()) {
+            return;
+        }
+        group.applier.commitThrough(index);
+        boolean canVotersInfer = group.formsMajorityWithLeader();
+        for (Progress member : members) {
+            if (!canVotersInfer || !member.isVoter || member.isRecovering()) {
+                member.sendHeartbeatIfStreaming();
+            }
+        }
+    }
+
+    private boolean advanceConfirmedRound() {
+        long previousRound = confirmedRound;
+        confirmedRound = Math.max(previousRound, findQuorumValue(true));
+        return confirmedRound > previousRound;
+    }
+
+    /** Returns the highest round or index that enough voters have acknowledged. */
+    private long findQuorumValue(boolean isRound) {
+        long result = 0;
+        for (Progress candidate : members) {
+            long value = isRound ? candidate.quorumRound : candidate.quorumIndex;
+            int voterCount = 0;
+            for (Progress member : members) {
+                voterCount += member.isVoter && (isRound ? member.quorumRound : member.quorumIndex) >= value ? 1 : 0;
+            }
+            if (voterCount >= requiredVoterCount) {
+                result = Math.max(result, value);
+            }
+        }
+        return result;
+    }
+
+    private boolean isCommittedLearner(int nodeId) {
+        return isServing
+                && group.isConfigurationCommitted()
+                && group.configuration.learners().contains(nodeId);
+    }
+
+    private void answerLearnerQueries() {
+        if (learnerQueries.isEmpty()) {
+            return;
+        }
+        learnerQueries.forEach((nodeId, query) -> {
+            if (query.round() <= confirmedRound && isCommittedLearner(nodeId)) {
+                group.sendMessage(
+                        nodeId,
+                        new Message.TermReply(
+                                query.nonce(), group.term, group.configuration, log.getLastIndex(), true));
+            }
+        });
+        learnerQueries.values().removeIf(query -> query.round() <= confirmedRound);
+    }
+}

@@ -1,0 +1,73 @@
+package wold.raft;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands leadership to another voter. The leader first refuses new work while work in progress drains. It then freezes
+ * the log: later entries stay in memory only, so the target's log cannot fall behind, and they are dropped when the
+ * target's term arrives. It serves until then, and simply resumes if the target does not campaign.
+ */
+final class LeaderTransfer {
+    private final RaftLoop loop;
+    private final RaftGroup group;
+    private final Leader leader;
+    private @Nullable Progress target;
+    private boolean isLogFrozen;
+    private long phaseDeadlineNanos;
+    private long orderNanos;
+    private long nextAttemptNanos;
+
+    LeaderTransfer(RaftGroup group, Leader leader) {
+        this.loop = group.loop;
+        this.group = group;
+        this.leader = leader;
+    }
+
+    boolean isActive() {
+        return target != null;
+    }
+
+    boolean isLogFrozen() {
+        return isLogFrozen;
+    }
+
+    /** Does nothing shortly after a failed transfer. */
+    void start(Progress newTarget) {
+        if (loop.nowNanos >= nextAttemptNanos) {
+            target = newTarget;
+            phaseDeadlineNanos = loop.nowNanos + 4 * loop.settings.retryNanos();
+            leader.expediteEntries();
+            group.requestTicks();
+        }
+    }
+
+    void tick() {
+        Progress member = target;
+        if (member == null) {
+            return;
+        }
+        boolean isPhaseOver = loop.nowNanos >= phaseDeadlineNanos;
+        if (!member.canLead() || (isLogFrozen && isPhaseOver)) {
+            abort();
+            return;
+        }
+        if (!isLogFrozen && (isPhaseOver || group.getAppliedIndex() == group.getLastIndex())) {
+            leader.writeEntries();
+            isLogFrozen = true;
+            phaseDeadlineNanos = loop.nowNanos + member.peer.getReplyTimeoutNanos();
+        }
+        if (isLogFrozen && leader.getSyncedIndex() == leader.getWrittenIndex() && loop.nowNanos >= orderNanos) {
+            loop.reachFaultPoint("raft.beforeLeaderTransfer");
+            orderNanos = loop.nowNanos + loop.settings.retryNanos();
+            group.sendMessage(member.nodeId, new Message.CampaignOrder(group.term, leader.getWrittenIndex()));
+        }
+        group.requestTicks();
+    }
+
+    private void abort() {
+        target = null;
+        isLogFrozen = false;
+        nextAttemptNanos = loop.nowNanos + (loop.isShuttingDown ? 0 : loop.settings.electionTimeoutNanos());
+        leader.expediteEntries();
+    }
+}

@@ -1,0 +1,142 @@
+package wold.raft;
+
+import static wold.runtime.PeerStatus.NO_NODE;
+
+import org.jspecify.annotations.Nullable;
+import wold.raft.GroupStorage.AppliedState;
+import wold.runtime.ShardStore;
+
+/**
+ * Loads, checkpoints, replaces and removes a group's state. While the store is being read or replaced, the group is
+ * not ready and drops its messages.
+ */
+final class Lifecycle {
+    private final RaftLoop loop;
+    private final RaftGroup group;
+    private boolean isStoreErased;
+
+    Lifecycle(RaftGroup group) {
+        this.loop = group.loop;
+        this.group = group;
+    }
+
+    boolean isRemoved() {
+        return group.storage.getHardState().isRemoved();
+    }
+
+    /** Runs after the WAL has been replayed. */
+    void start() {
+        group.term = group.storage.getHardState().term();
+        if (!isRemoved()) {
+            loadState(() -> {});
+            return;
+        }
+        group.configuration = group.storage.getHardState().removalConfiguration();
+        group.storage.readRow(row -> {
+            if (row == null) {
+                isStoreErased = true;
+            } else {
+                eraseStore();
+            }
+        });
+    }
+
+    /** Creates an empty, recovering replica in place of a removed one. */
+    void recreate() {
+        if (isStoreErased) {
+            isStoreErased = false;
+            HardState hardState = group.storage.getHardState();
+            group.storage.writeHardState(hardState.withRemoval(false, hardState.removalConfiguration()));
+            loadState(() -> {});
+        }
+    }
+
+    void handleRemoval(Message.Removal removal) {
+        // A later configuration in the log means that this node was added again.
+        if (group.configuration.index() > removal.commitIndex()) {
+            return;
+        }
+        group.stopLeading();
+        closeState();
+        group.setLeaderId(NO_NODE);
+        group.follower.resetTermState();
+        group.recovery = null;
+        Configuration previous = group.storage.getHardState().removalConfiguration();
+        group.configuration = previous.isNewerThan(removal.configuration()) ? previous : removal.configuration();
+        group.log.reset(0, 0);
+        group.storage.writeHardState(group.storage.getHardState().withRemoval(true, group.configuration));
+        loop.syncQueue.runAfterSync(this::eraseStore);
+    }
+
+    void installSnapshot(ShardStore.SnapshotWriter writer, Runnable onInstalled) {
+        closeState();
+        loop.reachFaultPoint("raft.beforeSnapshotInstall");
+        writer.commit(() -> {
+            loop.reachFaultPoint("raft.afterSnapshotInstall");
+            loop.installedSnapshotCount++;
+            loadState(onInstalled);
+        });
+    }
+
+    /** Writes again what replay needs, with up to {@code maxAppliedBytes} of applied entries for lagging members. */
+    void prepareCheckpoint(long maxAppliedBytes) {
+        group.applier.saveState();
+        group.storage.writeHardState(group.storage.getHardState());
+        RaftLog log = group.log;
+        long previousIndex =
+                group.isReady ? log.findSpanStart(group.getAppliedIndex(), maxAppliedBytes) : log.getBaseIndex();
+        long endIndex = group.leader != null ? group.leader.getWrittenIndex() : log.getLastIndex();
+        if (endIndex > 0) {
+            group.storage.writeEntries(previousIndex, endIndex);
+        }
+    }
+
+    private void closeState() {
+        group.isReady = false;
+        group.election.cancelCampaign();
+        group.applier.closeStateMachine();
+    }
+
+    private void eraseStore() {
+        loop.reachFaultPoint("raft.beforeReplicaErase");
+        group.storage.getStore().beginInstall().commit(() -> isStoreErased = true);
+    }
+
+    private void loadState(Runnable onReady) {
+        group.storage.readRow(row -> {
+            reconcileLog(row);
+            group.applier.loadStateMachine(() -> {
+                group.isReady = true;
+                group.follower.recordContact();
+                if (group.leaderId == NO_NODE) {
+                    group.election.scheduleCampaign(NO_NODE);
+                }
+                group.requestTicks();
+                onReady.run();
+            });
+        });
+    }
+
+    /** Makes the log continue from the store's position, and decides whether the replica is recovering. */
+    private void reconcileLog(@Nullable AppliedState row) {
+        AppliedState state = row != null ? row : new AppliedState(0, 0, loop.getInitialConfiguration(group.shard));
+        RaftLog log = group.log;
+        GroupStorage storage = group.storage;
+        if (log.getBaseIndex() > state.index()) {
+            // The entries between the store and the log are lost, whatever the disk identity says.
+            storage.writeHardState(storage.getHardState().withDiskIdentity(0));
+        }
+        if (!log.hasPosition(state.term(), state.index())) {
+            log.reset(state.term(), state.index());
+            storage.writeEntries(state.index(), state.index());
+        }
+        group.applier.resetPosition(state);
+        group.refreshConfiguration();
+        if (log.getLastTerm() > group.term) {
+            group.enterTerm(log.getLastTerm(), HardState.UNKNOWN_VOTE);
+        }
+        if (group.recovery == null && storage.getHardState().diskIdentity() != loop.storage.getDiskIdentity()) {
+            group.recovery = new Recovery(group);
+        }
+    }
+}

@@ -1,0 +1,226 @@
+package wold.raft;
+
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.DecodingException;
+
+/**
+ * The messages off the hot path. Appends and acknowledgements have no object: {@link Progress} and {@link Follower}
+ * encode them directly.
+ */
+sealed interface Message {
+    int APPEND = 16;
+    int ACKNOWLEDGEMENT = 17;
+    int REJECTION = 18;
+    int VOTE_REQUEST = 19;
+    int VOTE_REPLY = 20;
+    int CAMPAIGN_ORDER = 21;
+    int TERM_QUERY = 22;
+    int TERM_REPLY = 23;
+    int REMOVAL = 24;
+    int SNAPSHOT_CHUNK = 25;
+    int SNAPSHOT_REPLY = 26;
+    int TERM_NOTICE = 27;
+
+    /** Flag of an acknowledgement: it counts in no quorum. */
+    int RECOVERING_FLAG = 1;
+    /** Flag of an acknowledgement: the sender should not be made leader now. */
+    int BUSY_FLAG = 2;
+
+    int getType();
+
+    void writeTo(ByteWriter writer);
+
+    /** The log lacks the position before an append's entries. The hint is the last position that may match. */
+    record Rejection(long term, int epoch, long rejectedIndex, long hintTerm, long hintIndex) implements Message {
+        @Override
+        public int getType() {
+            return REJECTION;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(term).writeVarint(epoch).writeVarint(rejectedIndex);
+            writer.writeVarint(hintTerm).writeVarint(hintIndex);
+        }
+    }
+
+    /** What vote requests and replies say about their sender. In a pre-vote, {@code term} is not yet incremented. */
+    record Ballot(boolean isPreVote, long term, long nonce, boolean isRecovering, long lastTerm, long lastIndex) {
+        void writeTo(ByteWriter writer) {
+            writer.writeBoolean(isPreVote).writeVarint(term).writeLong(nonce).writeBoolean(isRecovering);
+            writer.writeVarint(lastTerm).writeVarint(lastIndex);
+        }
+
+        static Ballot readFrom(ByteReader body) {
+            return new Ballot(
+                    body.readBoolean(),
+                    body.readVarlong(),
+                    body.readLong(),
+                    body.readBoolean(),
+                    body.readVarlong(),
+                    body.readVarlong());
+        }
+    }
+
+    record VoteRequest(Ballot ballot) implements Message {
+        @Override
+        public int getType() {
+            return VOTE_REQUEST;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            ballot.writeTo(writer);
+        }
+    }
+
+    /** A granted vote, with the nonce of the request. Refusals are not sent. */
+    record VoteReply(Ballot ballot) implements Message {
+        @Override
+        public int getType() {
+            return VOTE_REPLY;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            ballot.writeTo(writer);
+        }
+    }
+
+    /** The leader hands off: the receiver campaigns at once if it has the log through {@code lastIndex}. */
+    record CampaignOrder(long term, long lastIndex) implements Message {
+        @Override
+        public int getType() {
+            return CAMPAIGN_ORDER;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(term).writeVarint(lastIndex);
+        }
+    }
+
+    record TermQuery(long nonce) implements Message {
+        @Override
+        public int getType() {
+            return TERM_QUERY;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeLong(nonce);
+        }
+    }
+
+    /**
+     * The answer to a {@link TermQuery}.
+     *
+     * @param leaderLastIndex 0 unless the sender leads
+     * @param isConclusive a majority confirmed the sender as leader after the query, and the receiver is a learner
+     */
+    record TermReply(long nonce, long term, Configuration configuration, long leaderLastIndex, boolean isConclusive)
+            implements Message {
+        @Override
+        public int getType() {
+            return TERM_REPLY;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            configuration.writeTo(writer.writeLong(nonce).writeVarint(term));
+            writer.writeVarint(leaderLastIndex).writeBoolean(isConclusive);
+        }
+    }
+
+    /** As of {@code commitIndex}, the configuration is the given one, which excludes the receiver. */
+    record Removal(long commitIndex, Configuration configuration) implements Message {
+        @Override
+        public int getType() {
+            return REMOVAL;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            configuration.writeTo(writer.writeVarint(commitIndex));
+        }
+    }
+
+    /** Transfer ids increase within a term. Empty {@code rows} end the snapshot. */
+    record SnapshotChunk(long term, long transferId, long lastTerm, long lastIndex, int sequence, byte[] rows)
+            implements Message {
+        @Override
+        public int getType() {
+            return SNAPSHOT_CHUNK;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(term)
+                    .writeVarint(transferId)
+                    .writeVarint(lastTerm)
+                    .writeVarint(lastIndex);
+            writer.writeVarint(sequence).writeBytes(rows);
+        }
+    }
+
+    record SnapshotReply(long term, long transferId, int writtenChunkCount) implements Message {
+        @Override
+        public int getType() {
+            return SNAPSHOT_REPLY;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(term).writeVarint(transferId).writeVarint(writtenChunkCount);
+        }
+    }
+
+    /** The answer to a request of an earlier term. */
+    record TermNotice(long term) implements Message {
+        @Override
+        public int getType() {
+            return TERM_NOTICE;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(term);
+        }
+    }
+
+    static Message readFrom(int type, ByteReader body) {
+        return switch (type) {
+            case REJECTION ->
+                new Rejection(
+                        body.readVarlong(),
+                        body.readVarint(),
+                        body.readVarlong(),
+                        body.readVarlong(),
+                        body.readVarlong());
+            case VOTE_REQUEST -> new VoteRequest(Ballot.readFrom(body));
+            case VOTE_REPLY -> new VoteReply(Ballot.readFrom(body));
+            case CAMPAIGN_ORDER -> new CampaignOrder(body.readVarlong(), body.readVarlong());
+            case TERM_QUERY -> new TermQuery(body.readLong());
+            case TERM_REPLY ->
+                new TermReply(
+                        body.readLong(),
+                        body.readVarlong(),
+                        Configuration.readFrom(body),
+                        body.readVarlong(),
+                        body.readBoolean());
+            case REMOVAL -> new Removal(body.readVarlong(), Configuration.readFrom(body));
+            case SNAPSHOT_CHUNK ->
+                new SnapshotChunk(
+                        body.readVarlong(),
+                        body.readVarlong(),
+                        body.readVarlong(),
+                        body.readVarlong(),
+                        body.readVarint(),
+                        body.readBytes());
+            case SNAPSHOT_REPLY -> new SnapshotReply(body.readVarlong(), body.readVarlong(), body.readVarint());
+            case TERM_NOTICE -> new TermNotice(body.readVarlong());
+            default -> throw new DecodingException("unknown raft message type=" + type);
+        };
+    }
+}

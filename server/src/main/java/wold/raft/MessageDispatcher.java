@@ -1,0 +1,66 @@
+package wold.raft;
+
+import org.jspecify.annotations.Nullable;
+import wold.runtime.ByteReader;
+
+/** Passes a message to the role of a ready group that handles it. */
+final class MessageDispatcher {
+    private MessageDispatcher() {}
+
+    static void dispatchMessage(RaftGroup group, int senderId, int type, ByteReader body) {
+        if (type == Message.APPEND) {
+            group.follower.handleAppend(senderId, body);
+        } else if (type != Message.ACKNOWLEDGEMENT) {
+            dispatchControlMessage(group, senderId, Message.readFrom(type, body));
+        } else if (body.readVarlong() == group.term && group.leader != null) {
+            group.leader.handleAcknowledgement(senderId, body);
+        }
+    }
+
+    private static void dispatchControlMessage(RaftGroup group, int senderId, Message message) {
+        switch (message) {
+            case Message.VoteRequest(var ballot) -> group.election.handleVoteRequest(senderId, ballot);
+            case Message.VoteReply(var ballot) -> group.election.handleVoteReply(senderId, ballot);
+            case Message.CampaignOrder order -> group.election.handleCampaignOrder(order);
+            case Message.TermNotice(long term) -> group.observeTerm(term);
+            case Message.TermQuery(long nonce) -> answerTermQuery(group, senderId, nonce);
+            case Message.Removal removal -> group.lifecycle.handleRemoval(removal);
+            case Message.SnapshotChunk chunk -> group.follower.handleSnapshotChunk(senderId, chunk);
+            case Message.TermReply reply -> {
+                if (group.recovery != null) {
+                    group.recovery.handleReply(senderId, reply);
+                }
+            }
+            case Message.Rejection rejection -> {
+                Progress member = findMember(group, senderId, rejection.term());
+                if (member != null) {
+                    member.handleRejection(rejection);
+                }
+            }
+            case Message.SnapshotReply reply -> {
+                Progress member = findMember(group, senderId, reply.term());
+                if (member != null) {
+                    member.handleSnapshotReply(reply);
+                }
+            }
+        }
+    }
+
+    /** Also valid for a removed group, which remembers its term and the configuration that removed it. */
+    static void answerTermQuery(RaftGroup group, int senderId, long nonce) {
+        Leader leader = group.leader;
+        Configuration removal = group.storage.getHardState().removalConfiguration();
+        Configuration newest = removal.isNewerThan(group.configuration) ? removal : group.configuration;
+        group.sendMessage(
+                senderId,
+                new Message.TermReply(nonce, group.term, newest, leader != null ? group.getLastIndex() : 0, false));
+        if (leader != null) {
+            leader.handleTermQuery(senderId, nonce);
+            group.notifyIfRemoved(senderId);
+        }
+    }
+
+    private static @Nullable Progress findMember(RaftGroup group, int nodeId, long term) {
+        return group.leader != null && term == group.term ? group.leader.findMember(nodeId) : null;
+    }
+}

@@ -1,0 +1,111 @@
+package wold.raft;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Another node as one loop sees it: its health, and the flow control of catch-up and snapshot traffic to it. */
+final class Peer {
+    /** The window is released over this many ticks, so that live traffic never queues behind a long burst. */
+    private static final int TICKS_PER_WINDOW = 16;
+
+    final int nodeId;
+    final ArrayDeque<Progress> catchUpQueue = new ArrayDeque<>();
+    final ArrayDeque<Progress> snapshotQueue = new ArrayDeque<>();
+    final List<SnapshotSender> snapshotSenders = new ArrayList<>();
+
+    private final RaftLoop loop;
+    private boolean isSuspected;
+    private long incarnation;
+    private long changeNanos;
+    private long useNanos;
+    private long inFlightBytes;
+    private long creditBytes;
+
+    Peer(RaftLoop loop, int nodeId) {
+        this.loop = loop;
+        this.nodeId = nodeId;
+        this.isSuspected = loop.peerStatus.isSuspected(nodeId);
+        this.incarnation = loop.peerStatus.getIncarnation(nodeId);
+        this.changeNanos = loop.nowNanos;
+    }
+
+    /** A change of a peer's health. */
+    enum Change {
+        NONE,
+        SUSPECTED,
+        RESTARTED,
+        RETURNED
+    }
+
+    void recordUse() {
+        useNanos = loop.nowNanos;
+    }
+
+    Change pollChange() {
+        if (loop.nowNanos - useNanos > loop.settings.electionTimeoutNanos()) {
+            return Change.NONE;
+        }
+        Change change = Change.NONE;
+        if (loop.peerStatus.isSuspected(nodeId) != isSuspected) {
+            isSuspected = !isSuspected;
+            change = isSuspected ? Change.SUSPECTED : Change.RETURNED;
+        }
+        long newIncarnation = loop.peerStatus.getIncarnation(nodeId);
+        if (newIncarnation != 0 && newIncarnation != incarnation) {
+            change = incarnation == 0 ? change : Change.RESTARTED;
+            incarnation = newIncarnation;
+        }
+        if (change != Change.NONE) {
+            changeNanos = loop.nowNanos;
+        }
+        return change;
+    }
+
+    boolean isSuspected() {
+        return isSuspected;
+    }
+
+    /** Returns the time since the peer was last suspected, cleared or restarted. */
+    long getStableNanos() {
+        return loop.nowNanos - changeNanos;
+    }
+
+    /** Returns the time after which a request to this peer is presumed lost. */
+    long getReplyTimeoutNanos() {
+        return 2 * loop.peerStatus.getRoundTripNanos(nodeId) + 8 * loop.settings.retryNanos();
+    }
+
+    boolean hasWindow() {
+        return creditBytes > 0 && inFlightBytes < loop.settings.catchUpWindowBytes();
+    }
+
+    void acquireWindow(long byteCount) {
+        inFlightBytes += byteCount;
+        creditBytes -= byteCount;
+    }
+
+    void releaseWindow(long byteCount) {
+        inFlightBytes -= byteCount;
+    }
+
+    /** Sends this tick's share. Logs come first, because they are discarded if they wait too long. */
+    void sendBacklog() {
+        long tickBytes = Math.ceilDiv(loop.settings.catchUpWindowBytes(), TICKS_PER_WINDOW);
+        creditBytes = Math.min(creditBytes + tickBytes, tickBytes);
+        while (!catchUpQueue.isEmpty() && hasWindow()) {
+            if (!catchUpQueue.element().sendCatchUp()) {
+                catchUpQueue.remove();
+            }
+        }
+        while (!snapshotQueue.isEmpty() && snapshotSenders.size() < loop.settings.maxSnapshotsPerPeer()) {
+            snapshotQueue.remove().startSnapshot();
+        }
+        // A random first sender keeps one large snapshot from taking the whole window until the others time out.
+        int senderCount = snapshotSenders.size();
+        int firstSender = senderCount < 2 ? 0 : loop.context.random().nextInt(senderCount);
+        for (int offset = 0; offset < senderCount; offset++) {
+            snapshotSenders.get((firstSender + offset) % senderCount).readNextChunk();
+        }
+    }
+}

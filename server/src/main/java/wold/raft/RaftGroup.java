@@ -1,0 +1,293 @@
+package wold.raft;
+
+import static wold.runtime.PeerStatus.NO_NODE;
+
+import org.jspecify.annotations.Nullable;
+import wold.raft.ReplicaStatus.Role;
+import wold.raft.ReplicaStatus.WaitReason;
+import wold.runtime.ByteWriter;
+import wold.runtime.Invariants;
+
+/** This node's member of one Raft group: the state that its roles share, and the transitions between them. */
+final class RaftGroup implements Replica {
+    final RaftLoop loop;
+    final int shard;
+    final RaftLog log;
+    final GroupStorage storage;
+    final Applier applier;
+    final Follower follower;
+    final Election election;
+    final Lifecycle lifecycle;
+
+    @Nullable
+    Leader leader;
+    /** Not null while the replica may have lost state that it had acknowledged. */
+    @Nullable
+    Recovery recovery;
+    /** A copy of the hard state's term, for the hot path. */
+    long term;
+    /** The leader of {@code term}, unless it is unknown or presumed lost. */
+    int leaderId = NO_NODE;
+    /** Whether the state is loaded, and the replica is neither removed nor installing a snapshot. */
+    boolean isReady;
+    /** The newest configuration in the log. */
+    Configuration configuration;
+
+    private boolean isOneOfThreeWithLeader;
+    private boolean isTicking;
+    private int countedLogBytes;
+
+    RaftGroup(RaftLoop loop, int shard) {
+        this.loop = loop;
+        this.shard = shard;
+        this.log = new RaftLog();
+        this.storage = new GroupStorage(loop, shard, log);
+        this.configuration = loop.getInitialConfiguration(shard);
+        this.applier = new Applier(this, configuration);
+        this.follower = new Follower(this);
+        this.election = new Election(this);
+        this.lifecycle = new Lifecycle(this);
+    }
+
+    @Override
+    public int getShard() {
+        return shard;
+    }
+
+    @Override
+    public long getTerm() {
+        return term;
+    }
+
+    @Override
+    public int getLeaderId() {
+        return leaderId;
+    }
+
+    @Override
+    public long getLastIndex() {
+        return log.getLastIndex();
+    }
+
+    @Override
+    public long getAppliedIndex() {
+        return applier.getAppliedIndex();
+    }
+
+    @Override
+    public boolean isAcceptingWork() {
+        return leader != null && leader.isAcceptingWork();
+    }
+
+    @Override
+    public ByteWriter beginEntry() {
+        getServingLeader();
+        return log.beginEntry();
+    }
+
+    @Override
+    public long endEntry(boolean urgent) {
+        return getServingLeader().endEntry(RaftLog.COMMAND, urgent);
+    }
+
+    @Override
+    public void expediteEntries() {
+        getServingLeader().expediteEntries();
+    }
+
+    @Override
+    public long requestConfirmation() {
+        return getServingLeader().requestConfirmation();
+    }
+
+    @Override
+    public long getConfirmedRound() {
+        return leader == null ? 0 : leader.getConfirmedRound();
+    }
+
+    @Override
+    public boolean isCommitted(long entryTerm, long index) {
+        return index <= applier.getCommitIndex() && log.getTerm(index) == entryTerm;
+    }
+
+    @Override
+    public boolean formsMajorityWithLeader() {
+        return isOneOfThreeWithLeader && recovery == null;
+    }
+
+    void sendMessage(int targetId, Message message) {
+        loop.sendMessage(targetId, shard, message);
+    }
+
+    void setLeaderId(int newLeaderId) {
+        leaderId = newLeaderId;
+        isOneOfThreeWithLeader = configuration.voters().size() == 3
+                && configuration.isVoter(loop.nodeId)
+                && configuration.isVoter(leaderId);
+    }
+
+    void refreshConfiguration() {
+        Configuration applied = applier.getAppliedConfiguration();
+        Configuration logged = log.getLastConfiguration();
+        configuration = logged != null && logged.index() > applied.index() ? logged : applied;
+        setLeaderId(leaderId);
+    }
+
+    boolean isConfigurationCommitted() {
+        return configuration.index() <= applier.getCommitIndex();
+    }
+
+    /** Moves to {@code observedTerm} if it is higher, and returns whether it is the current term. */
+    boolean observeTerm(long observedTerm) {
+        if (observedTerm > term) {
+            enterTerm(observedTerm, HardState.NO_VOTE);
+        }
+        return observedTerm == term;
+    }
+
+    void enterTerm(long newTerm, int votedFor) {
+        stopLeading();
+        term = newTerm;
+        storage.writeHardState(storage.getHardState().withVote(newTerm, votedFor));
+        setLeaderId(NO_NODE);
+        follower.resetTermState();
+        election.onTermChanged();
+    }
+
+    /** Presumes the current leader, which may be this replica, to be gone. */
+    void forgetLeader() {
+        int lostLeaderId = leaderId;
+        stopLeading();
+        setLeaderId(NO_NODE);
+        election.scheduleCampaign(lostLeaderId);
+    }
+
+    void stopLeading() {
+        Leader formerLeader = leader;
+        if (formerLeader != null) {
+            leader = null;
+            setLeaderId(NO_NODE);
+            formerLeader.close();
+            refreshConfiguration();
+        }
+    }
+
+    /** Tells {@code nodeId} to drop its replica, if this replica knows for certain that it is no member. */
+    void notifyIfRemoved(int nodeId) {
+        if (leader != null && leader.isServing() && isConfigurationCommitted() && !configuration.isMember(nodeId)) {
+            sendMessage(nodeId, new Message.Removal(applier.getCommitIndex(), configuration));
+        }
+    }
+
+    void onEntriesSynced(long entriesTerm, long index) {
+        if (entriesTerm == term && leader != null) {
+            leader.onEntriesSynced(index);
+        } else if (entriesTerm == term && isReady) {
+            follower.onEntriesSynced(index);
+        }
+    }
+
+    void onPeerChanged(Peer peer, Peer.Change change) {
+        if (leader != null) {
+            leader.onPeerChanged(peer, change);
+        } else if (peer.nodeId == leaderId && change != Peer.Change.RETURNED) {
+            forgetLeader();
+        }
+    }
+
+    void requestTicks() {
+        if (!isTicking) {
+            isTicking = true;
+            loop.tickingGroups.add(this);
+        }
+    }
+
+    void tick() {
+        isTicking = false;
+        if (!isReady) {
+            return;
+        }
+        if (recovery != null) {
+            recovery.tick();
+        }
+        if (leader != null) {
+            leader.transfer.tick();
+        } else if (leaderId == NO_NODE) {
+            election.tick();
+        }
+    }
+
+    /** The periodic work, several times per heartbeat interval. */
+    void sweep(long logShareBytes) {
+        if (isReady) {
+            for (int nodeId : configuration.voters()) {
+                if (nodeId != loop.nodeId) {
+                    loop.getPeer(nodeId);
+                }
+            }
+            if (leader != null) {
+                leader.sweep();
+            } else {
+                follower.sweep();
+            }
+            compactLog(logShareBytes);
+        }
+        int logBytes = log.getByteCount(log.getBaseIndex(), log.getLastIndex());
+        loop.logBytes += logBytes - countedLogBytes;
+        countedLogBytes = logBytes;
+    }
+
+    ReplicaStatus getStatus() {
+        Role role = leader != null ? Role.LEADER : election.isCampaigning() ? Role.CANDIDATE : Role.FOLLOWER;
+        WaitReason waitReason = getWaitReason();
+        int awaitedNodeId = recovery == null ? NO_NODE : recovery.getAwaitedNodeId();
+        return new ReplicaStatus(
+                shard,
+                role,
+                term,
+                leaderId,
+                leader != null && leader.isServing(),
+                storage.getHardState().diskIdentity() != loop.storage.getDiskIdentity() || recovery != null,
+                configuration,
+                isConfigurationCommitted(),
+                log.getLastIndex(),
+                getAppliedIndex(),
+                leader == null ? 0 : leader.getMaxLagEntries(),
+                waitReason,
+                awaitedNodeId);
+    }
+
+    private WaitReason getWaitReason() {
+        if (!isReady) {
+            return WaitReason.LOADING_STATE;
+        } else if (leader != null) {
+            return leader.isServing() ? WaitReason.NONE : WaitReason.FIRST_COMMIT;
+        } else if (follower.isReceivingSnapshot()) {
+            return WaitReason.SNAPSHOT;
+        } else if (recovery != null && !recovery.hasAdoptedTerm()) {
+            return WaitReason.TERM_OF_MEMBER;
+        } else if (leaderId == NO_NODE) {
+            return WaitReason.ELECTION;
+        }
+        return recovery == null ? WaitReason.NONE : WaitReason.CATCH_UP;
+    }
+
+    private void compactLog(long logShareBytes) {
+        long appliedIndex = getAppliedIndex();
+        long index = Math.min(appliedIndex, leader != null ? leader.getRetainedIndex() : follower.getRetainedIndex());
+        // Discarding entries that a returning member is about to read would restart its catch-up as a snapshot.
+        int budgetFactor = leader != null && leader.isServingCatchUp() ? 2 : 1;
+        if (loop.logBytes / budgetFactor > loop.settings.maxLogBytes()
+                && log.getByteCount(log.getBaseIndex(), appliedIndex) > logShareBytes) {
+            index = Math.max(index, log.findSpanStart(appliedIndex, logShareBytes / 2));
+        }
+        log.compactThrough(index);
+    }
+
+    private Leader getServingLeader() {
+        if (leader == null || !leader.isServing()) {
+            throw Invariants.createViolation("shard=%d is not serving in term=%d, leaderId=%d", shard, term, leaderId);
+        }
+        return leader;
+    }
+}

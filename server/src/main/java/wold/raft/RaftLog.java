@@ -1,0 +1,309 @@
+package wold.raft;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.DecodingException;
+import wold.runtime.Invariants;
+
+/**
+ * The entries after {@code baseIndex}, contiguous in one array. An entry is a four-byte header (length and kind) and
+ * its body. Terms are stored once per run of entries.
+ *
+ * <p>A <i>span</i> is the encoding that append messages and WAL records share: the previous index and term, then for
+ * each run its term, its byte count and its entries as they are in memory.
+ */
+final class RaftLog {
+    static final int COMMAND = 0;
+    static final int NO_OPERATION = 1;
+    static final int CONFIGURATION = 2;
+    static final long UNKNOWN = -1;
+
+    private static final VarHandle HEADER = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final int HEADER_BYTES = Integer.BYTES;
+    private static final int KIND_BITS = 2;
+    private static final int KIND_MASK = (1 << KIND_BITS) - 1;
+    private static final int INITIAL_BYTES = 256;
+    private static final int INITIAL_ENTRIES = 16;
+    private static final int MAX_IDLE_CAPACITY_BYTES = 64 << 10;
+    private static final int RETAINED_TERM_RUNS = 16;
+
+    private record TermRun(long firstIndex, long term) {}
+
+    private ByteWriter bytes = new ByteWriter(INITIAL_BYTES);
+    /** Element {@code i} is the offset at which the entry {@code originIndex + i} ends. */
+    private int[] endOffsets = new int[INITIAL_ENTRIES];
+
+    private long originIndex;
+    private long baseIndex;
+    private long lastIndex;
+    private long lastTerm;
+    private long lastRunFirstIndex;
+    private boolean hasConfigurationChanged;
+    /** Includes some compacted runs, so that the terms of recent committed entries stay known. */
+    private final List<TermRun> termRuns = new ArrayList<>(List.of(new TermRun(0, 0)));
+
+    private final List<Configuration> configurations = new ArrayList<>();
+
+    long getBaseIndex() {
+        return baseIndex;
+    }
+
+    long getLastIndex() {
+        return lastIndex;
+    }
+
+    long getLastTerm() {
+        return lastTerm;
+    }
+
+    /** Returns the term of the entry at {@code index}, or {@link #UNKNOWN}. */
+    long getTerm(long index) {
+        if (index >= lastRunFirstIndex) {
+            return index <= lastIndex ? lastTerm : UNKNOWN;
+        }
+        int run = findRun(index);
+        return run < 0 ? UNKNOWN : termRuns.get(run).term();
+    }
+
+    /** Returns whether entries can be appended after, or read from after, exactly this position. */
+    boolean hasPosition(long term, long index) {
+        return index >= baseIndex && getTerm(index) == term;
+    }
+
+    /** Returns a positive number if this log is more up to date than one that ends at the given position. */
+    int compareEnd(long term, long index) {
+        return lastTerm != term ? Long.compare(lastTerm, term) : Long.compare(lastIndex, index);
+    }
+
+    /** Returns the highest index up to {@code maxIndex} whose term is at most {@code maxTerm}, or {@link #UNKNOWN}. */
+    long findIndexAtMost(long maxTerm, long maxIndex) {
+        long index = Math.min(maxIndex, lastIndex);
+        for (int run = findRun(index); run >= 0; run--) {
+            if (termRuns.get(run).term() <= maxTerm) {
+                return index;
+            }
+            index = termRuns.get(run).firstIndex() - 1;
+        }
+        return UNKNOWN;
+    }
+
+    /** Returns the size of the entries after {@code previousIndex} through {@code endIndex}. */
+    int getByteCount(long previousIndex, long endIndex) {
+        return getEndOffset(endIndex) - getEndOffset(previousIndex);
+    }
+
+    /** Returns the end of the longest span within {@code maxBytes} and {@code maxIndex}, of at least one entry. */
+    long findSpanEnd(long previousIndex, long maxIndex, int maxBytes) {
+        if (getByteCount(previousIndex, maxIndex) <= maxBytes) {
+            return maxIndex;
+        }
+        return Math.max(previousIndex + 1, findIndexAtOffset(getEndOffset(previousIndex) + maxBytes));
+    }
+
+    /** Returns the index after which about {@code maxBytes} of entries lie through {@code endIndex}. */
+    long findSpanStart(long endIndex, long maxBytes) {
+        if (getByteCount(baseIndex, endIndex) <= maxBytes) {
+            return baseIndex;
+        }
+        return Math.min(endIndex, findIndexAtOffset(getEndOffset(endIndex) - (int) maxBytes) + 1);
+    }
+
+    @Nullable
+    Configuration getLastConfiguration() {
+        return configurations.isEmpty() ? null : configurations.getLast();
+    }
+
+    /** Returns whether a configuration was appended or truncated since the previous call. */
+    boolean pollConfigurationChange() {
+        boolean result = hasConfigurationChanged;
+        hasConfigurationChanged = false;
+        return result;
+    }
+
+    ByteWriter beginEntry() {
+        return bytes.truncate(getEndOffset(lastIndex)).writeInt(0);
+    }
+
+    long endEntry(long term, int kind) {
+        int offset = getEndOffset(lastIndex);
+        bytes.overwriteInt(offset, ((bytes.getLength() - offset - HEADER_BYTES) << KIND_BITS) | kind);
+        registerEntries(term, offset);
+        return lastIndex;
+    }
+
+    /** Points {@code reader} at the body of the entry at {@code index}, and returns its kind. */
+    int readEntry(long index, ByteReader reader) {
+        int offset = getEndOffset(index - 1);
+        int header = (int) HEADER.get(bytes.getArray(), offset);
+        reader.wrap(bytes.getArray(), offset + HEADER_BYTES, header >>> KIND_BITS);
+        return header & KIND_MASK;
+    }
+
+    void writeSpan(ByteWriter writer, long previousIndex, long endIndex) {
+        writer.writeVarint(previousIndex).writeVarint(getTerm(previousIndex));
+        for (long index = previousIndex; index < endIndex; ) {
+            long runEnd = index + 1 >= lastRunFirstIndex
+                    ? endIndex
+                    : Math.min(endIndex, termRuns.get(findRun(index + 1) + 1).firstIndex() - 1);
+            int byteCount = getByteCount(index, runEnd);
+            writer.writeVarint(getTerm(runEnd)).writeVarint(byteCount);
+            writer.writeRaw(bytes.getArray(), getEndOffset(index), byteCount);
+            index = runEnd;
+        }
+    }
+
+    /**
+     * Merges the runs of a span whose previous position this log has. A conflicting suffix is truncated.
+     *
+     * @return the span's last index, or {@link #UNKNOWN} if it conflicts at or before {@code commitIndex}
+     */
+    long mergeRuns(long previousIndex, ByteReader runs, long commitIndex) {
+        try {
+            return mergeEachRun(previousIndex, runs, commitIndex);
+        } catch (DecodingException exception) {
+            // The log may be half changed, so the message cannot simply be dropped.
+            throw Invariants.createViolation("malformed span after previousIndex=%d: %s", previousIndex, exception);
+        }
+    }
+
+    private long mergeEachRun(long previousIndex, ByteReader runs, long commitIndex) {
+        long index = previousIndex;
+        while (runs.hasRemaining()) {
+            long term = runs.readVarlong();
+            int byteCount = runs.readVarint();
+            int offset = runs.skip(byteCount);
+            int endOffset = offset + byteCount;
+            while (offset < endOffset && index < lastIndex && getTerm(index + 1) == term) {
+                offset += HEADER_BYTES + ((int) HEADER.get(runs.getArray(), offset) >>> KIND_BITS);
+                index++;
+            }
+            if (offset < endOffset) {
+                if (index < commitIndex) {
+                    return UNKNOWN;
+                }
+                truncateAfter(index);
+                int startOffset = getEndOffset(index);
+                bytes.truncate(startOffset).writeRaw(runs.getArray(), offset, endOffset - offset);
+                registerEntries(term, startOffset);
+                index = lastIndex;
+            }
+        }
+        return index;
+    }
+
+    void truncateAfter(long index) {
+        if (index < lastIndex) {
+            termRuns.removeIf(run -> run.firstIndex() > index);
+            hasConfigurationChanged |= configurations.removeIf(configuration -> configuration.index() > index);
+            lastIndex = index;
+            lastTerm = termRuns.getLast().term();
+            lastRunFirstIndex = termRuns.getLast().firstIndex();
+        }
+    }
+
+    /** Discards every entry, and continues after the given position. */
+    void reset(long term, long index) {
+        bytes = new ByteWriter(INITIAL_BYTES);
+        endOffsets = new int[INITIAL_ENTRIES];
+        originIndex = index;
+        baseIndex = index;
+        lastIndex = index;
+        termRuns.clear();
+        startRun(term, index);
+        configurations.clear();
+        hasConfigurationChanged = true;
+    }
+
+    /** Discards the entries through {@code index}, which must be applied. */
+    void compactThrough(long index) {
+        if (index <= baseIndex) {
+            return;
+        }
+        baseIndex = index;
+        while (!configurations.isEmpty() && configurations.getFirst().index() <= index) {
+            configurations.removeFirst();
+        }
+        while (termRuns.size() > RETAINED_TERM_RUNS && termRuns.get(1).firstIndex() <= index) {
+            termRuns.removeFirst();
+        }
+        // Moving only when at least half is garbage copies each byte once at most, amortized.
+        if (getEndOffset(index) >= getByteCount(index, lastIndex)) {
+            moveEntriesToFront();
+        }
+    }
+
+    private void moveEntriesToFront() {
+        int garbageBytes = getEndOffset(baseIndex);
+        int liveBytes = getByteCount(baseIndex, lastIndex);
+        int liveCount = (int) (lastIndex - baseIndex);
+        byte[] source = bytes.getArray();
+        int[] sourceOffsets = endOffsets;
+        if (source.length > MAX_IDLE_CAPACITY_BYTES && source.length / 8 > liveBytes) {
+            bytes = new ByteWriter(Math.max(INITIAL_BYTES, 4 * liveBytes));
+            endOffsets = new int[Math.max(INITIAL_ENTRIES, 4 * liveCount)];
+        }
+        bytes.truncate(0).writeRaw(source, garbageBytes, liveBytes);
+        int garbageCount = (int) (baseIndex - originIndex);
+        for (int slot = 0; slot <= liveCount; slot++) {
+            endOffsets[slot] = sourceOffsets[garbageCount + slot] - garbageBytes;
+        }
+        originIndex = baseIndex;
+    }
+
+    /** Indexes the entries from {@code startOffset} to the end of the array. */
+    private void registerEntries(long term, int startOffset) {
+        if (term != lastTerm) {
+            startRun(term, lastIndex + 1);
+        }
+        byte[] array = bytes.getArray();
+        for (int offset = startOffset; offset < bytes.getLength(); ) {
+            int header = (int) HEADER.get(array, offset);
+            int length = header >>> KIND_BITS;
+            offset += HEADER_BYTES;
+            if (length > bytes.getLength() - offset) {
+                throw new DecodingException("entry length=" + length + " exceeds its run, index=" + (lastIndex + 1));
+            }
+            if ((header & KIND_MASK) == CONFIGURATION) {
+                configurations.add(Configuration.readFrom(new ByteReader(array).wrap(array, offset, length)));
+                hasConfigurationChanged = true;
+            }
+            offset += length;
+            int slot = (int) (++lastIndex - originIndex);
+            if (slot == endOffsets.length) {
+                endOffsets = Arrays.copyOf(endOffsets, 2 * slot);
+            }
+            endOffsets[slot] = offset;
+        }
+    }
+
+    private void startRun(long term, long firstIndex) {
+        termRuns.add(new TermRun(firstIndex, term));
+        lastTerm = term;
+        lastRunFirstIndex = firstIndex;
+    }
+
+    private int findRun(long index) {
+        int run = termRuns.size() - 1;
+        while (run >= 0 && termRuns.get(run).firstIndex() > index) {
+            run--;
+        }
+        return run;
+    }
+
+    private int getEndOffset(long index) {
+        return endOffsets[(int) (index - originIndex)];
+    }
+
+    /** Returns the last entry that ends at or before {@code offset}. */
+    private long findIndexAtOffset(int offset) {
+        int slot = Arrays.binarySearch(endOffsets, 0, (int) (lastIndex - originIndex) + 1, offset);
+        return originIndex + (slot >= 0 ? slot : -slot - 2);
+    }
+}

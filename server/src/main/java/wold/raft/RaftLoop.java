@@ -1,0 +1,95 @@
+package wold.raft;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import wold.runtime.ByteReader;
+import wold.runtime.LoopContext;
+import wold.runtime.LoopStorage;
+import wold.runtime.Outbox;
+import wold.runtime.PeerStatus;
+
+/** The services, work queues and counters that the groups of one loop share. */
+final class RaftLoop {
+    final LoopContext context;
+    final int nodeId;
+    final Outbox outbox;
+    final PeerStatus peerStatus;
+    final LoopStorage storage;
+    final ShardPlacement placement;
+    final StateMachine.Factory stateMachines;
+    final RaftSettings settings;
+    /** Distinguishes replies to this process's vote requests from replies to those of an earlier process. */
+    final long nonce;
+
+    final SyncQueue syncQueue = new SyncQueue();
+    final ByteReader entryReader = new ByteReader(new byte[0]);
+    final List<Peer> peers = new ArrayList<>();
+    /** Leaders with urgent entries or confirmations to send at the end of this iteration. */
+    final ArrayDeque<Leader> dirtyLeaders = new ArrayDeque<>();
+    /** Leaders that may have entries that are not urgent and not yet written. */
+    final List<Leader> lazyLeaders = new ArrayList<>();
+    /** Groups in an election, a recovery or a transfer, which need every tick. */
+    final ArrayDeque<RaftGroup> tickingGroups = new ArrayDeque<>();
+    /** Groups with more committed entries than one iteration may apply. */
+    final ArrayDeque<RaftGroup> applyingGroups = new ArrayDeque<>();
+
+    private final Int2ObjectHashMap<Peer> peersById = new Int2ObjectHashMap<>();
+
+    /** Advances at ticks only, and omits pauses of the loop, so that a pause alone causes no timeout. */
+    long nowNanos;
+
+    long remainingApplyCount;
+    boolean isShuttingDown;
+    boolean isDiskStalled;
+    long logBytes;
+    long electionCount;
+    long retransmissionCount;
+    long sentSnapshotCount;
+    long installedSnapshotCount;
+
+    RaftLoop(
+            LoopContext context,
+            Outbox outbox,
+            PeerStatus peerStatus,
+            LoopStorage storage,
+            ShardPlacement placement,
+            StateMachine.Factory stateMachines,
+            RaftSettings settings) {
+        this.context = context;
+        this.nodeId = context.nodeId();
+        this.outbox = outbox;
+        this.peerStatus = peerStatus;
+        this.storage = storage;
+        this.placement = placement;
+        this.stateMachines = stateMachines;
+        this.settings = settings;
+        this.nonce = context.random().nextLong();
+    }
+
+    /** Returns the peer, and keeps it monitored. */
+    Peer getPeer(int peerId) {
+        Peer peer = peersById.get(peerId);
+        if (peer == null) {
+            peer = new Peer(this, peerId);
+            peersById.put(peerId, peer);
+            peers.add(peer);
+        }
+        peer.recordUse();
+        return peer;
+    }
+
+    void sendMessage(int targetId, int shard, Message message) {
+        message.writeTo(outbox.beginMessage(targetId, shard, message.getType()));
+        outbox.endMessage();
+    }
+
+    void reachFaultPoint(String faultPoint) {
+        context.faults().reach(faultPoint);
+    }
+
+    Configuration getInitialConfiguration(int shard) {
+        return Configuration.createInitial(placement.getInitialVoters(shard));
+    }
+}

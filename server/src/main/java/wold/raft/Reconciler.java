@@ -1,0 +1,149 @@
+package wold.raft;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Takes one step toward the desired voters and the preferred leader. The configuration must be committed. */
+final class Reconciler {
+    private static final int MIN_VOTERS = 3;
+
+    private final RaftLoop loop;
+    private final RaftGroup group;
+    private final Leader leader;
+    private final List<Integer> voters;
+    private final List<Integer> learners;
+    private final List<Integer> desiredVoters;
+
+    private Reconciler(RaftGroup group, Leader leader) {
+        this.loop = group.loop;
+        this.group = group;
+        this.leader = leader;
+        this.voters = group.configuration.voters();
+        this.learners = group.configuration.learners();
+        this.desiredVoters = findDesiredVoters();
+    }
+
+    static void reconcile(RaftGroup group, Leader leader) {
+        new Reconciler(group, leader).takeStep();
+    }
+
+    private void takeStep() {
+        if (loop.isShuttingDown || !voters.contains(loop.nodeId)) {
+            transferLeadership(true);
+        } else if (!changeMembers() && desiredVoters.contains(loop.nodeId)) {
+            transferLeadership(false);
+        }
+    }
+
+    /** Returns the current voters unless placement names a different set that is allowed. */
+    private List<Integer> findDesiredVoters() {
+        int[] nodeIds = loop.placement.getDesiredVoters(group.shard);
+        boolean isUnchanged = nodeIds.length == voters.size();
+        for (int nodeId : nodeIds) {
+            isUnchanged &= voters.contains(nodeId);
+        }
+        if (isUnchanged) {
+            return voters;
+        }
+        List<Integer> desired = Arrays.stream(nodeIds).distinct().boxed().toList();
+        return isAllowed(desired) ? desired : voters;
+    }
+
+    private boolean changeMembers() {
+        if (learners.isEmpty() && voters.equals(desiredVoters)) {
+            return false;
+        }
+        List<Integer> desiredLearners = desiredVoters.stream()
+                .filter(nodeId -> !voters.contains(nodeId))
+                .sorted()
+                .toList();
+        if (!learners.equals(desiredLearners)) {
+            leader.appendConfiguration(voters, desiredLearners);
+            return true;
+        }
+        return (voters.size() > desiredVoters.size() && demoteVoter()) || promoteLearner();
+    }
+
+    private boolean demoteVoter() {
+        List<Integer> candidates = voters.stream()
+                .filter(nodeId -> !desiredVoters.contains(nodeId) && isAvailable(removeNode(voters, nodeId)))
+                .toList();
+        for (int nodeId : candidates) {
+            if (nodeId != loop.nodeId) {
+                leader.appendConfiguration(removeNode(voters, nodeId), addNode(learners, nodeId));
+                return true;
+            }
+        }
+        // The next leader demotes this one, so that the group is never without a leader.
+        return !candidates.isEmpty() && transferLeadership(true);
+    }
+
+    private boolean promoteLearner() {
+        for (int nodeId : learners) {
+            if (isCaughtUp(nodeId) && isAvailable(addNode(voters, nodeId))) {
+                leader.appendConfiguration(addNode(voters, nodeId), removeNode(learners, nodeId));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Unless {@code isRequired}, transfers only to a desired voter of a better rank whose node has been stable. */
+    private boolean transferLeadership(boolean isRequired) {
+        Progress best = null;
+        long bestRank = isRequired ? Long.MAX_VALUE : getRank(loop.nodeId);
+        for (Progress member : leader.members) {
+            if (member.canLead() && (isRequired || member.peer.getStableNanos() >= loop.settings.heartbeatNanos())) {
+                long rank = getRank(member.nodeId);
+                if (rank < bestRank) {
+                    best = member;
+                    bestRank = rank;
+                }
+            }
+        }
+        if (best != null) {
+            leader.transfer.start(best);
+        }
+        return best != null;
+    }
+
+    /** Voters that are about to leave rank after all others. */
+    private long getRank(int nodeId) {
+        return loop.placement.getLeaderRank(group.shard, nodeId)
+                + (desiredVoters.contains(nodeId) ? 0 : 1L << Integer.SIZE);
+    }
+
+    private boolean isCaughtUp(int nodeId) {
+        Progress member = leader.findMember(nodeId);
+        return member == null ? nodeId == loop.nodeId : member.isCaughtUp();
+    }
+
+    /** Returns whether {@code nodeIds} are allowed as voters and could commit right now. */
+    private boolean isAvailable(List<Integer> nodeIds) {
+        return isAllowed(nodeIds)
+                && 2 * nodeIds.stream().filter(this::isCaughtUp).count() > nodeIds.size();
+    }
+
+    /** No site may hold a majority. A node of an unknown site is counted in every site. */
+    private boolean isAllowed(List<Integer> nodeIds) {
+        int[] sites = nodeIds.stream().mapToInt(loop.placement::getSite).toArray();
+        for (int site : sites) {
+            long voterCount = Arrays.stream(sites)
+                    .filter(other -> other == site || other == ShardPlacement.UNKNOWN_SITE)
+                    .count();
+            if (2 * voterCount > sites.length) {
+                return false;
+            }
+        }
+        return sites.length >= MIN_VOTERS;
+    }
+
+    private static List<Integer> addNode(List<Integer> nodeIds, int nodeId) {
+        return Stream.concat(nodeIds.stream(), Stream.of(nodeId)).toList();
+    }
+
+    private static List<Integer> removeNode(List<Integer> nodeIds, int nodeId) {
+        return nodeIds.stream().filter(other -> other != nodeId).toList();
+    }
+}
