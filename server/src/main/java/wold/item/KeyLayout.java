@@ -17,7 +17,16 @@ public final class KeyLayout {
     private KeyLayout() {}
 
     public static int getTableId(byte[] key) {
-        return ByteBuffer.wrap(key).getInt(0);
+        return getTableId(key, 0);
+    }
+
+    public static int getTableId(byte[] source, int keyOffset) {
+        return ByteBuffer.wrap(source).getInt(keyOffset);
+    }
+
+    /** Returns the table id and partition hash, which nearly always identify a partition. */
+    public static long getPrefix(byte[] key) {
+        return ByteBuffer.wrap(key).getLong(0);
     }
 
     /** Returns the shard of a key, or of a range bound, of at least {@link #PREFIX_BYTES} bytes. */

@@ -1,4 +1,14 @@
 package wold.transaction;
 
+import java.util.List;
+import wold.item.Digest;
+import wold.runtime.ByteWriter;
+
 /** One item's part of a write: its key, and a program that {@code wold.expression.WritePrograms} evaluates. */
-public record Operation(byte[] key, byte[] program) {}
+public record Operation(byte[] key, byte[] program) {
+    /** Keys and programs are canonical, so JSON member order and spacing do not change the digest. */
+    static Digest computeDigest(List<Operation> operations, ByteWriter scratch) {
+        FieldCodec.writeList(scratch.truncate(0), operations, FieldCodec::writeOperation);
+        return Digest.compute(scratch.getArray(), 0, scratch.getLength());
+    }
+}

@@ -1,5 +1,6 @@
 package wold.transaction;
 
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,10 @@ public record Reason(Code code, byte @Nullable [] detail) {
     public static final Reason NONE = new Reason(Code.NONE, null);
     public static final Reason CONFLICT = new Reason(Code.CONFLICT, null);
     public static final Reason TABLE_DELETED = new Reason(Code.TABLE_DELETED, null);
+
+    static Reason createInvalid(String message) {
+        return new Reason(Code.INVALID, message.getBytes(StandardCharsets.UTF_8));
+    }
 
     /** The ordinals are stored. */
     public enum Code {

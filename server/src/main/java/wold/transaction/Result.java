@@ -16,7 +16,11 @@ public sealed interface Result {
      * @param reasons one for each operation or key, in request order
      * @param retryAfterMillis after a conflict, the delay until the caller's retry slot; -1 if there is none
      */
-    record Cancelled(List<Reason> reasons, int retryAfterMillis) implements Result {}
+    record Cancelled(List<Reason> reasons, int retryAfterMillis) implements Result {
+        boolean hasConflict() {
+            return reasons.stream().anyMatch(reason -> reason.code() == Reason.Code.CONFLICT);
+        }
+    }
 
     /** {@link Database#cancelTransaction} recorded a cancellation before the token had an outcome. */
     record Revoked() implements Result {}

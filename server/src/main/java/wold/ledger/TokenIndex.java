@@ -1,0 +1,84 @@
+package wold.ledger;
+
+import org.agrona.UnsafeApi;
+import wold.runtime.Invariants;
+
+/**
+ * An off-heap linear-probing table from a token to the offset of its newest record. Nothing is ever deleted: a slot
+ * that points below the queue's head is stale, and the ledger replaces the whole index when it is full.
+ */
+final class TokenIndex {
+    static final long NOT_FOUND = -1;
+    private static final int PAGE_SLOTS = PagePool.PAGE_BYTES / Integer.BYTES;
+
+    private final PagePool pool;
+    private final WordQueue records;
+    private final long[] pageAddresses;
+    private final int slotCount;
+    private final long baseOffset;
+    /** A slot holds {@code offset - baseOffset} under this mask and hash bits above it; 0 is an empty slot. */
+    private final int offsetMask;
+
+    private int usedSlotCount;
+
+    /** Creates an empty index with room for the queue's {@code recordCount} records and about as many more. */
+    TokenIndex(PagePool pool, WordQueue records, long recordCount) {
+        long wordCount = records.getTail() - records.getHead();
+        if (wordCount >= Integer.MAX_VALUE / 2) {
+            throw Invariants.createViolation("one shard's ledger has wordCount=%d, above the index limit", wordCount);
+        }
+        this.pool = pool;
+        this.records = records;
+        pageAddresses = new long[(int) (recordCount * 3 / PAGE_SLOTS) + 1];
+        for (int page = 0; page < pageAddresses.length; page++) {
+            pageAddresses[page] = pool.allocatePage();
+            UnsafeApi.setMemory(pageAddresses[page], PagePool.PAGE_BYTES, (byte) 0);
+        }
+        slotCount = pageAddresses.length * PAGE_SLOTS;
+        baseOffset = records.getHead() - 1;
+        offsetMask = (int) Math.min(Integer.MAX_VALUE, Long.highestOneBit(wordCount + PAGE_SLOTS) * 8 - 1);
+    }
+
+    boolean hasRoomFor(long offset) {
+        return usedSlotCount < slotCount * 0.7 && offset - baseOffset <= offsetMask;
+    }
+
+    long findOffset(long tokenHigh, long tokenLow) {
+        int slot = UnsafeApi.getInt(findSlotAddress(tokenHigh, tokenLow));
+        return slot == 0 ? NOT_FOUND : baseOffset + (slot & offsetMask);
+    }
+
+    /** Points the token of the record at {@code offset} to that record. */
+    void indexRecord(long offset) {
+        long tokenLow = records.getWord(offset + 1);
+        long address = findSlotAddress(records.getWord(offset), tokenLow);
+        usedSlotCount++;
+        UnsafeApi.putInt(address, ((int) tokenLow & ~offsetMask) | (int) (offset - baseOffset));
+    }
+
+    void close() {
+        for (long address : pageAddresses) {
+            pool.freePage(address);
+        }
+    }
+
+    /** Returns the address of the token's live slot, or else of the empty slot that ends its probe sequence. */
+    private long findSlotAddress(long tokenHigh, long tokenLow) {
+        int index = (int) (((tokenLow >>> Integer.SIZE) * slotCount) >>> Integer.SIZE);
+        while (true) {
+            long address = pageAddresses[index / PAGE_SLOTS] + (long) (index % PAGE_SLOTS) * Integer.BYTES;
+            int slot = UnsafeApi.getInt(address);
+            if (slot == 0) {
+                return address;
+            }
+            long offset = baseOffset + (slot & offsetMask);
+            if (((slot ^ (int) tokenLow) & ~offsetMask) == 0
+                    && offset >= records.getHead()
+                    && records.getWord(offset) == tokenHigh
+                    && records.getWord(offset + 1) == tokenLow) {
+                return address;
+            }
+            index = index + 1 == slotCount ? 0 : index + 1;
+        }
+    }
+}

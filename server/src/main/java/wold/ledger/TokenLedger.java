@@ -1,0 +1,218 @@
+package wold.ledger;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wold.item.Digest;
+import wold.runtime.Invariants;
+import wold.runtime.KeyRange;
+import wold.runtime.Row;
+import wold.runtime.ShardStore;
+
+/**
+ * One shard's decided tokens, off-heap in the order of their decisions, and therefore of their expiry.
+ *
+ * <p>A record is two words of token, two of payload digest, one with the expiry time and the outcome's length, and then
+ * the outcome, padded to whole words. A checkpoint stores the records added since the last one as immutable chunk rows,
+ * which are deleted whole once their last record has expired.
+ */
+public final class TokenLedger {
+    private static final int HEADER_WORDS = 5;
+    private static final int CLOCK_UNIT_MILLIS = 250;
+    private static final int CHUNK_WORDS = 64 * 1024;
+    private static final int LOAD_BATCH_BYTES = 1 << 20;
+    private static final byte[] CHUNK_KEY_PREFIX = {0, 0, 0, 0, 2};
+    private static final byte[] CHUNK_KEY_END = {0, 0, 0, 0, 3};
+
+    /** The word offsets of a stored chunk row. */
+    private record Chunk(long startOffset, long endOffset) {}
+
+    private final PagePool pool;
+    private final ShardStore store;
+    private final long retentionMillis;
+    private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
+    private WordQueue records;
+    private @Nullable TokenIndex index;
+    private long recordCount;
+    private long clockMillis;
+    private long nextExpiryMillis;
+    private boolean closed;
+
+    public TokenLedger(PagePool pool, ShardStore store, long retentionMillis) {
+        this.pool = pool;
+        this.store = store;
+        this.retentionMillis = retentionMillis;
+        records = new WordQueue(pool, 0);
+    }
+
+    public long getRecordCount() {
+        return recordCount;
+    }
+
+    /** Returns the shard's clock, which leaders advance through the log by their own monotonic elapsed time. */
+    public long getClockMillis() {
+        return clockMillis;
+    }
+
+    /** Advances the clock and removes the records that have reached their expiry time. */
+    public void advanceClock(long newClockMillis) {
+        clockMillis = Math.max(clockMillis, newClockMillis);
+        while (recordCount > 0 && nextExpiryMillis <= clockMillis) {
+            long head = records.getHead();
+            nextExpiryMillis = (records.getWord(head + HEADER_WORDS - 1) >>> Integer.SIZE) * CLOCK_UNIT_MILLIS;
+            if (nextExpiryMillis <= clockMillis) {
+                records.removeBefore(getNextOffset(head));
+                recordCount--;
+            }
+        }
+    }
+
+    /** Records an outcome at the current clock, in place of any earlier one of the token. */
+    public void addRecord(Digest token, Digest payload, byte[] outcome) {
+        long offset = records.getTail();
+        records.appendWord(token.high());
+        records.appendWord(token.low());
+        records.appendWord(payload.high());
+        records.appendWord(payload.low());
+        long expiryUnits = Math.ceilDiv(clockMillis + retentionMillis, CLOCK_UNIT_MILLIS);
+        records.appendWord(expiryUnits << Integer.SIZE | outcome.length);
+        if (outcome.length > 0) {
+            ByteBuffer padded = ByteBuffer.wrap(Arrays.copyOf(outcome, getWordCount(outcome.length) * Long.BYTES));
+            appendWords(padded);
+        }
+        recordCount++;
+        if (index != null && index.hasRoomFor(offset)) {
+            index.indexRecord(offset);
+        } else {
+            rebuildIndex();
+        }
+    }
+
+    public @Nullable LedgerEntry findEntry(Digest token) {
+        long offset = index == null ? TokenIndex.NOT_FOUND : index.findOffset(token.high(), token.low());
+        if (offset == TokenIndex.NOT_FOUND) {
+            return null;
+        }
+        return new LedgerEntry(
+                new Digest(records.getWord(offset + 2), records.getWord(offset + 3)),
+                Arrays.copyOf(copyWords(offset + HEADER_WORDS, getNextOffset(offset)), getOutcomeLength(offset)));
+    }
+
+    /** Puts the records that no chunk holds yet into the store, and deletes the chunks that have expired. */
+    public void saveChunks() {
+        while (!chunks.isEmpty() && chunks.getFirst().endOffset() <= records.getHead()) {
+            store.put(createChunkKey(chunks.removeFirst().startOffset()), null);
+        }
+        long start = chunks.isEmpty() ? records.getHead() : chunks.getLast().endOffset();
+        while (start < records.getTail()) {
+            long end = Math.min(records.getTail(), start + CHUNK_WORDS);
+            store.put(createChunkKey(start), copyWords(start, end));
+            chunks.add(new Chunk(start, end));
+            start = end;
+        }
+    }
+
+    /** Returns the offset of the oldest record, which {@link #loadChunks} needs beside the clock. */
+    public long getHeadOffset() {
+        return records.getHead();
+    }
+
+    /** Restores an unused ledger to its state at the last {@link #saveChunks}. */
+    public void loadChunks(long headOffset, long savedClockMillis, Runnable onLoaded) {
+        records = new WordQueue(pool, headOffset);
+        clockMillis = savedClockMillis;
+        loadChunksFrom(CHUNK_KEY_PREFIX, onLoaded);
+    }
+
+    public void close() {
+        closed = true;
+        records.close();
+        recordCount = 0;
+        closeIndex();
+    }
+
+    private void loadChunksFrom(byte[] startKey, Runnable onLoaded) {
+        store.scan(new KeyRange(startKey, CHUNK_KEY_END), false, Integer.MAX_VALUE, LOAD_BATCH_BYTES, rows -> {
+            if (closed) {
+                return;
+            }
+            if (!rows.isEmpty()) {
+                appendChunks(rows);
+                loadChunksFrom(KeyRange.getSuccessor(rows.getLast().key()), onLoaded);
+                return;
+            }
+            for (long offset = records.getHead(); offset < records.getTail(); offset = getNextOffset(offset)) {
+                recordCount++;
+            }
+            if (recordCount > 0) {
+                rebuildIndex();
+            }
+            onLoaded.run();
+        });
+    }
+
+    private void appendChunks(List<Row> rows) {
+        for (Row row : rows) {
+            long start = ByteBuffer.wrap(row.key()).getLong(CHUNK_KEY_PREFIX.length);
+            long end = start + row.value().length / Long.BYTES;
+            long tail = records.getTail();
+            if (start > tail || end <= tail) {
+                throw Invariants.createViolation(
+                        "ledger chunk start=%d, end=%d does not continue tail=%d", start, end, tail);
+            }
+            chunks.add(new Chunk(start, end));
+            appendWords(ByteBuffer.wrap(row.value()).position((int) (tail - start) * Long.BYTES));
+        }
+    }
+
+    private void rebuildIndex() {
+        closeIndex();
+        index = new TokenIndex(pool, records, recordCount);
+        for (long offset = records.getHead(); offset < records.getTail(); offset = getNextOffset(offset)) {
+            index.indexRecord(offset);
+        }
+    }
+
+    private void closeIndex() {
+        if (index != null) {
+            index.close();
+            index = null;
+        }
+    }
+
+    private void appendWords(ByteBuffer source) {
+        while (source.hasRemaining()) {
+            records.appendWord(source.getLong());
+        }
+    }
+
+    private byte[] copyWords(long startOffset, long endOffset) {
+        byte[] bytes = new byte[(int) (endOffset - startOffset) * Long.BYTES];
+        ByteBuffer target = ByteBuffer.wrap(bytes);
+        for (long offset = startOffset; offset < endOffset; offset++) {
+            target.putLong(records.getWord(offset));
+        }
+        return bytes;
+    }
+
+    private int getOutcomeLength(long offset) {
+        return (int) records.getWord(offset + HEADER_WORDS - 1);
+    }
+
+    private long getNextOffset(long offset) {
+        return offset + HEADER_WORDS + getWordCount(getOutcomeLength(offset));
+    }
+
+    private static int getWordCount(int byteCount) {
+        return Math.ceilDiv(byteCount, Long.BYTES);
+    }
+
+    private static byte[] createChunkKey(long startOffset) {
+        return ByteBuffer.allocate(CHUNK_KEY_PREFIX.length + Long.BYTES)
+                .put(CHUNK_KEY_PREFIX)
+                .putLong(startOffset)
+                .array();
+    }
+}

@@ -1,0 +1,44 @@
+package wold.transaction;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The selections of multi-shard reads between their two passes, on one leader in one term. A selection that is
+ * missing, because it was written, expired or evicted, fails its second pass.
+ */
+final class CollectedReads {
+    private static final int MAX_READ_COUNT = 1024;
+
+    private record CollectedRead(long readId, Position position, Request.Selection selection, long deadlineMillis) {}
+
+    private final List<CollectedRead> reads = new ArrayList<>();
+
+    void addRead(long readId, Position position, Request.Selection selection, long deadlineMillis) {
+        if (reads.size() == MAX_READ_COUNT) {
+            reads.removeFirst();
+        }
+        reads.add(new CollectedRead(readId, position, selection, deadlineMillis));
+    }
+
+    /** The position tells the first pass that the reader used from a duplicate that was evaluated later. */
+    Request.@Nullable Selection removeRead(long readId, Position position) {
+        for (int index = 0; index < reads.size(); index++) {
+            if (reads.get(index).readId == readId && reads.get(index).position.equals(position)) {
+                return reads.remove(index).selection;
+            }
+        }
+        return null;
+    }
+
+    void recordWrite(byte[] key) {
+        if (!reads.isEmpty()) {
+            reads.removeIf(read -> read.selection.covers(key));
+        }
+    }
+
+    void removeExpired(long nowMillis) {
+        reads.removeIf(read -> read.deadlineMillis < nowMillis);
+    }
+}

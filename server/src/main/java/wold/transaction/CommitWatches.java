@@ -1,0 +1,58 @@
+package wold.transaction;
+
+import java.util.ArrayList;
+import java.util.List;
+import wold.raft.Replica;
+
+/** Tells gateways in a replica's own site when the positions of their notices have committed. */
+final class CommitWatches {
+    /** A watch that is dropped costs time only, because the leader's own reply follows. */
+    private static final int MAX_WATCH_COUNT = 4096;
+
+    private record PendingWatch(int gatewayId, Message.Watch watch) {}
+
+    private final LoopServices services;
+    private final Replica replica;
+    private final List<PendingWatch> watches = new ArrayList<>();
+
+    CommitWatches(LoopServices services, Replica replica) {
+        this.services = services;
+        this.replica = replica;
+    }
+
+    void addWatch(int gatewayId, Message.Watch watch) {
+        // The read arrived before this watch. If this voter is still in the leader's term now, the two were a majority
+        // that knew no later term at that time.
+        if (watch.confirmsTerm()
+                && !(replica.getTerm() == watch.position().term() && replica.formsMajorityWithLeader())) {
+            return;
+        }
+        PendingWatch pending = new PendingWatch(gatewayId, watch);
+        if (!reportIfApplied(pending) && watches.size() < MAX_WATCH_COUNT) {
+            watches.add(pending);
+        }
+    }
+
+    void reportApplied() {
+        for (int index = watches.size() - 1; index >= 0; index--) {
+            if (reportIfApplied(watches.get(index))) {
+                watches.set(index, watches.getLast());
+                watches.removeLast();
+            }
+        }
+    }
+
+    private boolean reportIfApplied(PendingWatch pending) {
+        Position position = pending.watch.position();
+        if (replica.getAppliedIndex() < position.index()) {
+            return false;
+        }
+        if (replica.isCommitted(position.term(), position.index())) {
+            services.sendMessage(
+                    pending.gatewayId,
+                    pending.watch.loopIndex(),
+                    new Message.Watched(pending.watch.requestId(), position));
+        }
+        return true;
+    }
+}

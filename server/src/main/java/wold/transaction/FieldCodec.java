@@ -1,0 +1,84 @@
+package wold.transaction;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import wold.item.Digest;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+
+/** The encodings that log commands, messages and ledger outcomes share. */
+final class FieldCodec {
+    private static final Reason.Code[] REASON_CODES = Reason.Code.values();
+
+    private FieldCodec() {}
+
+    static void writeDigest(ByteWriter writer, Digest digest) {
+        writer.writeLong(digest.high()).writeLong(digest.low());
+    }
+
+    static Digest readDigest(ByteReader reader) {
+        return new Digest(reader.readLong(), reader.readLong());
+    }
+
+    static void writePosition(ByteWriter writer, Position position) {
+        writer.writeVarint(position.shard()).writeVarint(position.term()).writeVarint(position.index());
+    }
+
+    static Position readPosition(ByteReader reader) {
+        return new Position(reader.readVarint(), reader.readVarlong(), reader.readVarlong());
+    }
+
+    static void writeNullablePosition(ByteWriter writer, @Nullable Position position) {
+        writer.writeBoolean(position != null);
+        if (position != null) {
+            writePosition(writer, position);
+        }
+    }
+
+    static @Nullable Position readNullablePosition(ByteReader reader) {
+        return reader.readBoolean() ? readPosition(reader) : null;
+    }
+
+    static void writeOperation(ByteWriter writer, Operation operation) {
+        writer.writeBytes(operation.key()).writeBytes(operation.program());
+    }
+
+    static Operation readOperation(ByteReader reader) {
+        return new Operation(reader.readBytes(), reader.readBytes());
+    }
+
+    static void writeReasons(ByteWriter writer, List<Reason> reasons) {
+        writeList(
+                writer,
+                reasons,
+                (target, reason) -> target.writeByte(reason.code().ordinal()).writeNullableBytes(reason.detail()));
+    }
+
+    static List<Reason> readReasons(ByteReader reader) {
+        return readList(reader, source -> new Reason(source.readEnum(REASON_CODES), source.readNullableBytes()));
+    }
+
+    static <T extends @Nullable Object> void writeList(
+            ByteWriter writer, List<T> elements, BiConsumer<ByteWriter, T> elementWriter) {
+        writer.writeVarint(elements.size());
+        for (int index = 0; index < elements.size(); index++) {
+            elementWriter.accept(writer, elements.get(index));
+        }
+    }
+
+    @SuppressWarnings("MixedMutabilityReturnType")
+    static <T> List<T> readList(ByteReader reader, Function<ByteReader, T> elementReader) {
+        int count = reader.readCount();
+        if (count == 0) {
+            return List.of();
+        }
+        List<T> elements = new ArrayList<>(count);
+        for (int index = 0; index < count; index++) {
+            elements.add(elementReader.apply(reader));
+        }
+        return elements;
+    }
+}

@@ -1,0 +1,74 @@
+package wold.transaction;
+
+import wold.ledger.PagePool;
+import wold.routing.Router;
+import wold.runtime.ByteWriter;
+import wold.runtime.LoopContext;
+import wold.runtime.LoopStorage;
+import wold.runtime.Outbox;
+import wold.runtime.PeerStatus;
+
+/** What the shards and the request router of one loop share. */
+final class LoopServices {
+    final LoopContext context;
+    final Router router;
+    final TransactionSettings settings;
+    final TimerWheel timers;
+    final PagePool ledgerPages = new PagePool();
+    final ContentionTracker contention;
+    final Admission admission;
+    final ByteWriter scratch = new ByteWriter(256);
+    private final MessageCodec codec;
+
+    long committedCount;
+    long declinedCount;
+    long conflictCount;
+    long voidCount;
+    int heldMessageCount;
+
+    LoopServices(LoopContext context, Outbox outbox, Router router, LoopStorage storage, TransactionSettings settings) {
+        this.context = context;
+        this.router = router;
+        this.settings = settings;
+        timers = new TimerWheel(context.clock());
+        contention = new ContentionTracker(timers, context.random());
+        admission = new Admission(storage, ledgerPages, settings);
+        codec = new MessageCodec(outbox);
+    }
+
+    /** Sends to the loop that owns {@code address}, a shard or a loop index. A message to no node is lost. */
+    void sendMessage(int nodeId, int address, Message message) {
+        if (nodeId != PeerStatus.NO_NODE) {
+            codec.sendMessage(nodeId, address, message);
+        }
+    }
+
+    /** Sends to the presumed leader of {@code shard}, and returns that node. */
+    int sendToShard(int shard, Message message) {
+        int nodeId = router.getTarget(shard);
+        sendMessage(nodeId, shard, message);
+        return nodeId;
+    }
+
+    /** Tells the sender of {@code message} that this node does not serve {@code shard}. */
+    void redirectMessage(int senderId, int shard, Message.LeaderMessage message, int leaderId) {
+        Message notLeader = new Message.NotLeader(shard, leaderId);
+        switch (message) {
+            case Message.Call call ->
+                sendMessage(
+                        senderId,
+                        call.loopIndex(),
+                        new Message.Retry(call.requestId(), call.sendCount(), leaderId, false));
+            case Message.CoordinatorMessage fromCoordinator ->
+                sendMessage(senderId, fromCoordinator.attempt().shard(), notLeader);
+            case Message.ParticipantMessage fromParticipant ->
+                sendMessage(senderId, fromParticipant.participantShard(), notLeader);
+            case Message.OrphanRelease release ->
+                sendMessage(senderId, release.attempt().shard(), notLeader);
+        }
+    }
+
+    void reach(String faultPoint) {
+        context.faults().reach(faultPoint);
+    }
+}

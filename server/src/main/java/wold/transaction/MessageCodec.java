@@ -1,0 +1,196 @@
+package wold.transaction;
+
+import static wold.transaction.FieldCodec.readList;
+import static wold.transaction.FieldCodec.readNullablePosition;
+import static wold.transaction.FieldCodec.readPosition;
+import static wold.transaction.FieldCodec.readReasons;
+import static wold.transaction.FieldCodec.writeList;
+import static wold.transaction.FieldCodec.writeNullablePosition;
+import static wold.transaction.FieldCodec.writePosition;
+import static wold.transaction.FieldCodec.writeReasons;
+
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.DecodingException;
+import wold.runtime.Outbox;
+
+/** The encoding of a {@link Message}. */
+final class MessageCodec {
+    private enum Type {
+        CALL,
+        REPLY,
+        NOTICE,
+        COLLECTED,
+        RETRY,
+        WATCH,
+        WATCHED,
+        NOT_LEADER,
+        PREPARE,
+        RESOLVE,
+        QUERY,
+        VOTE_REPORT,
+        FINALIZE_ACKNOWLEDGEMENT,
+        QUERY_ANSWER,
+        ORPHAN_QUERY,
+        ORPHAN_RELEASE
+    }
+
+    private static final int FIRST_TYPE = 48;
+    private static final Type[] TYPES = Type.values();
+
+    private final Outbox outbox;
+
+    MessageCodec(Outbox outbox) {
+        this.outbox = outbox;
+    }
+
+    void sendMessage(int nodeId, int address, Message message) {
+        switch (message) {
+            case Message.Call call ->
+                RequestCodec.writeRequest(
+                        begin(nodeId, address, Type.CALL)
+                                .writeLong(call.requestId())
+                                .writeVarint(call.sendCount())
+                                .writeVarint(call.loopIndex())
+                                .writeVarint(call.timeoutMillis()),
+                        call.request());
+            case Message.Reply reply ->
+                ResultCodec.writeResult(
+                        begin(nodeId, address, Type.REPLY).writeLong(reply.requestId()), reply.result());
+            case Message.Notice notice -> {
+                ByteWriter writer = begin(nodeId, address, Type.NOTICE).writeLong(notice.requestId());
+                ResultCodec.writeResult(writer, notice.result());
+                writeList(writer, notice.positions(), FieldCodec::writePosition);
+                writer.writeBoolean(notice.confirmsTerm());
+            }
+            case Message.Collected collected -> {
+                ByteWriter writer = begin(nodeId, address, Type.COLLECTED).writeLong(collected.requestId());
+                ResultCodec.writeResult(writer, collected.result());
+                writePosition(writer, collected.position());
+            }
+            case Message.Retry retry ->
+                begin(nodeId, address, Type.RETRY)
+                        .writeLong(retry.requestId())
+                        .writeVarint(retry.sendCount())
+                        .writeVarint(retry.leaderId())
+                        .writeBoolean(retry.mayHaveStarted());
+            case Message.Watch watch -> {
+                ByteWriter writer = begin(nodeId, address, Type.WATCH)
+                        .writeLong(watch.requestId())
+                        .writeVarint(watch.loopIndex());
+                writePosition(writer, watch.position());
+                writer.writeBoolean(watch.confirmsTerm());
+            }
+            case Message.Watched watched ->
+                writePosition(begin(nodeId, address, Type.WATCHED).writeLong(watched.requestId()), watched.position());
+            case Message.NotLeader notLeader ->
+                begin(nodeId, address, Type.NOT_LEADER)
+                        .writeVarint(notLeader.shard())
+                        .writeVarint(notLeader.leaderId());
+            case Message.Prepare prepare -> {
+                ByteWriter writer = begin(nodeId, address, Type.PREPARE, prepare.attempt());
+                writeList(writer, prepare.operations(), FieldCodec::writeOperation);
+                writeNullablePosition(writer, prepare.voidAttempt());
+                writer.writeBoolean(prepare.released()).writeBoolean(prepare.reportsTentative());
+            }
+            case Message.Resolve resolve -> {
+                ByteWriter writer = begin(nodeId, address, Type.RESOLVE, resolve.attempt());
+                writeNullablePosition(writer.writeVarint(resolve.senderTerm()), resolve.voteId());
+                writer.writeBoolean(resolve.drop());
+            }
+            case Message.Query query ->
+                begin(nodeId, address, Type.QUERY, query.attempt()).writeVarint(query.senderTerm());
+            case Message.VoteReport report -> {
+                ByteWriter writer = begin(nodeId, address, Type.VOTE_REPORT, report.attempt());
+                writePosition(writer, report.voteId());
+                writeReasons(writer.writeBoolean(report.durable()), report.reasons());
+                writer.writeVarint(report.slotDelayMillis());
+            }
+            case Message.FinalizeAcknowledgement acknowledgement ->
+                begin(nodeId, address, Type.FINALIZE_ACKNOWLEDGEMENT, acknowledgement.attempt())
+                        .writeVarint(acknowledgement.participantShard());
+            case Message.QueryAnswer answer -> {
+                ByteWriter writer = begin(nodeId, address, Type.QUERY_ANSWER, answer.attempt());
+                writeNullablePosition(
+                        writer.writeVarint(answer.participantShard()).writeVarint(answer.queryTerm()), answer.voteId());
+                writeReasons(writer, answer.reasons());
+                writer.writeBoolean(answer.released());
+            }
+            case Message.OrphanQuery query ->
+                writePosition(begin(nodeId, address, Type.ORPHAN_QUERY, query.attempt()), query.voteId());
+            case Message.OrphanRelease release ->
+                writePosition(begin(nodeId, address, Type.ORPHAN_RELEASE, release.attempt()), release.voteId());
+        }
+        outbox.endMessage();
+    }
+
+    static Message readMessage(int type, ByteReader reader) {
+        if (type < FIRST_TYPE || type >= FIRST_TYPE + TYPES.length) {
+            throw new DecodingException("type=" + type + " is not a transaction message");
+        }
+        return switch (TYPES[type - FIRST_TYPE]) {
+            case CALL ->
+                new Message.Call(
+                        reader.readLong(),
+                        reader.readVarint(),
+                        reader.readVarint(),
+                        reader.readVarint(),
+                        RequestCodec.readRequest(reader));
+            case REPLY -> new Message.Reply(reader.readLong(), ResultCodec.readResult(reader));
+            case NOTICE ->
+                new Message.Notice(
+                        reader.readLong(),
+                        ResultCodec.readResult(reader),
+                        readList(reader, FieldCodec::readPosition),
+                        reader.readBoolean());
+            case COLLECTED ->
+                new Message.Collected(reader.readLong(), ResultCodec.readResult(reader), readPosition(reader));
+            case RETRY ->
+                new Message.Retry(reader.readLong(), reader.readVarint(), reader.readVarint(), reader.readBoolean());
+            case WATCH ->
+                new Message.Watch(reader.readLong(), reader.readVarint(), readPosition(reader), reader.readBoolean());
+            case WATCHED -> new Message.Watched(reader.readLong(), readPosition(reader));
+            case NOT_LEADER -> new Message.NotLeader(reader.readVarint(), reader.readVarint());
+            case PREPARE ->
+                new Message.Prepare(
+                        readPosition(reader),
+                        readList(reader, FieldCodec::readOperation),
+                        readNullablePosition(reader),
+                        reader.readBoolean(),
+                        reader.readBoolean());
+            case RESOLVE ->
+                new Message.Resolve(
+                        readPosition(reader), reader.readVarlong(), readNullablePosition(reader), reader.readBoolean());
+            case QUERY -> new Message.Query(readPosition(reader), reader.readVarlong());
+            case VOTE_REPORT ->
+                new Message.VoteReport(
+                        readPosition(reader),
+                        readPosition(reader),
+                        reader.readBoolean(),
+                        readReasons(reader),
+                        reader.readVarint());
+            case FINALIZE_ACKNOWLEDGEMENT ->
+                new Message.FinalizeAcknowledgement(readPosition(reader), reader.readVarint());
+            case QUERY_ANSWER ->
+                new Message.QueryAnswer(
+                        readPosition(reader),
+                        reader.readVarint(),
+                        reader.readVarlong(),
+                        readNullablePosition(reader),
+                        readReasons(reader),
+                        reader.readBoolean());
+            case ORPHAN_QUERY -> new Message.OrphanQuery(readPosition(reader), readPosition(reader));
+            case ORPHAN_RELEASE -> new Message.OrphanRelease(readPosition(reader), readPosition(reader));
+        };
+    }
+
+    private ByteWriter begin(int nodeId, int address, Type type) {
+        return outbox.beginMessage(nodeId, address, FIRST_TYPE + type.ordinal());
+    }
+
+    private ByteWriter begin(int nodeId, int address, Type type, Position attempt) {
+        ByteWriter writer = begin(nodeId, address, type);
+        writePosition(writer, attempt);
+        return writer;
+    }
+}

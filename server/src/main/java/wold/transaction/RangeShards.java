@@ -1,0 +1,32 @@
+package wold.transaction;
+
+import java.util.Arrays;
+import wold.item.KeyLayout;
+import wold.runtime.KeyRange;
+
+/** The division of a range within one table among shards. */
+record RangeShards(KeyRange range, int shardCount) {
+    int getFirstShard() {
+        return KeyLayout.getShard(range.start(), shardCount);
+    }
+
+    /** Returns whether the range continues after {@code shard}. */
+    boolean continuesAfter(int shard) {
+        return shard + 1 < shardCount && Arrays.compareUnsigned(getBound(shard + 1), range.end()) < 0;
+    }
+
+    KeyRange getPart(int shard) {
+        return new KeyRange(
+                shard == getFirstShard() ? range.start() : getBound(shard),
+                continuesAfter(shard) ? getBound(shard + 1) : range.end());
+    }
+
+    /** Returns the rest of a range that continues after {@code shard}. */
+    RangeShards getRemainder(int shard) {
+        return new RangeShards(new KeyRange(getBound(shard + 1), range.end()), shardCount);
+    }
+
+    private byte[] getBound(int shard) {
+        return KeyLayout.createBound(KeyLayout.getTableId(range.start()), shard, shardCount);
+    }
+}

@@ -1,0 +1,74 @@
+package wold.transaction;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One try of a multi-shard read. The second pass starts after every reply of the first, so the parts that pass it all
+ * held their collected values, with no write mark hidden behind them, at one moment between the passes.
+ */
+final class ReadRound {
+    /** One shard's share of the read. */
+    static final class Part {
+        final int shard;
+        final Request.Selection selection;
+        Result result = new Result.Unknown();
+
+        @Nullable
+        Position position;
+
+        boolean valid;
+
+        Part(int shard, Request.Selection selection) {
+            this.shard = shard;
+            this.selection = selection;
+        }
+    }
+
+    private final RequestRouter requests;
+    private final long readId;
+    private int outstandingCount;
+
+    ReadRound(LoopServices services, RequestRouter requests) {
+        this.requests = requests;
+        readId = services.context.random().nextLong();
+    }
+
+    /** Runs the first pass, then passes on the first refusal, or null if every part has its result. */
+    void collectParts(List<Part> parts, Consumer<@Nullable Result> onCollected) {
+        outstandingCount = parts.size();
+        for (Part part : parts) {
+            requests.startRequest(part.shard, new Request.Collect(readId, part.selection), (result, position) -> {
+                part.result = result;
+                part.position = position;
+                if (--outstandingCount == 0) {
+                    onCollected.accept(parts.stream()
+                            .filter(other -> other.position == null)
+                            .map(other -> other.result)
+                            .findFirst()
+                            .orElse(null));
+                }
+            });
+        }
+    }
+
+    /** Runs the second pass, then {@code onValidated} once: with {@code stopAtFailure}, as soon as a part fails. */
+    void validateParts(List<Part> parts, boolean stopAtFailure, Runnable onValidated) {
+        outstandingCount = parts.size();
+        for (Part part : parts) {
+            requests.sendRequest(
+                    part.shard, new Request.Validate(readId, Objects.requireNonNull(part.position)), result -> {
+                        if (outstandingCount == 0) {
+                            return;
+                        }
+                        part.valid = result instanceof Result.Committed;
+                        outstandingCount = stopAtFailure && !part.valid ? 0 : outstandingCount - 1;
+                        if (outstandingCount == 0) {
+                            onValidated.run();
+                        }
+                    });
+        }
+    }
+}

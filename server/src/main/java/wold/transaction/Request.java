@@ -1,0 +1,53 @@
+package wold.transaction;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wold.item.Digest;
+import wold.runtime.KeyRange;
+
+/** What a gateway asks of a shard's leader. */
+sealed interface Request {
+    record Submit(Digest token, Digest payload, List<Operation> operations) implements Request {}
+
+    record Describe(Digest token) implements Request {}
+
+    record Revoke(Digest token) implements Request {}
+
+    record Write(@Nullable Digest requestId, Operation operation) implements Request {}
+
+    record DropTable(int tableId) implements Request {}
+
+    /** A complete read of one shard. */
+    record Read(Selection selection) implements Request {}
+
+    /** The first pass of a multi-shard read. Its result is valid only if {@link Validate} succeeds. */
+    record Collect(long readId, Selection selection) implements Request {}
+
+    /** The second pass: Committed if the collected items are unchanged and have no write mark, else Absent. */
+    record Validate(long readId, Position collectedAt) implements Request {}
+
+    /** Runs both passes from the receiving node, where they take in-site round trips only. */
+    record ReadShards(Selection selection) implements Request {}
+
+    /** The items that a read covers. */
+    sealed interface Selection {
+        boolean covers(byte[] key);
+    }
+
+    record Keys(List<byte[]> keys, boolean allowSubset) implements Selection {
+        @Override
+        public boolean covers(byte[] key) {
+            return keys.stream().anyMatch(candidate -> Arrays.equals(candidate, key));
+        }
+    }
+
+    /** A page; with {@code waitForMarks} it waits for marked items before it ends in front of one. */
+    record Range(KeyRange range, boolean descending, int maxRows, int maxBytes, boolean waitForMarks)
+            implements Selection {
+        @Override
+        public boolean covers(byte[] key) {
+            return range.contains(key);
+        }
+    }
+}

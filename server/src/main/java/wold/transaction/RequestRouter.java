@@ -1,0 +1,215 @@
+package wold.transaction;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import wold.routing.Router;
+import wold.runtime.PeerStatus;
+
+/** One loop's outstanding requests: sends each to its shard's leader, and again until it is answered or too late. */
+final class RequestRouter {
+    private static final int FIRST_CHECK_MILLIS = 90;
+    private static final int CHECK_MILLIS = 25;
+    private static final int RETRY_DELAY_MILLIS = 15;
+    private static final int IMMEDIATE_REDIRECT_COUNT = 2;
+
+    private static final class PendingRequest {
+        final int shard;
+        final Request request;
+        final long deadlineMillis;
+        final BiConsumer<Result, @Nullable Position> callback;
+        int sendCount;
+        int targetId = PeerStatus.NO_NODE;
+        long sendMillis;
+        /** Whether the last transmission has had no answer. */
+        boolean outstanding;
+        /** Whether a transmission before the last one may have been appended. */
+        boolean mayHaveStarted;
+
+        @Nullable
+        Result noticeResult;
+
+        List<Position> uncommittedPositions = List.of();
+
+        PendingRequest(
+                int shard, Request request, long deadlineMillis, BiConsumer<Result, @Nullable Position> callback) {
+            this.shard = shard;
+            this.request = request;
+            this.deadlineMillis = deadlineMillis;
+            this.callback = callback;
+        }
+    }
+
+    private final LoopServices services;
+    private final Router router;
+    private final Long2ObjectHashMap<PendingRequest> requestsById = new Long2ObjectHashMap<>();
+    /** Starts at random, so that a reply meant for an earlier process of this node matches nothing. */
+    private long nextRequestId;
+
+    RequestRouter(LoopServices services) {
+        this.services = services;
+        router = services.router;
+        nextRequestId = services.context.random().nextLong();
+    }
+
+    void sendRequest(int shard, Request request, Consumer<Result> callback) {
+        startRequest(shard, request, (result, _) -> callback.accept(result));
+    }
+
+    /** Like {@link #sendRequest}; the reply to a first pass also has the position at which it was evaluated. */
+    void startRequest(int shard, Request request, BiConsumer<Result, @Nullable Position> callback) {
+        if (!router.canReachMajority()) {
+            services.context
+                    .executor()
+                    .execute(() -> callback.accept(new Result.Refused(Result.Cause.NO_MAJORITY), null));
+            return;
+        }
+        long requestId = nextRequestId++;
+        var pending = new PendingRequest(
+                shard, request, services.timers.getNowMillis() + services.settings.requestTimeoutMillis(), callback);
+        requestsById.put(requestId, pending);
+        transmit(requestId, pending);
+        services.timers.schedule(FIRST_CHECK_MILLIS, () -> checkRequest(requestId));
+    }
+
+    void handleReply(int senderId, long requestId, Result result, @Nullable Position position) {
+        PendingRequest pending = requestsById.get(requestId);
+        if (pending == null) {
+            return;
+        }
+        router.recordLeader(pending.shard, senderId);
+        boolean unsettled = result instanceof Result.InProgress || result instanceof Result.Refused;
+        if (unsettled && pending.mayHaveStarted && isWrite(pending.request)) {
+            // An earlier transmission of this request is running or may yet arrive, so this is not its answer.
+            pending.outstanding = false;
+        } else {
+            complete(requestId, pending, result, position);
+        }
+    }
+
+    void handleRetry(int senderId, Message.Retry retry) {
+        long requestId = retry.requestId();
+        PendingRequest pending = requestsById.get(requestId);
+        if (pending == null || !pending.outstanding || retry.sendCount() != pending.sendCount) {
+            return;
+        }
+        pending.outstanding = false;
+        pending.mayHaveStarted |= retry.mayHaveStarted();
+        if (retry.leaderId() != senderId) {
+            router.recordRedirect(pending.shard, senderId, retry.leaderId());
+        }
+        if (pending.sendCount <= IMMEDIATE_REDIRECT_COUNT && router.getTarget(pending.shard) != senderId) {
+            resendIfDue(requestId);
+        } else {
+            services.timers.schedule(RETRY_DELAY_MILLIS, () -> resendIfDue(requestId));
+        }
+    }
+
+    void handleNotice(Message.Notice notice) {
+        PendingRequest pending = requestsById.get(notice.requestId());
+        if (pending == null || pending.noticeResult != null) {
+            return;
+        }
+        pending.noticeResult = notice.result();
+        pending.uncommittedPositions = new ArrayList<>(notice.positions());
+        for (Position position : notice.positions()) {
+            services.sendMessage(
+                    router.getSiteReplica(position.shard()),
+                    position.shard(),
+                    new Message.Watch(
+                            notice.requestId(), services.context.loopIndex(), position, notice.confirmsTerm()));
+        }
+    }
+
+    void handleWatched(Message.Watched watched) {
+        PendingRequest pending = requestsById.get(watched.requestId());
+        if (pending != null
+                && pending.noticeResult != null
+                && pending.uncommittedPositions.remove(watched.position())
+                && pending.uncommittedPositions.isEmpty()) {
+            complete(watched.requestId(), pending, pending.noticeResult, null);
+        }
+    }
+
+    private void checkRequest(long requestId) {
+        PendingRequest pending = requestsById.get(requestId);
+        if (pending == null) {
+            return;
+        }
+        if (services.timers.getNowMillis() >= pending.deadlineMillis || !router.canReachMajority()) {
+            complete(requestId, pending, createTimeoutResult(pending), null);
+            return;
+        }
+        resendIfDue(requestId);
+        services.timers.schedule(CHECK_MILLIS, () -> checkRequest(requestId));
+    }
+
+    private void resendIfDue(long requestId) {
+        PendingRequest pending = requestsById.get(requestId);
+        if (pending == null) {
+            return;
+        }
+        if (pending.outstanding && router.getTarget(pending.shard) == pending.targetId) {
+            if (services.timers.getNowMillis() - pending.sendMillis < getResendMillis(pending.request)) {
+                return;
+            }
+            router.recordTimeout(pending.shard, pending.targetId);
+        }
+        boolean mayHaveStarted = pending.mayHaveStarted || pending.outstanding;
+        // Nothing deduplicates a write without a request id.
+        if (!(mayHaveStarted && pending.request instanceof Request.Write write && write.requestId() == null)) {
+            pending.mayHaveStarted = mayHaveStarted;
+            transmit(requestId, pending);
+        } else if (!pending.outstanding) {
+            complete(requestId, pending, new Result.Unknown(), null);
+        }
+    }
+
+    /** A read of several shards retries by itself, and a second copy would only double its work. */
+    private int getResendMillis(Request request) {
+        return request instanceof Request.ReadShards
+                ? services.settings.requestTimeoutMillis() / 2
+                : services.settings.resendMillis();
+    }
+
+    private void transmit(long requestId, PendingRequest pending) {
+        pending.sendMillis = services.timers.getNowMillis();
+        int timeoutMillis = (int) Math.max(0, pending.deadlineMillis - pending.sendMillis);
+        pending.targetId = services.sendToShard(
+                pending.shard,
+                new Message.Call(
+                        requestId, ++pending.sendCount, services.context.loopIndex(), timeoutMillis, pending.request));
+        pending.outstanding = pending.targetId != PeerStatus.NO_NODE;
+    }
+
+    private void complete(long requestId, PendingRequest pending, Result result, @Nullable Position position) {
+        requestsById.remove(requestId);
+        pending.callback.accept(
+                result instanceof Result.Cancelled(List<Reason> reasons, int slotDelayMillis) && slotDelayMillis > 0
+                        // A retry takes as long to reach the item as this request did, so the whole round trip counts.
+                        ? new Result.Cancelled(reasons, (int)
+                                Math.max(0, slotDelayMillis - (services.timers.getNowMillis() - pending.sendMillis)))
+                        : result,
+                position);
+    }
+
+    private static Result createTimeoutResult(PendingRequest pending) {
+        if (!isWrite(pending.request) || !(pending.outstanding || pending.mayHaveStarted)) {
+            return new Result.Refused(Result.Cause.NO_MAJORITY);
+        }
+        return pending.request instanceof Request.Submit || pending.request instanceof Request.Revoke
+                ? new Result.InProgress()
+                : new Result.Unknown();
+    }
+
+    private static boolean isWrite(Request request) {
+        return switch (request) {
+            case Request.Submit _, Request.Revoke _, Request.Write _, Request.DropTable _ -> true;
+            case Request.Describe _, Request.Read _, Request.Collect _, Request.Validate _, Request.ReadShards _ ->
+                false;
+        };
+    }
+}

@@ -1,0 +1,200 @@
+package wold.transaction;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.Row;
+import wold.runtime.ShardStore;
+
+/**
+ * Evaluates reads of one shard against the tail, at a moment when no covered item has a write mark: the commit behind
+ * a mark may already have been reported. Readers never block writers.
+ */
+final class ShardReader {
+    /** {@code onEvaluation} runs at each moment that the read may turn out to be evaluated at. */
+    private record Read(Caller caller, long startMillis, Runnable onEvaluation, Consumer<Result> onResult) {}
+
+    private final LoopServices services;
+    private final ShardStore store;
+    private final LeaderLog log;
+    private final TailItems items;
+    private final CollectedReads collectedReads;
+
+    ShardReader(
+            LoopServices services, ShardStore store, LeaderLog log, TailItems items, CollectedReads collectedReads) {
+        this.services = services;
+        this.store = store;
+        this.log = log;
+        this.items = items;
+        this.collectedReads = collectedReads;
+    }
+
+    void handleRead(Caller caller, Request.Selection selection) {
+        evaluate(
+                new Read(
+                        caller,
+                        services.timers.getNowMillis(),
+                        () -> {},
+                        result -> log.replyAfterConfirmation(caller, result)),
+                selection);
+    }
+
+    void handleCollect(Caller caller, Request.Collect collect) {
+        Position[] evaluatedAt = {log.getTailPosition()};
+        Runnable onEvaluation = () -> {
+            evaluatedAt[0] = log.getTailPosition();
+            collectedReads.addRead(collect.readId(), evaluatedAt[0], collect.selection(), caller.deadlineMillis());
+        };
+        Consumer<Result> onResult = result -> services.sendMessage(
+                caller.nodeId(), caller.loopIndex(), new Message.Collected(caller.requestId(), result, evaluatedAt[0]));
+        evaluate(new Read(caller, services.timers.getNowMillis(), onEvaluation, onResult), collect.selection());
+    }
+
+    void handleValidate(Caller caller, Request.Validate validate) {
+        Request.Selection selection = collectedReads.removeRead(validate.readId(), validate.collectedAt());
+        if (selection == null || hasWriteMark(selection)) {
+            log.reply(caller, new Result.Absent());
+        } else {
+            log.replyAfterConfirmation(caller, Outcome.Final.COMMITTED.result());
+        }
+    }
+
+    private boolean hasWriteMark(Request.Selection selection) {
+        return switch (selection) {
+            case Request.Keys keys -> keys.keys().stream().anyMatch(key -> items.findWriteMark(key) != null);
+            case Request.Range range ->
+                items.listDifferences(range.range()).stream().anyMatch(difference -> difference.writeMark() != null);
+        };
+    }
+
+    private void evaluate(Read read, Request.Selection selection) {
+        if (services.timers.getNowMillis() > read.caller.deadlineMillis()) {
+            return;
+        }
+        switch (selection) {
+            case Request.Keys keys -> evaluateKeys(read, keys);
+            case Request.Range range -> evaluateRange(read, range);
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void evaluateKeys(Read read, Request.Keys selection) {
+        List<byte[]> keys = selection.keys();
+        List<byte @Nullable []> values = new ArrayList<>(keys.size());
+        BitSet unread = new BitSet();
+        Mark firstMark = null;
+        boolean hasColdItem = false;
+        for (int index = 0; index < keys.size(); index++) {
+            if (items.isTableDropped(keys.get(index))) {
+                log.reply(read.caller, new Result.Refused(Result.Cause.TABLE_DELETED));
+                return;
+            }
+            Mark mark = items.findWriteMark(keys.get(index));
+            byte[] value = mark == null ? items.getValue(keys.get(index)) : null;
+            hasColdItem |= value == ShardStore.NOT_CACHED;
+            values.add(value);
+            if (mark != null) {
+                unread.set(index);
+                firstMark = firstMark == null ? mark : firstMark;
+            }
+        }
+        if (hasColdItem) {
+            items.loadItems(keys, () -> evaluate(read, selection));
+        } else if (firstMark == null
+                || (selection.allowSubset() && hasWaited(read) && unread.cardinality() < keys.size())) {
+            read.onEvaluation.run();
+            read.onResult.accept(new Result.Items(values, unread));
+        } else {
+            firstMark.addReader(() -> evaluate(read, selection));
+        }
+    }
+
+    private void evaluateRange(Read read, Request.Range selection) {
+        if (items.isTableDropped(selection.range().start())) {
+            log.reply(read.caller, new Result.Refused(Result.Cause.TABLE_DELETED));
+            return;
+        }
+        List<TailItems.Difference> differences = items.listDifferences(selection.range());
+        read.onEvaluation.run();
+        // Each difference can delete one stored row.
+        int maxRows = (int) Math.min(Integer.MAX_VALUE, (long) selection.maxRows() + differences.size());
+        store.scan(selection.range(), selection.descending(), maxRows, selection.maxBytes(), rows -> {
+            if (!log.isServing()) {
+                return;
+            }
+            if (items.isTableDropped(selection.range().start())) {
+                evaluate(read, selection);
+            } else {
+                boolean exhausted = rows.size() < maxRows
+                        && rows.stream().mapToLong(row -> row.value().length).sum() < selection.maxBytes();
+                completePage(read, selection, rows, exhausted, differences);
+            }
+        });
+    }
+
+    private void completePage(
+            Read read,
+            Request.Range selection,
+            List<Row> storedRows,
+            boolean storeExhausted,
+            List<TailItems.Difference> differences) {
+        Comparator<byte[]> ascending = Arrays::compareUnsigned;
+        Comparator<byte[]> order = selection.descending() ? ascending.reversed() : ascending;
+        List<TailItems.Difference> covered = differences.stream()
+                .filter(difference -> storeExhausted
+                        || order.compare(difference.key(), storedRows.getLast().key()) <= 0)
+                .toList();
+        List<Row> rows = applyWrites(storedRows, covered, order);
+        boolean exhausted = storeExhausted && rows.size() <= selection.maxRows();
+        List<Row> page = rows.subList(0, Math.min(rows.size(), selection.maxRows()));
+        TailItems.Difference firstMarked = covered.stream()
+                .filter(difference -> difference.writeMark() != null)
+                .min(Comparator.comparing(TailItems.Difference::key, order))
+                .orElse(null);
+        if (firstMarked != null && firstMarked.writeMark() != null) {
+            List<Row> unmarked = page.stream()
+                    .takeWhile(row -> order.compare(row.key(), firstMarked.key()) < 0)
+                    .toList();
+            boolean mayEndEarly =
+                    unmarked.size() == selection.maxRows() || !selection.waitForMarks() || hasWaited(read);
+            if (unmarked.isEmpty() || !mayEndEarly) {
+                firstMarked.writeMark().addReader(() -> evaluate(read, selection));
+            } else {
+                read.onResult.accept(new Result.Page(unmarked, false));
+            }
+        } else if (page.isEmpty() && !exhausted) {
+            // Unapplied deletes cover every row that was read.
+            log.awaitCommit(() -> evaluate(read, selection));
+        } else {
+            read.onResult.accept(new Result.Page(page, exhausted));
+        }
+    }
+
+    private static List<Row> applyWrites(
+            List<Row> rows, List<TailItems.Difference> differences, Comparator<byte[]> order) {
+        if (differences.stream().allMatch(difference -> difference.unappliedWrite() == null)) {
+            return rows;
+        }
+        NavigableMap<byte[], Row> rowsByKey = new TreeMap<>(order);
+        rows.forEach(row -> rowsByKey.put(row.key(), row));
+        for (TailItems.Difference difference : differences) {
+            ItemChange write = difference.unappliedWrite();
+            if (write != null && write.value() != null) {
+                rowsByKey.put(write.key(), new Row(write.key(), write.value()));
+            } else if (write != null) {
+                rowsByKey.remove(write.key());
+            }
+        }
+        return List.copyOf(rowsByKey.values());
+    }
+
+    private boolean hasWaited(Read read) {
+        return services.timers.getNowMillis() - read.startMillis >= services.settings.markWaitMillis();
+    }
+}

@@ -1,0 +1,154 @@
+package wold.transaction;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wold.ledger.TokenLedger;
+import wold.raft.Replica;
+import wold.raft.StateMachine;
+import wold.runtime.ByteReader;
+import wold.runtime.DecodingException;
+import wold.runtime.PeerStatus;
+import wold.runtime.ShardStore;
+
+/** The state machine of one replica: applies commands, and passes messages to the leader's roles while it serves. */
+final class ShardReplica implements StateMachine {
+    private static final int HOLD_CHECK_MILLIS = 10;
+
+    private record HeldMessage(int senderId, Message.LeaderMessage message, long arrivalMillis) {}
+
+    private final LoopServices services;
+    private final RequestRouter requests;
+    private final Replica replica;
+    private final ShardState state;
+    private final CommitWatches watches;
+    private final Consumer<ShardReplica> onClosed;
+    private @Nullable ShardLeader leader;
+    /** Messages that wait here for an election to end, so that their senders need not poll. */
+    private List<HeldMessage> heldMessages = new ArrayList<>();
+
+    private boolean holdCheckScheduled;
+    private boolean closed;
+
+    ShardReplica(
+            LoopServices services,
+            RequestRouter requests,
+            Replica replica,
+            ShardStore store,
+            Consumer<ShardReplica> onClosed) {
+        this.services = services;
+        this.requests = requests;
+        this.replica = replica;
+        this.onClosed = onClosed;
+        state = new ShardState(
+                store, new TokenLedger(services.ledgerPages, store, services.settings.tokenRetentionMillis()));
+        watches = new CommitWatches(services, replica);
+    }
+
+    ShardState getState() {
+        return state;
+    }
+
+    @Nullable
+    ShardLeader getLeader() {
+        return leader;
+    }
+
+    void addWatch(int gatewayId, Message.Watch watch) {
+        watches.addWatch(gatewayId, watch);
+    }
+
+    void handleMessage(int senderId, Message.LeaderMessage message, long arrivalMillis) {
+        if (leader != null) {
+            leader.handleMessage(senderId, message, arrivalMillis);
+            return;
+        }
+        boolean electing = replica.getLeaderId() == PeerStatus.NO_NODE
+                || replica.getLeaderId() == services.context.nodeId()
+                || services.router.isLeaderless(replica.getShard());
+        // The hold ends before the sender's resend, so that a plain write can be told that it was not appended.
+        if (electing
+                && !closed
+                && services.heldMessageCount < services.settings.maxAttempts()
+                && services.timers.getNowMillis() - arrivalMillis < services.settings.resendMillis() / 2) {
+            holdMessage(new HeldMessage(senderId, message, arrivalMillis));
+        } else {
+            services.redirectMessage(
+                    senderId, replica.getShard(), message, electing ? PeerStatus.NO_NODE : replica.getLeaderId());
+        }
+    }
+
+    @Override
+    public void loadState(Runnable onLoaded) {
+        state.loadState(onLoaded);
+    }
+
+    @Override
+    public void saveState() {
+        state.saveState(services.scratch);
+    }
+
+    @Override
+    public void applyEntry(long term, long index, ByteReader command) {
+        try {
+            state.applyCommand(term, index, CommandCodec.readCommand(command));
+        } catch (DecodingException e) {
+            throw new AssertionError("shard=" + replica.getShard() + " cannot decode committed index=" + index, e);
+        }
+    }
+
+    @Override
+    public void onProgress() {
+        watches.reportApplied();
+        if (leader != null) {
+            leader.runDueWaiters();
+        }
+    }
+
+    @Override
+    public void onServingStarted() {
+        leader = new ShardLeader(
+                services,
+                requests,
+                state,
+                new LeaderLog(replica, services, state.getLedger().getClockMillis()));
+        leader.startServing();
+        releaseHeldMessages();
+    }
+
+    @Override
+    public void onServingStopped() {
+        if (leader != null) {
+            leader.stopServing();
+            leader = null;
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        onServingStopped();
+        state.close();
+        onClosed.accept(this);
+    }
+
+    private void holdMessage(HeldMessage held) {
+        heldMessages.add(held);
+        services.heldMessageCount++;
+        if (!holdCheckScheduled) {
+            holdCheckScheduled = true;
+            services.timers.schedule(HOLD_CHECK_MILLIS, () -> {
+                holdCheckScheduled = false;
+                releaseHeldMessages();
+            });
+        }
+    }
+
+    private void releaseHeldMessages() {
+        List<HeldMessage> messages = heldMessages;
+        heldMessages = new ArrayList<>();
+        services.heldMessageCount -= messages.size();
+        messages.forEach(held -> handleMessage(held.senderId, held.message, held.arrivalMillis));
+    }
+}

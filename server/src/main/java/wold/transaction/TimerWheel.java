@@ -1,0 +1,58 @@
+package wold.transaction;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.Clock;
+
+/** One loop's coarse timers. None can be cancelled: a task checks whether it still has work. */
+final class TimerWheel {
+    private static final int SLOT_MILLIS = 5;
+    private static final int SLOT_COUNT = 256;
+
+    private final Clock clock;
+    private final List<@Nullable List<Runnable>> slots = new ArrayList<>();
+    private long nowMillis;
+    private long currentSlot;
+
+    TimerWheel(Clock clock) {
+        this.clock = clock;
+        nowMillis = clock.getNanos() / 1_000_000;
+        currentSlot = nowMillis / SLOT_MILLIS;
+        for (int index = 0; index < SLOT_COUNT; index++) {
+            slots.add(null);
+        }
+    }
+
+    /** Returns the monotonic time of the last tick. */
+    long getNowMillis() {
+        return nowMillis;
+    }
+
+    /** Runs {@code task} after about {@code delayMillis}, or after about one second if that is sooner. */
+    void schedule(long delayMillis, Runnable task) {
+        long slot = nowMillis / SLOT_MILLIS + Math.clamp(delayMillis / SLOT_MILLIS, 1, SLOT_COUNT - 1);
+        int index = (int) (slot % SLOT_COUNT);
+        List<Runnable> tasks = slots.get(index);
+        if (tasks == null) {
+            tasks = new ArrayList<>();
+            slots.set(index, tasks);
+        }
+        tasks.add(task);
+    }
+
+    void tick() {
+        nowMillis = clock.getNanos() / 1_000_000;
+        long lastSlot = nowMillis / SLOT_MILLIS;
+        // All due tasks are taken out first, because after a pause a new task can land in a slot that is due.
+        List<List<Runnable>> due = new ArrayList<>();
+        for (long slot = Math.max(currentSlot + 1, lastSlot - SLOT_COUNT + 1); slot <= lastSlot; slot++) {
+            List<Runnable> tasks = slots.set((int) (slot % SLOT_COUNT), null);
+            if (tasks != null) {
+                due.add(tasks);
+            }
+        }
+        currentSlot = lastSlot;
+        due.forEach(tasks -> tasks.forEach(Runnable::run));
+    }
+}

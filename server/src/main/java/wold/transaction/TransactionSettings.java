@@ -1,0 +1,37 @@
+package wold.transaction;
+
+/**
+ * Timeouts and limits of one loop. No safety rule depends on them, except that a token is forgotten after
+ * {@code tokenRetentionMillis}.
+ *
+ * @param tokenRetentionMillis ten minutes, plus a margin for the drift of monotonic clocks
+ * @param requestTimeoutMillis how long a gateway carries a request across failovers
+ * @param resendMillis the silence after which a message is sent again, although its target has not changed
+ * @param voteTimeoutMillis how long a coordinator waits for votes before it releases the items and voids the attempt
+ * @param markWaitMillis how long a resent token waits for its outcome, and a read for all its items to be unmarked
+ * @param maxAttempts the bound on unfinished attempts, and separately on requests that wait for a leader
+ * @param maxLedgerBytes the off-heap ledger memory above which new writes are refused
+ */
+public record TransactionSettings(
+        long tokenRetentionMillis,
+        int requestTimeoutMillis,
+        int resendMillis,
+        int voteTimeoutMillis,
+        int markWaitMillis,
+        int maxAttempts,
+        long maxLedgerBytes) {
+
+    public static final TransactionSettings DEFAULT =
+            new TransactionSettings(605_000, 2_000, 400, 700, 200, 50_000, 1L << 30);
+
+    public TransactionSettings withMaxLedgerBytes(long bytes) {
+        return new TransactionSettings(
+                tokenRetentionMillis,
+                requestTimeoutMillis,
+                resendMillis,
+                voteTimeoutMillis,
+                markWaitMillis,
+                maxAttempts,
+                bytes);
+    }
+}
