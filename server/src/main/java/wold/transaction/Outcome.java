@@ -7,8 +7,8 @@ import wold.runtime.ByteWriter;
 sealed interface Outcome {
     /** The result that every resend of the token receives. */
     record Final(Result result) implements Outcome {
- static final Final COMMITTED = new Final(new Result.Committed());
-}
+        static final Final COMMITTED = new Final(new Result.Committed());
+    }
 
     /** The attempt applied nothing and no client was told: a resend of the token starts a new attempt. */
     record Voided(Position attempt) implements Outcome {}
