@@ -1,0 +1,223 @@
+package wold.storage;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.KeyRange;
+import wold.runtime.KeyValueEngine;
+import wold.runtime.Row;
+import wold.runtime.ShardStore;
+import wold.storage.RowLoader.LoadedRow;
+
+/** One shard's rows in the layers that {@link LoopRows} describes. */
+final class CachedShardStore implements ShardStore {
+    private final LoopRows rows;
+    private final RowLoader loader;
+    private final InstallCommitter committer;
+    private final int shard;
+    private int generation;
+    private int lastAllocatedGeneration;
+    private byte[] prefix;
+    private @Nullable ShardBuffer activeBuffer;
+    private @Nullable ShardBuffer frozenBuffer;
+
+    /** The rows of the load whose callback is running, for those that the cache did not keep. */
+    private List<LoadedRow> loadedRows = List.of();
+
+    CachedShardStore(LoopRows rows, RowLoader loader, InstallCommitter committer, int shard, int generation) {
+        this.rows = rows;
+        this.loader = loader;
+        this.committer = committer;
+        this.shard = shard;
+        this.generation = generation;
+        this.lastAllocatedGeneration = generation;
+        this.prefix = EngineLayout.createPrefix(shard, generation);
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        byte[] value = findInMemory(key);
+        if (value == NOT_CACHED) {
+            for (LoadedRow row : loadedRows) {
+                if (Arrays.equals(row.key, key)) {
+                    return row.value;
+                }
+            }
+            if (rows.engine.mayContain(rows.lookupKey.getArray(), rows.lookupKey.getLength())) {
+                return NOT_CACHED;
+            }
+            value = null;
+        }
+        rows.memoryReadCount++;
+        return value;
+    }
+
+    /** Like {@link #get} without the engine's filters. Leaves {@code key} in the loop's lookup key. */
+    byte @Nullable [] findInMemory(byte[] key) {
+        LookupKey lookupKey = rows.lookupKey.assign(prefix, key, 0, key.length);
+        byte[] value = rows.cache.findValue(lookupKey);
+        if (value != NOT_CACHED) {
+            return value;
+        }
+        if (activeBuffer != null) {
+            value = activeBuffer.findValue(lookupKey);
+        }
+        if (value == NOT_CACHED && frozenBuffer != null) {
+            value = frozenBuffer.findValue(lookupKey);
+        }
+        if (value != NOT_CACHED && !lookupKey.isInternal()) {
+            rows.cache.admitValue(lookupKey, value);
+        }
+        return value;
+    }
+
+    @Override
+    public void load(List<byte[]> keys, Runnable onLoaded) {
+        List<LoadedRow> requestedRows = new ArrayList<>(keys.size());
+        for (byte[] key : keys) {
+            requestedRows.add(new LoadedRow(key));
+        }
+        loader.addLoad(new RowLoader.Load(this, prefix, requestedRows, onLoaded));
+    }
+
+    void completeLoad(RowLoader.Load load) {
+        if (load.prefix() != prefix) {
+            return;
+        }
+        for (LoadedRow row : load.rows()) {
+            // A write since the read is still in a write buffer, because the load holds up the next checkpoint.
+            if (findInMemory(row.key) == NOT_CACHED && !rows.lookupKey.isInternal()) {
+                rows.cache.admitValue(rows.lookupKey, row.value);
+            }
+        }
+        loadedRows = load.rows();
+        load.onLoaded().run();
+        loadedRows = List.of();
+    }
+
+    @Override
+    public void put(byte[] source, int keyOffset, int keyLength, int valueOffset, int valueLength) {
+        putRow(rows.lookupKey.assign(prefix, source, keyOffset, keyLength), source, valueOffset, valueLength);
+    }
+
+    @Override
+    public void put(byte[] key, byte @Nullable [] value) {
+        LookupKey lookupKey = rows.lookupKey.assign(prefix, key, 0, key.length);
+        putRow(lookupKey, value == null ? key : value, 0, value == null ? -1 : value.length);
+    }
+
+    private void putRow(LookupKey key, byte[] valueSource, int valueOffset, int valueLength) {
+        if (activeBuffer == null) {
+            activeBuffer = rows.getActiveBuffer().addShardBuffer(prefix);
+        }
+        activeBuffer.appendRow(key, valueSource, valueOffset, valueLength);
+        if (!key.isInternal()) {
+            rows.cache.writeValue(key, valueSource, valueOffset, valueLength);
+        }
+    }
+
+    @Override
+    public void discardTable(int tableId) {
+        byte[] tablePrefix = ByteBuffer.allocate(Integer.BYTES).putInt(tableId).array();
+        KeyRange range = EngineLayout.createPrefixRange(EngineLayout.prependPrefix(prefix, tablePrefix));
+        rows.getActiveBuffer().getDeletions().add(engine -> engine.deleteRange(range));
+    }
+
+    @Override
+    public void scan(KeyRange range, boolean descending, int maxRows, int maxBytes, Consumer<List<Row>> onRows) {
+        KeyRange engineRange = new KeyRange(
+                EngineLayout.prependPrefix(prefix, range.start()), EngineLayout.prependPrefix(prefix, range.end()));
+        Supplier<KeyValueEngine.Cursor> view = captureView(engineRange, descending, false);
+        int scannedGeneration = generation;
+        rows.submitTask(
+                rows.context.environment().readExecutor(),
+                () -> {
+                    try (KeyValueEngine.Cursor cursor = view.get()) {
+                        return readRows(cursor, maxRows, maxBytes);
+                    }
+                },
+                result -> {
+                    if (generation == scannedGeneration) {
+                        onRows.accept(result);
+                    }
+                });
+    }
+
+    private static List<Row> readRows(KeyValueEngine.Cursor cursor, int maxRows, int maxBytes) {
+        List<Row> result = new ArrayList<>();
+        for (long valueBytes = 0; result.size() < maxRows && (valueBytes < maxBytes || result.isEmpty()); ) {
+            Row row = cursor.readRow();
+            if (row == null) {
+                break;
+            }
+            result.add(
+                    new Row(Arrays.copyOfRange(row.key(), EngineLayout.PREFIX_BYTES, row.key().length), row.value()));
+            valueBytes += row.value().length;
+        }
+        return result;
+    }
+
+    @Override
+    public SnapshotReader openSnapshot() {
+        return new SnapshotSource(rows, captureView(EngineLayout.createPrefixRange(prefix), false, true));
+    }
+
+    /** Returns a task, for {@link LoopRows#submitTask} at once, that opens a cursor over the rows as they are now. */
+    private Supplier<KeyValueEngine.Cursor> captureView(KeyRange range, boolean descending, boolean outlivesTask) {
+        List<Supplier<SortedRun>> layers = new ArrayList<>(2);
+        if (frozenBuffer != null) {
+            layers.add(frozenBuffer.captureRows());
+        }
+        if (activeBuffer != null) {
+            layers.add(activeBuffer.captureRows());
+        }
+        return () -> {
+            KeyValueEngine.Cursor cursor = rows.engine.openCursor(range, descending);
+            for (Supplier<SortedRun> layer : layers) {
+                MergingCursor mergingCursor = new MergingCursor(cursor, layer.get(), range, descending);
+                if (outlivesTask) {
+                    mergingCursor.detachFromBuffer();
+                }
+                cursor = mergingCursor;
+            }
+            return cursor;
+        };
+    }
+
+    @Override
+    public SnapshotWriter beginInstall() {
+        return new SnapshotInstall(rows, committer, this, shard, ++lastAllocatedGeneration);
+    }
+
+    int getGeneration() {
+        return generation;
+    }
+
+    /** Switches to an installed generation. The cached rows of the old one have another prefix, so they age out. */
+    void switchGeneration(int newGeneration) {
+        discardGeneration(generation);
+        generation = newGeneration;
+        prefix = EngineLayout.createPrefix(shard, newGeneration);
+        activeBuffer = null;
+        frozenBuffer = null;
+    }
+
+    void discardGeneration(int obsoleteGeneration) {
+        rows.getActiveBuffer()
+                .getDeletions()
+                .add(engine -> EngineLayout.deleteGeneration(engine, shard, obsoleteGeneration));
+    }
+
+    void freezeBuffer() {
+        frozenBuffer = activeBuffer;
+        activeBuffer = null;
+    }
+
+    void dropFrozenBuffer() {
+        frozenBuffer = null;
+    }
+}

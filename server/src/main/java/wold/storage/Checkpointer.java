@@ -1,0 +1,146 @@
+package wold.storage;
+
+import java.util.ArrayList;
+import java.util.List;
+import wold.runtime.LoopStorage.Pressure;
+import wold.storage.EngineLayout.Checkpoint;
+
+/** Decides when to checkpoint, and leads all loops through one checkpoint at a time. Any thread may call it. */
+final class Checkpointer {
+    /** Of the write buffers' budget; the rest takes the writes that arrive during the checkpoint. */
+    private static final int TRIGGER_PERCENT = 50;
+
+    private static final int BACKLOG_PERCENT = 90;
+    private static final int BACKLOG_LOG_FACTOR = 2;
+
+    private enum Phase {
+        /** Some loop has yet to replay the log. */
+        STARTING,
+        IDLE,
+        /** The loops freeze their buffers, and the log syncs the records that they wrote again. */
+        FREEZING,
+        WRITING,
+        /** The loops return the frozen buffers' pages. */
+        RELEASING
+    }
+
+    private final StorageContext context;
+    private final RecoveredDisk disk;
+    private final PagePool pool;
+    private final List<StorageLoop> loops = new ArrayList<>();
+    private final List<WriteBuffer> frozenBuffers = new ArrayList<>();
+    private Phase phase = Phase.STARTING;
+    private int reportedLoopCount;
+    private long replaySequence;
+
+    /** The log's byte count when the last checkpoint froze. */
+    private long frozenLogBytes;
+
+    private long lastCheckpointNanos;
+    private long checkpointCount;
+    private long checkpointRowCount;
+    private volatile Pressure pressure = Pressure.NONE;
+
+    Checkpointer(StorageContext context, RecoveredDisk disk, PagePool pool) {
+        this.context = context;
+        this.disk = disk;
+        this.pool = pool;
+        this.frozenLogBytes = -disk.recoveredLog().totalBytes();
+        this.lastCheckpointNanos = context.clock().getNanos();
+    }
+
+    Pressure getPressure() {
+        return pressure;
+    }
+
+    synchronized long getCheckpointCount() {
+        return checkpointCount;
+    }
+
+    synchronized long getCheckpointRowCount() {
+        return checkpointRowCount;
+    }
+
+    synchronized void onLoopStarted(StorageLoop loop, int loopCount) {
+        loops.add(loop);
+        if (loops.size() == loopCount) {
+            phase = Phase.IDLE;
+        }
+    }
+
+    /** Updates the pressure, and starts a checkpoint if one is due. */
+    synchronized void tick(boolean hasBufferedWrites) {
+        StorageSettings settings = context.settings();
+        WriteAheadLog.Progress progress = disk.log().getProgress();
+        long logBytes = progress.writtenBytes() - frozenLogBytes;
+        long bufferBytes = pool.getUsedBytes();
+        long bufferPercent = bufferBytes * 100 / settings.getWriteBufferBytes();
+
+        DiskMonitor monitor = context.monitor();
+        if (monitor.hasDelayedTask() || monitor.getFreeBytes() < settings.reserveBytes() + bufferBytes) {
+            pressure = Pressure.DISK_FULL;
+        } else if (bufferPercent >= BACKLOG_PERCENT || logBytes / BACKLOG_LOG_FACTOR >= settings.checkpointLogBytes()) {
+            pressure = Pressure.CHECKPOINT_BACKLOG;
+        } else {
+            pressure = Pressure.NONE;
+        }
+        if (phase == Phase.WRITING && bufferPercent >= 100) {
+            // A follower cannot refuse entries, so withholding their acknowledgements is what bounds its memory.
+            disk.log().setPaused(true);
+        }
+
+        boolean isIntervalOver = context.clock().getNanos() - lastCheckpointNanos >= settings.checkpointIntervalNanos();
+        if (phase == Phase.IDLE
+                && (bufferPercent >= TRIGGER_PERCENT
+                        || logBytes >= settings.checkpointLogBytes()
+                        || (isIntervalOver && (logBytes > 0 || hasBufferedWrites)))) {
+            phase = Phase.FREEZING;
+            replaySequence = progress.sequence();
+            loops.forEach(StorageLoop::requestFreeze);
+        }
+    }
+
+    synchronized void onBufferFrozen(WriteBuffer buffer) {
+        frozenBuffers.add(buffer);
+        if (frozenBuffers.size() == loops.size()) {
+            disk.log().requestSync(this::onRecordsSynced);
+        }
+    }
+
+    private synchronized void onRecordsSynced(long requiredSequence) {
+        phase = Phase.WRITING;
+        frozenLogBytes = disk.log().getProgress().writtenBytes();
+        List<WriteBuffer> buffers = List.copyOf(frozenBuffers);
+        frozenBuffers.clear();
+        Checkpoint checkpoint = new Checkpoint(replaySequence, requiredSequence);
+        context.monitor()
+                .submitTask(context.environment().checkpointExecutor(), () -> writeCheckpoint(buffers, checkpoint));
+    }
+
+    private void writeCheckpoint(List<WriteBuffer> buffers, Checkpoint checkpoint) {
+        context.faults().reach("storage.checkpointFrozen");
+        long rowCount = CheckpointWriter.writeCheckpoint(disk.engine(), buffers, checkpoint);
+        context.faults().reach("storage.checkpointCommitted");
+        disk.segments().recycleBefore(checkpoint.replaySequence());
+        if (buffers.stream().anyMatch(buffer -> !buffer.getDeletions().isEmpty())) {
+            buffers.forEach(buffer -> buffer.getDeletions().forEach(deletion -> deletion.accept(disk.engine())));
+            context.faults().reach("storage.rangesDeleted");
+            disk.engine().sync();
+        }
+        synchronized (this) {
+            phase = Phase.RELEASING;
+            checkpointCount++;
+            checkpointRowCount += rowCount;
+            disk.log().setPaused(false);
+            loops.forEach(StorageLoop::requestRelease);
+        }
+    }
+
+    synchronized void onBufferReleased() {
+        if (++reportedLoopCount == loops.size()) {
+            reportedLoopCount = 0;
+            lastCheckpointNanos = context.clock().getNanos();
+            phase = Phase.IDLE;
+        }
+    }
+}

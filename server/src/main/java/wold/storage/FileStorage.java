@@ -1,0 +1,102 @@
+package wold.storage;
+
+import java.lang.foreign.Arena;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import wold.storage.file.AnonymousMemory;
+import wold.storage.file.FileDisk;
+import wold.storage.file.MappedMarker;
+
+/** Builds the production {@link StorageEnvironment}: files, RocksDB and threads. */
+public final class FileStorage {
+    /** A sync costs the same CPU whatever it carries, so a busy log waits this long between the starts of two. */
+    private static final long MIN_SYNC_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1000);
+
+    private static final int READ_THREAD_COUNT = 8;
+    private static final long IDLE_THREAD_TIMEOUT_SECONDS = 60;
+
+    private FileStorage() {}
+
+    /**
+     * Locks {@code dataDirectory}, creating it if needed.
+     *
+     * @param markerFile a file of this node alone, on a file system that a reboot empties
+     * @param onFailure stops the node
+     */
+    public static StorageEnvironment createEnvironment(
+            Path dataDirectory, Path markerFile, StorageSettings settings, Thread.UncaughtExceptionHandler onFailure) {
+        FileDisk disk = FileDisk.open(dataDirectory, settings.getEngineBytes());
+        Arena arena = Arena.ofShared();
+        MappedMarker marker;
+        try {
+            marker = MappedMarker.open(markerFile, arena);
+        } catch (RuntimeException e) {
+            arena.close();
+            disk.close();
+            throw e;
+        }
+        ExecutorService log = createPool("wold-log", 1, onFailure);
+        ExecutorService checkpoint = createPool("wold-checkpoint", 1, onFailure);
+        ExecutorService maintenance = createPool("wold-maintenance", 1, onFailure);
+        ExecutorService read = createPool("wold-read", READ_THREAD_COUNT, onFailure);
+        Runnable shutdown = () -> {
+            List.of(log, checkpoint, maintenance, read).forEach(ExecutorService::close);
+            arena.close();
+        };
+        return new StorageEnvironment(
+                disk,
+                marker,
+                byteCount -> AnonymousMemory.allocate(arena, byteCount),
+                new PacedExecutor(log),
+                checkpoint,
+                maintenance,
+                read,
+                shutdown);
+    }
+
+    private static ExecutorService createPool(String name, int threadCount, Thread.UncaughtExceptionHandler onFailure) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                IDLE_THREAD_TIMEOUT_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform()
+                        .name(name + "-", 0)
+                        .daemon()
+                        .uncaughtExceptionHandler(onFailure)
+                        .factory(),
+                // Tasks are rejected only during shutdown, which equals a crash.
+                new ThreadPoolExecutor.DiscardPolicy());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+
+    /** Delays a task that the running task submits. One that finds the executor idle starts at once. */
+    private static final class PacedExecutor implements Executor {
+        private final Executor delegate;
+        private final ThreadLocal<Long> taskStartNanos = new ThreadLocal<>();
+
+        PacedExecutor(Executor delegate) {
+            this.delegate = delegate;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            Long submitterStartNanos = taskStartNanos.get();
+            delegate.execute(() -> {
+                if (submitterStartNanos != null) {
+                    LockSupport.parkNanos(submitterStartNanos + MIN_SYNC_INTERVAL_NANOS - System.nanoTime());
+                }
+                taskStartNanos.set(System.nanoTime());
+                task.run();
+            });
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package wold.storage;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import wold.runtime.LoopContext;
+import wold.runtime.LoopStorage;
+
+/** One node's write-ahead log and item store. It starts no threads; see {@link StorageEnvironment}. */
+public final class NodeStorage implements AutoCloseable {
+    private static final long DISK_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final StorageContext context;
+    private final RecoveredDisk disk;
+    private final PagePool pool;
+    private final Checkpointer checkpointer;
+    private final InstallCommitter committer;
+    private final List<StorageLoop> loops;
+    private final AtomicBoolean isPolling = new AtomicBoolean();
+    private final AtomicBoolean isCreatingSpare = new AtomicBoolean();
+    private long nextPollNanos;
+
+    private NodeStorage(StorageContext context, RecoveredDisk disk, List<LoopContext> loopContexts) {
+        this.context = context;
+        this.disk = disk;
+        this.pool = new PagePool(
+                context.environment().allocator(), context.settings().getWriteBufferBytes());
+        this.checkpointer = new Checkpointer(context, disk, pool);
+        this.committer = new InstallCommitter(context, disk);
+        this.loops = loopContexts.stream()
+                .map(loop -> new StorageLoop(
+                        loop, disk, checkpointer, committer, new LoopRows(context, loop, disk.engine(), pool)))
+                .toList();
+    }
+
+    /**
+     * Verifies the disk and settles its identity. Blocks, and is called before the loops run. The result owns
+     * {@code environment}.
+     *
+     * @throws IllegalStateException if the disk belongs to another node or cluster, or has another format version
+     */
+    public static NodeStorage open(
+            StorageEnvironment environment, StorageSettings settings, String clusterId, List<LoopContext> loops) {
+        LoopContext first = loops.getFirst();
+        StorageContext context = new StorageContext(
+                environment, settings, first.clock(), first.faults(), new DiskMonitor(environment.disk()));
+        try {
+            return new NodeStorage(context, RecoveredDisk.open(context, clusterId, first), loops);
+        } catch (RuntimeException e) {
+            environment.shutdown().run();
+            environment.disk().close();
+            throw e;
+        }
+    }
+
+    public LoopStorage getLoopStorage(int loopIndex) {
+        return loops.get(loopIndex);
+    }
+
+    /** Each loop calls it every few milliseconds. */
+    public void tick(int loopIndex) {
+        checkpointer.tick(!loops.get(loopIndex).getRows().getActiveBuffer().isEmpty());
+        if (loopIndex != 0) {
+            return;
+        }
+        if (!disk.segments().hasSpare() && checkpointer.getPressure() != LoopStorage.Pressure.DISK_FULL) {
+            submitExclusiveTask(isCreatingSpare, this::createSpare);
+        }
+        long nowNanos = context.clock().getNanos();
+        if (nowNanos >= nextPollNanos) {
+            nextPollNanos = nowNanos + DISK_POLL_INTERVAL_NANOS;
+            submitExclusiveTask(isPolling, context.monitor()::pollDisk);
+        }
+    }
+
+    private void createSpare() {
+        // After a full disk, a checkpoint may have recycled a segment meanwhile.
+        if (!disk.segments().hasSpare()) {
+            disk.segments().createSpare();
+        }
+    }
+
+    private void submitExclusiveTask(AtomicBoolean isSubmitted, Runnable task) {
+        if (isSubmitted.compareAndSet(false, true)) {
+            context.monitor().submitTask(context.environment().maintenanceExecutor(), () -> {
+                task.run();
+                isSubmitted.set(false);
+            });
+        }
+    }
+
+    /** Any thread may call it. */
+    public StorageStatistics getStatistics() {
+        WriteAheadLog.Progress progress = disk.log().getProgress();
+        return new StorageStatistics(
+                progress.syncCount(),
+                progress.syncNanos(),
+                progress.writtenBytes(),
+                checkpointer.getCheckpointCount(),
+                checkpointer.getCheckpointRowCount(),
+                committer.getInstallCount() - disk.installCount(),
+                loops.stream().mapToLong(loop -> loop.getRows().memoryReadCount).sum(),
+                loops.stream().mapToLong(loop -> loop.getRows().diskReadCount).sum(),
+                pool.getUsedBytes(),
+                context.monitor().getFreeBytes());
+    }
+
+    /** Called after the loops have stopped. Writes nothing, so the next start is the same as after a crash. */
+    @Override
+    public void close() {
+        context.environment().shutdown().run();
+        disk.segments().close();
+        disk.engine().close();
+        context.environment().disk().close();
+    }
+}

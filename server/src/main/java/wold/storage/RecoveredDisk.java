@@ -1,0 +1,121 @@
+package wold.storage;
+
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wold.runtime.Disk;
+import wold.runtime.KeyValueEngine;
+import wold.runtime.LoopContext;
+import wold.runtime.Marker;
+import wold.runtime.StorageException;
+import wold.storage.EngineLayout.Checkpoint;
+
+/** A store and a log that belong together, under an identity that the marker covers. */
+record RecoveredDisk(
+        KeyValueEngine engine,
+        LogSegments segments,
+        RecoveredLog recoveredLog,
+        WriteAheadLog log,
+        Map<Integer, Integer> liveGenerations,
+        long installCount) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RecoveredDisk.class);
+
+    /** Opens the disk. If it is empty or damaged, quarantines what it holds and formats it first. */
+    static RecoveredDisk open(StorageContext context, String clusterId, LoopContext loop) {
+        Disk disk = context.environment().disk();
+        OptionalLong lineage = OwnerFile.readLineage(disk, clusterId, loop.nodeId());
+        if (lineage.isPresent()) {
+            try {
+                return recover(context, lineage.getAsLong(), loop.random());
+            } catch (StorageException e) {
+                if (e.getKind() != StorageException.Kind.CORRUPT) {
+                    throw e;
+                }
+                LOGGER.error("The disk is damaged; quarantining its data to catch up from peers: {}", e.getMessage());
+            }
+        } else if (!disk.listFiles().isEmpty()) {
+            LOGGER.error("The disk has no valid owner file; quarantining its data to catch up from peers");
+        }
+        disk.quarantineContents();
+        long newLineage = createRandomId(loop.random());
+        formatDisk(context, newLineage, createRandomId(loop.random()));
+        context.faults().reach("storage.diskFormatted");
+        OwnerFile.write(disk, clusterId, loop.nodeId(), newLineage);
+        return recover(context, newLineage, loop.random());
+    }
+
+    private static void formatDisk(StorageContext context, long lineage, long diskIdentity) {
+        Disk disk = context.environment().disk();
+        try (KeyValueEngine engine = disk.openEngine()) {
+            EngineLayout.formatStore(engine, lineage, new Checkpoint(1, 1));
+        }
+        LogSegments segments = new LogSegments(disk, context.settings());
+        try {
+            segments.createSpare();
+            FrameWriter.Tail tail = new FrameWriter.Tail(segments.listSpares().getFirst(), 0, 0);
+            new FrameWriter(context, segments, tail, lineage, diskIdentity).writeFrame(List.of(), 0);
+        } finally {
+            segments.close();
+        }
+    }
+
+    private static RecoveredDisk recover(StorageContext context, long lineage, RandomGenerator random) {
+        Disk disk = context.environment().disk();
+        KeyValueEngine engine = disk.openEngine();
+        LogSegments segments = new LogSegments(disk, context.settings());
+        try {
+            if (EngineLayout.readLineage(engine) != lineage) {
+                throw RecoveredLog.createDamage("the store was not created with lineage=" + lineage);
+            }
+            Checkpoint checkpoint = EngineLayout.readCheckpoint(engine);
+            long installCount = EngineLayout.readInstallCount(engine);
+            RecoveredLog recoveredLog = RecoveredLog.recover(segments, lineage, checkpoint.replaySequence());
+            FrameHeader last = recoveredLog.lastHeader();
+            if (last.sequence() < checkpoint.requiredSequence() || installCount < last.installCount()) {
+                throw RecoveredLog.createDamage(
+                        "the log ends at sequence=%d with installCount=%d, but the store has %s and installCount=%d"
+                                .formatted(last.sequence(), last.installCount(), checkpoint, installCount));
+            }
+            Map<Integer, Integer> liveGenerations = EngineLayout.recoverGenerations(engine);
+
+            long diskIdentity = chooseIdentity(context, last, random);
+            FrameWriter.Tail tail = new FrameWriter.Tail(
+                    recoveredLog.chain().getLast().file(), recoveredLog.endOffset(), last.sequence());
+            FrameWriter frameWriter = new FrameWriter(context, segments, tail, lineage, diskIdentity);
+            // This frame makes the identity durable before the marker names it, and overwrites a torn tail.
+            long lastSequence = frameWriter.writeFrame(List.of(), installCount).sequence();
+            WriteAheadLog log = new WriteAheadLog(context, frameWriter, lastSequence, installCount);
+            return new RecoveredDisk(engine, segments, recoveredLog, log, liveGenerations, installCount);
+        } catch (StorageException | IllegalStateException e) {
+            segments.close();
+            engine.close();
+            throw e;
+        }
+    }
+
+    private static long chooseIdentity(StorageContext context, FrameHeader last, RandomGenerator random) {
+        Marker marker = context.environment().marker();
+        boolean isMarkerMissing = marker.getDiskIdentity() == 0;
+        boolean isCurrent = isMarkerMissing
+                ? context.settings().trustDisk()
+                : marker.getDiskIdentity() == last.diskIdentity() && marker.getPosition() <= last.sequence();
+        if (isCurrent) {
+            return last.diskIdentity();
+        }
+        LOGGER.warn(
+                "Replacing diskIdentity={} at sequence={}, because the marker {}",
+                last.diskIdentity(),
+                last.sequence(),
+                isMarkerMissing
+                        ? "is missing"
+                        : "has diskIdentity=" + marker.getDiskIdentity() + " at sequence=" + marker.getPosition());
+        return createRandomId(random);
+    }
+
+    private static long createRandomId(RandomGenerator random) {
+        return random.nextLong(1, Long.MAX_VALUE);
+    }
+}

@@ -1,0 +1,98 @@
+package wold.storage;
+
+import java.util.Arrays;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.ShardStore;
+
+/** One shard's rows in a {@link WriteBuffer}, in the order of their writes. Only the loop calls it until it is frozen. */
+final class ShardBuffer {
+    private static final int INITIAL_CAPACITY = 8;
+
+    /** A follower rarely reads, so rows are indexed on demand; this bounds the work that one read can inherit. */
+    private static final int MAX_UNINDEXED_ROW_COUNT = 1 << 14;
+
+    private final WriteBuffer writeBuffer;
+    private final byte[] prefix;
+    private long[] references = new long[INITIAL_CAPACITY];
+    private int rowCount;
+
+    /** Hash chains from the newest row to the oldest. Both arrays hold a row's index plus one, or 0 at the end. */
+    private int[] chainHeads = new int[0];
+
+    private int[] chainLinks = new int[0];
+    private int indexedRowCount;
+
+    /** The result of the latest sort, which the next one extends. */
+    private volatile SortedRun sortedRun = SortedRun.EMPTY;
+
+    ShardBuffer(WriteBuffer writeBuffer, byte[] prefix) {
+        this.writeBuffer = writeBuffer;
+        this.prefix = prefix;
+    }
+
+    byte[] getPrefix() {
+        return prefix;
+    }
+
+    void appendRow(LookupKey key, byte[] valueSource, int valueOffset, int valueLength) {
+        if (rowCount == references.length) {
+            references = Arrays.copyOf(references, rowCount * 2);
+        }
+        references[rowCount++] = writeBuffer.appendRow(key, valueSource, valueOffset, valueLength);
+        if (rowCount - indexedRowCount > MAX_UNINDEXED_ROW_COUNT) {
+            updateIndex();
+        }
+    }
+
+    /** Returns the newest value, null for a deletion, or {@link ShardStore#NOT_CACHED} if the key was not written. */
+    byte @Nullable [] findValue(LookupKey key) {
+        updateIndex();
+        BufferedRows rows = writeBuffer.getRows();
+        long hashBits = (long) key.getHash() << BufferedRows.HASH_SHIFT;
+        for (int link = chainHeads[getChain(hashBits)]; link != 0; link = chainLinks[link - 1]) {
+            long reference = references[link - 1];
+            if ((reference ^ hashBits) >>> BufferedRows.HASH_SHIFT == 0
+                    && key.matches(
+                            rows.pages()[BufferedRows.getPageIndex(reference)],
+                            BufferedRows.getKeyOffset(reference),
+                            rows.getKeyLength(reference))) {
+                return rows.copyValue(reference);
+            }
+        }
+        return ShardStore.NOT_CACHED;
+    }
+
+    /** Returns a task for any thread that sorts the rows as they are now. */
+    Supplier<SortedRun> captureRows() {
+        BufferedRows rows = writeBuffer.getRows();
+        long[] capturedReferences = references;
+        int capturedRowCount = rowCount;
+        SortedRun capturedRun = sortedRun;
+        return () -> {
+            SortedRun run = capturedRun.extend(rows, capturedReferences, capturedRowCount);
+            // A race can keep a shorter run, which is as valid.
+            if (run.writeCount() > sortedRun.writeCount()) {
+                sortedRun = run;
+            }
+            return run;
+        };
+    }
+
+    private void updateIndex() {
+        if (chainHeads.length != references.length) {
+            chainHeads = new int[references.length];
+            chainLinks = new int[references.length];
+            indexedRowCount = 0;
+        }
+        for (; indexedRowCount < rowCount; indexedRowCount++) {
+            int chain = getChain(references[indexedRowCount]);
+            chainLinks[indexedRowCount] = chainHeads[chain];
+            chainHeads[chain] = indexedRowCount + 1;
+        }
+    }
+
+    private int getChain(long reference) {
+        return (int) (reference >>> BufferedRows.HASH_SHIFT) & (chainHeads.length - 1);
+    }
+}

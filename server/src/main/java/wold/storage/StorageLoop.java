@@ -1,0 +1,149 @@
+package wold.storage;
+
+import java.util.ArrayDeque;
+import java.util.Objects;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.Invariants;
+import wold.runtime.LoopContext;
+import wold.runtime.LoopStorage;
+import wold.runtime.ShardStore;
+import wold.runtime.StorageException;
+
+/** One loop's log batches and stores. A record is its length (four bytes), its shard (a varint) and its body. */
+final class StorageLoop implements LoopStorage {
+    private static final int INITIAL_BATCH_BYTES = 256;
+    private static final int MAX_POOLED_BATCH_BYTES = 1 << 20;
+    private static final int MAX_POOLED_BATCH_COUNT = 32;
+
+    private final LoopContext loop;
+    private final RecoveredDisk disk;
+    private final Checkpointer checkpointer;
+    private final InstallCommitter committer;
+    private final LoopRows rows;
+    private final RowLoader loader;
+    private final Int2ObjectHashMap<CachedShardStore> stores = new Int2ObjectHashMap<>();
+    private final ArrayDeque<ByteWriter> pooledBatches = new ArrayDeque<>();
+    private ByteWriter openBatch = new ByteWriter(INITIAL_BATCH_BYTES);
+    private long openBatchNumber = 1;
+    private int recordOffset;
+    private @Nullable Listener listener;
+    private @Nullable WriteBuffer frozenBuffer;
+
+    StorageLoop(
+            LoopContext loop,
+            RecoveredDisk disk,
+            Checkpointer checkpointer,
+            InstallCommitter committer,
+            LoopRows rows) {
+        this.loop = loop;
+        this.disk = disk;
+        this.checkpointer = checkpointer;
+        this.committer = committer;
+        this.rows = rows;
+        this.loader = new RowLoader(rows);
+    }
+
+    LoopRows getRows() {
+        return rows;
+    }
+
+    @Override
+    public void start(Listener newListener) {
+        listener = newListener;
+        ByteReader record = new ByteReader(new byte[0]);
+        try {
+            disk.recoveredLog().replayFrames(frame -> {
+                while (frame.hasRemaining()) {
+                    int length = frame.readInt();
+                    int shard = record.wrap(frame.getArray(), frame.skip(length), length)
+                            .readVarint();
+                    if (shard % loop.loopCount() == loop.loopIndex()) {
+                        newListener.replayRecord(shard, record);
+                    }
+                }
+            });
+        } catch (StorageException e) {
+            throw rows.context.monitor().recordFailure(e);
+        }
+        checkpointer.onLoopStarted(this, loop.loopCount());
+    }
+
+    @Override
+    public long getDiskIdentity() {
+        return disk.log().getDiskIdentity();
+    }
+
+    @Override
+    public ByteWriter beginRecord(int shard) {
+        recordOffset = openBatch.getLength();
+        return openBatch.writeInt(0).writeVarint(shard);
+    }
+
+    @Override
+    public long endRecord() {
+        openBatch.overwriteInt(recordOffset, openBatch.getLength() - recordOffset - Integer.BYTES);
+        return openBatchNumber;
+    }
+
+    @Override
+    public void flush() {
+        if (openBatch.getLength() == 0) {
+            return;
+        }
+        ByteWriter batch = openBatch;
+        long batchNumber = openBatchNumber++;
+        openBatch = pooledBatches.isEmpty() ? new ByteWriter(INITIAL_BATCH_BYTES) : pooledBatches.pop();
+        disk.log().appendBatch(batch, _ -> loop.executor().execute(() -> onBatchSynced(batch, batchNumber)));
+    }
+
+    private void onBatchSynced(ByteWriter batch, long batchNumber) {
+        if (pooledBatches.size() < MAX_POOLED_BATCH_COUNT && batch.getArray().length <= MAX_POOLED_BATCH_BYTES) {
+            pooledBatches.push(batch.truncate(0));
+        }
+        Objects.requireNonNull(listener).onSynced(batchNumber);
+    }
+
+    @Override
+    public ShardStore getStore(int shard) {
+        if (shard < 0 || shard > EngineLayout.MAX_SHARD || shard % loop.loopCount() != loop.loopIndex()) {
+            throw Invariants.createViolation("loopIndex=%d does not own shard=%d", loop.loopIndex(), shard);
+        }
+        return stores.computeIfAbsent(
+                shard,
+                _ -> new CachedShardStore(
+                        rows, loader, committer, shard, disk.liveGenerations().getOrDefault(shard, 0)));
+    }
+
+    @Override
+    public Pressure getPressure() {
+        return checkpointer.getPressure();
+    }
+
+    /** Any thread may call it. */
+    void requestFreeze() {
+        loop.executor().execute(() -> {
+            Objects.requireNonNull(listener).prepareCheckpoint();
+            flush();
+            WriteBuffer buffer = rows.freezeBuffer();
+            frozenBuffer = buffer;
+            stores.values().forEach(CachedShardStore::freezeBuffer);
+            rows.barrier.runAfterEarlierTasks(() -> checkpointer.onBufferFrozen(buffer));
+        });
+    }
+
+    /** Any thread may call it, once the frozen buffer is in the engine. */
+    void requestRelease() {
+        loop.executor().execute(() -> {
+            WriteBuffer buffer = Objects.requireNonNull(frozenBuffer);
+            frozenBuffer = null;
+            stores.values().forEach(CachedShardStore::dropFrozenBuffer);
+            rows.barrier.runAfterEarlierTasks(() -> {
+                buffer.releasePages();
+                checkpointer.onBufferReleased();
+            });
+        });
+    }
+}

@@ -1,0 +1,38 @@
+package wold.storage;
+
+import java.util.ArrayDeque;
+
+/** Lets a loop act once all of its earlier background tasks have finished, however many later ones are running. */
+final class TaskBarrier {
+    private final ArrayDeque<Epoch> closedEpochs = new ArrayDeque<>();
+    private Epoch openEpoch = new Epoch();
+
+    /** The tasks that started between two barriers. */
+    final class Epoch {
+        private int taskCount;
+        private Runnable onFinished = () -> {};
+
+        void finishTask() {
+            taskCount--;
+            runFinishedBarriers();
+        }
+    }
+
+    Epoch startTask() {
+        openEpoch.taskCount++;
+        return openEpoch;
+    }
+
+    void runAfterEarlierTasks(Runnable action) {
+        openEpoch.onFinished = action;
+        closedEpochs.add(openEpoch);
+        openEpoch = new Epoch();
+        runFinishedBarriers();
+    }
+
+    private void runFinishedBarriers() {
+        while (!closedEpochs.isEmpty() && closedEpochs.getFirst().taskCount == 0) {
+            closedEpochs.removeFirst().onFinished.run();
+        }
+    }
+}

@@ -1,0 +1,207 @@
+package wold.storage.file;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import wold.runtime.Disk;
+import wold.runtime.KeyValueEngine;
+import wold.runtime.StorageException;
+
+/** A data directory: {@code lock}, the files and the engine under {@code state}, and the last quarantined state. */
+public final class FileDisk implements Disk {
+    private final Path dataDirectory;
+    private final Path stateDirectory;
+    private final long engineMemoryBytes;
+    private final FileChannel lockChannel;
+
+    private interface FileOperation<T> {
+        T run() throws IOException;
+    }
+
+    private FileDisk(Path dataDirectory, long engineMemoryBytes) throws IOException {
+        this.dataDirectory = dataDirectory;
+        this.stateDirectory = Files.createDirectories(dataDirectory.resolve("state"));
+        this.engineMemoryBytes = engineMemoryBytes;
+        syncDirectory(dataDirectory);
+        syncDirectory(dataDirectory.resolve(".."));
+        this.lockChannel = FileChannel.open(dataDirectory.resolve("lock"), CREATE, WRITE);
+    }
+
+    /** Locks the directory, creating it if needed. Throws {@link IllegalStateException} if another node uses it. */
+    public static FileDisk open(Path dataDirectory, long engineMemoryBytes) {
+        FileDisk disk = perform("open", dataDirectory, () -> new FileDisk(dataDirectory, engineMemoryBytes));
+        if (!perform("lock", dataDirectory, disk::tryLock)) {
+            disk.close();
+            throw new IllegalStateException("dataDirectory=" + dataDirectory + " is locked by another running node");
+        }
+        return disk;
+    }
+
+    private boolean tryLock() throws IOException {
+        try {
+            return lockChannel.tryLock() != null;
+        } catch (OverlappingFileLockException e) {
+            return false;
+        }
+    }
+
+    @Override
+    public List<String> listFiles() {
+        return perform("list", stateDirectory, () -> {
+            try (Stream<Path> paths = Files.list(stateDirectory)) {
+                return paths.filter(Files::isRegularFile)
+                        .map(path -> path.getFileName().toString())
+                        .sorted()
+                        .toList();
+            }
+        });
+    }
+
+    @Override
+    public File openFile(String name) {
+        Path path = stateDirectory.resolve(name);
+        return perform("open", path, () -> {
+            FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE);
+            syncDirectory(stateDirectory);
+            return new ChannelFile(path, channel);
+        });
+    }
+
+    @Override
+    public void deleteFile(String name) {
+        Path path = stateDirectory.resolve(name);
+        perform("delete", path, () -> {
+            Files.deleteIfExists(path);
+            return syncDirectory(stateDirectory);
+        });
+    }
+
+    @Override
+    public KeyValueEngine openEngine() {
+        Path storeDirectory = stateDirectory.resolve("store");
+        Path stagingDirectory = stateDirectory.resolve("staging");
+        perform("prepare", storeDirectory, () -> {
+            deleteTree(stagingDirectory);
+            Files.createDirectories(stagingDirectory);
+            Files.createDirectories(storeDirectory);
+            return syncDirectory(stateDirectory);
+        });
+        return new RocksEngine(storeDirectory, stagingDirectory, engineMemoryBytes);
+    }
+
+    @Override
+    public void quarantineContents() {
+        if (listFiles().isEmpty() && !Files.exists(stateDirectory.resolve("store"))) {
+            return;
+        }
+        Path quarantineDirectory = dataDirectory.resolve("damaged");
+        perform("quarantine", stateDirectory, () -> {
+            deleteTree(quarantineDirectory);
+            Files.move(stateDirectory, quarantineDirectory);
+            Files.createDirectory(stateDirectory);
+            return syncDirectory(dataDirectory);
+        });
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return dataDirectory.toFile().getUsableSpace();
+    }
+
+    @Override
+    public void close() {
+        perform("unlock", dataDirectory, () -> {
+            lockChannel.close();
+            return dataDirectory;
+        });
+    }
+
+    static void deleteTree(Path root) throws IOException {
+        if (Files.exists(root)) {
+            try (Stream<Path> paths = Files.walk(root)) {
+                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(path);
+                }
+            }
+        }
+    }
+
+    static StorageException translateFailure(String message, IOException cause) {
+        // Java exposes errno only as its text.
+        String reason = String.valueOf(cause.getMessage());
+        boolean isFull = reason.contains("No space left") || reason.contains("quota exceeded");
+        return new StorageException(
+                isFull ? StorageException.Kind.FULL : StorageException.Kind.FAILED, message + ": " + cause, cause);
+    }
+
+    private static Path syncDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, READ)) {
+            channel.force(true);
+        }
+        return directory;
+    }
+
+    private static <T> T perform(String verb, Path path, FileOperation<T> operation) {
+        try {
+            return operation.run();
+        } catch (IOException e) {
+            throw translateFailure("cannot " + verb + " path=" + path, e);
+        }
+    }
+
+    private record ChannelFile(Path path, FileChannel channel) implements File {
+        @Override
+        public long getSize() {
+            return perform("measure", path, channel::size);
+        }
+
+        @Override
+        public void read(ByteBuffer target, long offset) {
+            perform("read", path, () -> {
+                for (long origin = offset - target.position(); target.hasRemaining(); ) {
+                    if (channel.read(target, origin + target.position()) < 0) {
+                        throw new EOFException("offset=" + (origin + target.position()) + " is past the end");
+                    }
+                }
+                return target;
+            });
+        }
+
+        @Override
+        public void write(ByteBuffer source, long offset) {
+            perform("write", path, () -> {
+                for (long origin = offset - source.position(); source.hasRemaining(); ) {
+                    channel.write(source, origin + source.position());
+                }
+                return source;
+            });
+        }
+
+        @Override
+        public void sync() {
+            perform("sync", path, () -> {
+                channel.force(false);
+                return path;
+            });
+        }
+
+        @Override
+        public void close() {
+            perform("close", path, () -> {
+                channel.close();
+                return path;
+            });
+        }
+    }
+}

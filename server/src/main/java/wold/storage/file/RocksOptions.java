@@ -1,0 +1,84 @@
+package wold.storage.file;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
+import org.rocksdb.HyperClockCache;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.Options;
+import org.rocksdb.Priority;
+
+/** RocksDB's configuration; journal/item-store.md has the measurement behind each value. */
+final class RocksOptions implements AutoCloseable {
+    static final long SYNC_STEP_BYTES = 1 << 20;
+    static final long TARGET_FILE_BYTES = 256 << 20;
+    private static final int BLOCK_BYTES = 8192;
+    private static final int FILTER_BITS_PER_KEY = 14;
+    private static final int COMPACTION_TRIGGER_RUN_COUNT = 12;
+    private static final long MIN_MEMTABLE_BYTES = 1 << 20;
+    private static final long MAX_MEMTABLE_BYTES = 64 << 20;
+
+    private final Cache cache;
+    private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
+    private final CompactionOptionsUniversal compaction = new CompactionOptionsUniversal();
+    private final Options options = new Options();
+
+    RocksOptions(long memoryBytes) {
+        // Only snapshot installs fill memtables; two can exist at a time.
+        long memtableBytes = Math.clamp(memoryBytes / 8, MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES);
+        cache = new HyperClockCache(Math.max(MIN_MEMTABLE_BYTES, memoryBytes - 2 * memtableBytes), 0, -1, false);
+        // Partitioned and cached, filters and indexes stay inside the memory budget at any data size.
+        BlockBasedTableConfig table = new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setBlockSize(BLOCK_BYTES)
+                .setFilterPolicy(filter)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
+                .setCacheIndexAndFilterBlocks(true)
+                .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                .setPinTopLevelIndexAndFilter(true);
+        compaction.setMaxSizeAmplificationPercent(200).setMinMergeWidth(4).setSizeRatio(50);
+        options.setCreateIfMissing(true)
+                .setTableFormatConfig(table)
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setCompactionStyle(CompactionStyle.UNIVERSAL)
+                .setCompactionOptionsUniversal(compaction)
+                .setLevel0FileNumCompactionTrigger(COMPACTION_TRIGGER_RUN_COUNT)
+                .setLevel0SlowdownWritesTrigger(4 * COMPACTION_TRIGGER_RUN_COUNT)
+                .setLevel0StopWritesTrigger(8 * COMPACTION_TRIGGER_RUN_COUNT)
+                .setSoftPendingCompactionBytesLimit(0)
+                .setHardPendingCompactionBytesLimit(0)
+                .setTargetFileSizeBase(TARGET_FILE_BYTES)
+                .setWriteBufferSize(memtableBytes)
+                .setMaxBackgroundJobs(3)
+                .setMaxFileOpeningThreads(4)
+                .setBytesPerSync(SYNC_STEP_BYTES)
+                .setStrictBytesPerSync(true)
+                .setAllowFAllocate(false)
+                // Otherwise a loop's filter lookup can be the one that deletes obsolete files.
+                .setAvoidUnnecessaryBlockingIO(true)
+                .setAvoidFlushDuringShutdown(true)
+                .setStatsDumpPeriodSec(0)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setMaxLogFileSize(1 << 20)
+                .setKeepLogFileNum(2);
+        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW).lowerThreadPoolIOPriority(Priority.LOW);
+    }
+
+    Options getOptions() {
+        return options;
+    }
+
+    @Override
+    public void close() {
+        options.close();
+        compaction.close();
+        filter.close();
+        cache.close();
+    }
+}
