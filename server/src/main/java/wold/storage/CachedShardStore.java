@@ -14,6 +14,7 @@ import wold.runtime.ShardStore;
 import wold.storage.RowLoader.LoadedRow;
 
 /** One shard's rows in the layers that {@link LoopRows} describes. */
+@SuppressWarnings("ReferenceEquality") // NOT_CACHED is a sentinel, and each generation has one prefix array.
 final class CachedShardStore implements ShardStore {
     private final LoopRows rows;
     private final RowLoader loader;

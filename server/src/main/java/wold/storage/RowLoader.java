@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import wold.runtime.ShardStore;
 
 /** Reads the cold rows of one loop in batches, so that one wake-up serves the loads of a whole loop iteration. */
+@SuppressWarnings("ReferenceEquality") // NOT_CACHED is a sentinel.
 final class RowLoader {
     /** Small enough that reads which miss the page cache spread over several threads. */
     private static final int TARGET_BATCH_KEY_COUNT = 32;

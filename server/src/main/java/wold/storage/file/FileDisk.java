@@ -11,6 +11,8 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,6 +22,9 @@ import wold.runtime.StorageException;
 
 /** A data directory: {@code lock}, the files and the engine under {@code state}, and the last quarantined state. */
 public final class FileDisk implements Disk {
+    private static final FileAttribute<?> OWNER_ONLY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+
     private final Path dataDirectory;
     private final Path stateDirectory;
     private final long engineMemoryBytes;
@@ -31,7 +36,7 @@ public final class FileDisk implements Disk {
 
     private FileDisk(Path dataDirectory, long engineMemoryBytes) throws IOException {
         this.dataDirectory = dataDirectory;
-        this.stateDirectory = Files.createDirectories(dataDirectory.resolve("state"));
+        this.stateDirectory = Files.createDirectories(dataDirectory.resolve("state"), OWNER_ONLY);
         this.engineMemoryBytes = engineMemoryBytes;
         syncDirectory(dataDirectory);
         syncDirectory(dataDirectory.resolve(".."));
@@ -109,7 +114,7 @@ public final class FileDisk implements Disk {
         perform("quarantine", stateDirectory, () -> {
             deleteTree(quarantineDirectory);
             Files.move(stateDirectory, quarantineDirectory);
-            Files.createDirectory(stateDirectory);
+            Files.createDirectory(stateDirectory, OWNER_ONLY);
             return syncDirectory(dataDirectory);
         });
     }
