@@ -29,6 +29,7 @@ public final class FileStorage {
      * @param markerFile a file of this node alone, on a file system that a reboot empties
      * @param onFailure stops the node
      */
+    @SuppressWarnings("MustBeClosedChecker") // The environment's shutdown closes the arena.
     public static StorageEnvironment createEnvironment(
             Path dataDirectory, Path markerFile, StorageSettings settings, Thread.UncaughtExceptionHandler onFailure) {
         FileDisk disk = FileDisk.open(dataDirectory, settings.getEngineBytes());
