@@ -3,38 +3,60 @@ package wold.gateway;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
-import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
+import wold.gateway.api.Api;
+import wold.gateway.http.HttpServer;
 import wold.placement.Catalog;
 import wold.runtime.LoopContext;
 import wold.transaction.Database;
 
 /** The DynamoDB API on one event loop. Only that loop calls it, and its connections are registered with that loop. */
 public final class Gateway {
+    private final Admission admission;
+    private final RequestRouter router;
+    private final HttpServer server;
+
+    /** {@code region} is the one that signatures must name in their scope. */
     public Gateway(
             LoopContext context,
             Database database,
             Catalog catalog,
             String region,
             GatewayExtensions extensions,
-            GatewaySettings settings) {}
-
-    public ChannelInitializer<Channel> createChannelInitializer(@Nullable SslContext sslContext) {
-        return new ChannelInitializer<>() {
-            @Override
-            protected void initChannel(Channel channel) {}
-        };
+            GatewaySettings settings) {
+        var api = new Api(context, database, catalog, region);
+        extensions.adminOperations().forEach((name, operation) -> api.addAdminOperation(name, operation::execute));
+        admission = new Admission(settings);
+        router = new RequestRouter(context, catalog, api, region, admission, extensions.pages());
+        server = new HttpServer(context.clock(), context.random().nextLong(), settings.http(), router);
     }
 
-    public void tick() {}
+    /** Returns the handler for accepted sockets. It serves HTTP/1.1 and HTTP/2, over TLS if there is a context. */
+    public ChannelInitializer<Channel> createChannelInitializer(@Nullable SslContext sslContext) {
+        return server.createChannelInitializer(sslContext);
+    }
 
-    public void flush() {}
+    /** Enforces timeouts. Call it every few milliseconds. */
+    public void tick() {
+        server.tick();
+    }
 
-    public void recordLoopLag(long nanos) {}
+    /** Sends the finished responses. Call it at the end of every loop iteration. */
+    public void flush() {
+        server.flush();
+    }
 
-    public void startDraining() {}
+    /** Reports how late the loop's latest tick ran. */
+    public void recordLoopLag(long nanos) {
+        admission.recordLoopLag(nanos);
+    }
+
+    /** Refuses new API requests from now on, and lets those in flight finish. */
+    public void startDraining() {
+        admission.startDraining();
+    }
 
     public GatewayStatistics getStatistics() {
-        return new GatewayStatistics(0, 0, 0, 0, 0, 0, 0, new Histogram(2));
+        return router.getStatistics(server);
     }
 }

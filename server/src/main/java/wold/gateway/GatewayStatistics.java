@@ -4,7 +4,7 @@ import org.HdrHistogram.Histogram;
 
 /**
  * A snapshot of one loop's gateway. The totals count from its start; {@code latencyMicros} is a copy that holds the
- * time from admission to response of every signed request.
+ * time from arrival to response of every admitted request.
  *
  * @param clientErrorTotal responses with a status from 400 to 499, cancellations included and throttling excluded
  */

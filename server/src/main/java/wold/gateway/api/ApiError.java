@@ -1,5 +1,6 @@
 package wold.gateway.api;
 
+import io.netty.util.AsciiString;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 import wold.gateway.http.Response;
@@ -26,12 +27,15 @@ public enum ApiError {
     TRANSACTION_CANCELED(400, Namespace.DYNAMODB + "TransactionCanceledException", "Message"),
     TRANSACTION_IN_PROGRESS(400, Namespace.DYNAMODB + "TransactionInProgressException", "Message"),
     PARAMETER_MISMATCH(400, Namespace.DYNAMODB + "IdempotentParameterMismatchException", "Message"),
+    LIMIT_EXCEEDED(400, Namespace.DYNAMODB + "LimitExceededException", "message"),
     THROTTLING(400, Namespace.DYNAMODB + "ThrottlingException", "message"),
     INTERNAL(500, Namespace.DYNAMODB + "InternalServerError", "message"),
     UNAVAILABLE(503, Namespace.DYNAMODB + "ServiceUnavailable", "message");
 
     /** Messages quote parts of the request, whose size the client chooses. */
     private static final int MAX_MESSAGE_CHARS = 8192;
+
+    private static final int TYPE_OFFSET = "{\"__type\":\"".length();
 
     private final int status;
     private final String type;
@@ -46,6 +50,11 @@ public enum ApiError {
         this.status = status;
         this.type = type;
         this.messageMember = messageMember;
+    }
+
+    /** Returns whether {@link #toResponse} of this type built {@code response}. */
+    public boolean isTypeOf(Response response) {
+        return new AsciiString(response.body(), false).regionMatches(TYPE_OFFSET, type, 0, type.length());
     }
 
     public Response toResponse(String message) {

@@ -1,0 +1,44 @@
+package wold.gateway;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Locale;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
+import wold.gateway.api.ApiError;
+import wold.gateway.api.Failures;
+import wold.gateway.http.Exchange;
+import wold.gateway.http.HttpSettings;
+import wold.gateway.http.Response;
+
+/** Decompresses request bodies. It runs after the signature check, which covers the compressed bytes. */
+final class ContentDecoding {
+    private ContentDecoding() {}
+
+    /** Replaces a compressed body with its content. Returns null on success, and otherwise the error. */
+    static @Nullable Response decodeBody(Exchange exchange) {
+        CharSequence header = exchange.getHeader(HttpHeaderNames.CONTENT_ENCODING);
+        String encoding = header == null ? "identity" : header.toString().toLowerCase(Locale.ROOT);
+        if (encoding.equals("identity")) {
+            return null;
+        }
+        if (!encoding.equals("gzip") && !encoding.equals("deflate")) {
+            return ApiError.MALFORMED_REQUEST.toResponse("Content-Encoding must be gzip or deflate, got " + encoding);
+        }
+        var source = new ByteArrayInputStream(exchange.getBody(), 0, exchange.getBodyLength());
+        try (InputStream content =
+                encoding.equals("gzip") ? new GZIPInputStream(source) : new InflaterInputStream(source)) {
+            byte[] body = content.readNBytes(HttpSettings.MAX_BODY_BYTES + 1);
+            if (body.length > HttpSettings.MAX_BODY_BYTES) {
+                return ApiError.REQUEST_TOO_LARGE.toResponse(
+                        "the decompressed body exceeds the limit of " + HttpSettings.MAX_BODY_BYTES + " bytes");
+            }
+            return exchange.replaceBody(body) ? null : Failures.OUT_OF_MEMORY;
+        } catch (IOException e) {
+            return ApiError.MALFORMED_REQUEST.toResponse("the body is not valid " + encoding + ": " + e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,206 @@
+package wold.gateway;
+
+import io.netty.util.AsciiString;
+import java.util.Map;
+import java.util.Objects;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+import wold.gateway.api.Api;
+import wold.gateway.api.ApiError;
+import wold.gateway.api.ApiRequest;
+import wold.gateway.api.Failures;
+import wold.gateway.http.Exchange;
+import wold.gateway.http.HttpServer;
+import wold.gateway.http.RequestHandler;
+import wold.gateway.http.Response;
+import wold.gateway.signature.SignatureHeaders;
+import wold.gateway.signature.SignatureVerifier;
+import wold.gateway.signature.Verification;
+import wold.placement.AccessKey;
+import wold.placement.Catalog;
+import wold.runtime.LoopContext;
+
+/** Takes each HTTP request to a page, or through admission and authentication to the API, and counts the responses. */
+final class RequestRouter implements RequestHandler {
+    private static final AsciiString INVOCATION_ID = AsciiString.cached("amz-sdk-invocation-id");
+
+    /** Bounds each kind of request that waits without a verified signature: for a page, and for an unknown key. */
+    private static final int MAX_UNAUTHENTICATED_WAITERS = 256;
+
+    private static final Response TOO_MANY_WAITERS =
+            ApiError.THROTTLING.toResponse(Failures.NOT_STARTED + "too many unauthenticated requests are waiting");
+
+    private final LoopContext context;
+    private final Catalog catalog;
+    private final Api api;
+    private final SignatureVerifier verifier;
+    private final Admission admission;
+    private final Map<String, GatewayExtensions.Page> pages;
+    private final Histogram latencyMicros = new Histogram(2);
+    private int pageWaiterCount;
+    private int keyWaiterCount;
+    private long successTotal;
+    private long clientErrorTotal;
+    private long serverErrorTotal;
+    private long throttledTotal;
+
+    RequestRouter(
+            LoopContext context,
+            Catalog catalog,
+            Api api,
+            String region,
+            Admission admission,
+            Map<String, GatewayExtensions.Page> pages) {
+        this.context = context;
+        this.catalog = catalog;
+        this.api = api;
+        this.admission = admission;
+        this.pages = pages;
+        verifier = new SignatureVerifier(region, catalog::getAccessKey);
+    }
+
+    @Override
+    public void handleRequest(Exchange exchange) {
+        if (!AsciiString.contentEquals(exchange.getMethod(), "POST")
+                || !AsciiString.contentEquals(exchange.getPath(), "/")) {
+            servePage(exchange);
+            return;
+        }
+        Response refusal = admission.admit();
+        if (refusal == null) {
+            new AdmittedRequest(exchange).authenticate(true);
+        } else {
+            exchange.respond(countResponse(refusal));
+        }
+    }
+
+    @Override
+    public Response describeFailure(Failure failure, String detail) {
+        return countResponse(
+                switch (failure) {
+                    case MALFORMED -> ApiError.MALFORMED_REQUEST.toResponse(detail);
+                    case TOO_LARGE -> ApiError.REQUEST_TOO_LARGE.toResponse(detail);
+                    case TIMED_OUT -> ApiError.REQUEST_TIMEOUT.toResponse(detail);
+                    case OUT_OF_MEMORY -> ApiError.THROTTLING.toResponse(Failures.NOT_STARTED + detail);
+                });
+    }
+
+    GatewayStatistics getStatistics(HttpServer server) {
+        return new GatewayStatistics(
+                server.getConnectionCount(),
+                admission.getInFlightCount(),
+                server.getBufferedBytes(),
+                successTotal,
+                clientErrorTotal,
+                serverErrorTotal,
+                throttledTotal,
+                latencyMicros.copy());
+    }
+
+    private void servePage(Exchange exchange) {
+        String method = exchange.getMethod().toString();
+        GatewayExtensions.Page page = pages.get(exchange.getPath().toString().split("\\?", 2)[0]);
+        if (page == null || !(method.equals("GET") || method.equals("HEAD"))) {
+            exchange.respond(ApiError.NOT_FOUND.toResponse(
+                    "No resource matches " + method + " " + exchange.getPath() + "; API requests are POST /"));
+        } else if (pageWaiterCount >= MAX_UNAUTHENTICATED_WAITERS) {
+            exchange.respond(TOO_MANY_WAITERS);
+        } else {
+            pageWaiterCount++;
+            page.render(response -> context.executor().execute(() -> {
+                pageWaiterCount--;
+                exchange.respond(exchange.canBuffer(response.body().length) ? response : Failures.OUT_OF_MEMORY);
+            }));
+        }
+    }
+
+    private Response countResponse(Response response) {
+        if (response.status() < 400) {
+            successTotal++;
+        } else if (response.status() >= 500) {
+            serverErrorTotal++;
+        } else if (ApiError.THROTTLING.isTypeOf(response)) {
+            throttledTotal++;
+        } else {
+            clientErrorTotal++;
+        }
+        return response;
+    }
+
+    private final class AdmittedRequest implements ApiRequest {
+        private final Exchange exchange;
+
+        AdmittedRequest(Exchange exchange) {
+            this.exchange = exchange;
+        }
+
+        void authenticate(boolean mayRefresh) {
+            switch (verifier.verify(
+                    exchange, getBody(), getBodyLength(), context.clock().getWallMillis())) {
+                case Verification.Verified(AccessKey accessKey) -> execute(accessKey);
+                case Verification.UnknownKey _ -> handleUnknownKey(mayRefresh);
+                case Verification.Unsigned _ ->
+                    respond(ApiError.MISSING_AUTHENTICATION.toResponse("Request is missing Authentication Token"));
+                case Verification.Incomplete(String message) ->
+                    respond(ApiError.INCOMPLETE_SIGNATURE.toResponse(message));
+                case Verification.Invalid(String message) -> respond(ApiError.INVALID_SIGNATURE.toResponse(message));
+            }
+        }
+
+        private void execute(AccessKey accessKey) {
+            Response failure = ContentDecoding.decodeBody(exchange);
+            if (failure == null) {
+                api.execute(Objects.requireNonNull(exchange.getHeader(SignatureHeaders.TARGET)), accessKey, this);
+            } else {
+                respond(failure);
+            }
+        }
+
+        /** The key may be newer than this node's cache. */
+        private void handleUnknownKey(boolean mayRefresh) {
+            if (!mayRefresh) {
+                respond(ApiError.UNRECOGNIZED_CLIENT.toResponse(
+                        "The security token included in the request is invalid: the access key id is unknown"));
+            } else if (keyWaiterCount >= MAX_UNAUTHENTICATED_WAITERS) {
+                respond(TOO_MANY_WAITERS);
+            } else {
+                keyWaiterCount++;
+                catalog.refresh(status -> {
+                    keyWaiterCount--;
+                    if (status == Catalog.Status.OK) {
+                        authenticate(false);
+                    } else {
+                        respond(Failures.CATALOG_UNREADABLE);
+                    }
+                });
+            }
+        }
+
+        @Override
+        public byte[] getBody() {
+            return exchange.getBody();
+        }
+
+        @Override
+        public int getBodyLength() {
+            return exchange.getBodyLength();
+        }
+
+        @Override
+        public @Nullable CharSequence getInvocationId() {
+            return exchange.getHeader(INVOCATION_ID);
+        }
+
+        @Override
+        public boolean canBuffer(int byteCount) {
+            return exchange.canBuffer(byteCount);
+        }
+
+        @Override
+        public void respond(Response response) {
+            admission.release();
+            latencyMicros.recordValue((context.clock().getNanos() - exchange.getStartNanos()) / 1000);
+            exchange.respond(countResponse(response));
+        }
+    }
+}

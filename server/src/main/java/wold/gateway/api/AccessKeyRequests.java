@@ -1,0 +1,72 @@
+package wold.gateway.api;
+
+import tools.jackson.core.JsonGenerator;
+import wold.gateway.http.Response;
+import wold.gateway.json.JsonReader;
+import wold.gateway.signature.AccessKeys;
+import wold.item.ValidationException;
+import wold.placement.AccessKey;
+import wold.placement.Catalog;
+
+/** CreateAccessKey, ListAccessKeys and DeleteAccessKey. Only the response to the creation holds the secret. */
+final class AccessKeyRequests {
+    private AccessKeyRequests() {}
+
+    static Runnable prepareCreate(Call call) {
+        JsonReader request = call.getJson();
+        boolean dataRights = true;
+        boolean adminRights = false;
+        for (String name; (name = request.nextMember()) != null; ) {
+            switch (name) {
+                case "DataRights" -> dataRights = request.readBoolean();
+                case "AdminRights" -> adminRights = request.readBoolean();
+                default -> throw request.createUnsupportedError();
+            }
+        }
+        if (!dataRights && !adminRights) {
+            throw new ValidationException("At least one of DataRights and AdminRights must be true");
+        }
+        AccessKey key = AccessKeys.generateAccessKey(dataRights, adminRights);
+        return () -> call.getContext().catalog().addAccessKey(key, status -> {
+            if (status == Catalog.Status.OK) {
+                call.respondWithObject(
+                        json -> writeKey(json, key).writeStringProperty("SecretAccessKey", key.secret()));
+            } else {
+                call.respond(describeFailure(status, key.id()));
+            }
+        });
+    }
+
+    static Runnable prepareList(Call call) {
+        if (call.getJson().nextMember() != null) {
+            throw call.getJson().createUnsupportedError();
+        }
+        return () -> call.refreshCatalog(() -> call.respondWithObject(json -> {
+            json.writeArrayPropertyStart("AccessKeys");
+            for (AccessKey key : call.getContext().catalog().getAccessKeys()) {
+                writeKey(json.writeStartObject(), key).writeEndObject();
+            }
+            json.writeEndArray();
+        }));
+    }
+
+    static Runnable prepareDelete(Call call) {
+        String id = Parameters.readOnlyString(call.getJson(), "AccessKeyId");
+        return () -> call.getContext()
+                .catalog()
+                .revokeAccessKey(
+                        id,
+                        status -> call.respond(
+                                status == Catalog.Status.OK ? Response.EMPTY_JSON : describeFailure(status, id)));
+    }
+
+    private static JsonGenerator writeKey(JsonGenerator json, AccessKey key) {
+        return json.writeStringProperty("AccessKeyId", key.id())
+                .writeBooleanProperty("DataRights", key.dataRights())
+                .writeBooleanProperty("AdminRights", key.adminRights());
+    }
+
+    private static Response describeFailure(Catalog.Status status, String id) {
+        return Failures.describeStatus(status, "Access key: " + id, "it is the last one with admin rights");
+    }
+}

@@ -1,0 +1,56 @@
+package wold.gateway.api;
+
+import io.netty.util.AsciiString;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import wold.gateway.http.Response;
+import wold.gateway.signature.SignatureHeaders;
+import wold.placement.AccessKey;
+import wold.placement.Catalog;
+import wold.runtime.LoopContext;
+import wold.transaction.Database;
+
+/** The operations of the API for authenticated requests, independent of HTTP. One loop uses an instance. */
+public final class Api {
+    private final ApiContext context;
+    private final Map<AsciiString, ApiOperation> operationsByTarget = new HashMap<>();
+
+    public Api(LoopContext loop, Database database, Catalog catalog, String region) {
+        context = ApiContext.create(database, catalog, region, loop);
+        ApiOperation.listOperations().forEach(this::addOperation);
+    }
+
+    /** Adds an operation that needs admin rights. {@code handler} gets the body, and may call back from any thread. */
+    public void addAdminOperation(String name, BiConsumer<byte[], Consumer<Response>> handler) {
+        addOperation(new ApiOperation(name, ApiOperation.Access.ADMINISTER, call -> {
+            call.getJson().skipObject();
+            return () -> handler.accept(
+                    call.copyBody(), response -> context.loop().executor().execute(() -> call.respond(response)));
+        }));
+    }
+
+    private void addOperation(ApiOperation operation) {
+        operationsByTarget.put(AsciiString.of(SignatureHeaders.TARGET_PREFIX + operation.name()), operation);
+    }
+
+    /** Executes the operation that {@code target} names, and responds exactly once, now or later. */
+    public void execute(CharSequence target, AccessKey accessKey, ApiRequest request) {
+        ApiOperation operation = operationsByTarget.get(AsciiString.of(target));
+        if (operation == null) {
+            boolean dynamoDbTarget = target.toString().startsWith(SignatureHeaders.TARGET_PREFIX);
+            request.respond((dynamoDbTarget ? ApiError.VALIDATION : ApiError.UNKNOWN_OPERATION)
+                    .toResponse("The operation " + target + " is not supported"));
+        } else if (!operation.access().isGrantedTo(accessKey)) {
+            request.respond(ApiError.ACCESS_DENIED.toResponse(
+                    "The access key %s is not authorized to perform %s, which needs %s rights"
+                            .formatted(
+                                    accessKey.id(),
+                                    operation.name(),
+                                    operation.access() == ApiOperation.Access.ADMINISTER ? "admin" : "data")));
+        } else {
+            new Call(context, operation, accessKey, request).start();
+        }
+    }
+}

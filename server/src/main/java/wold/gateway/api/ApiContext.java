@@ -1,0 +1,31 @@
+package wold.gateway.api;
+
+import wold.expression.ExpressionCompiler;
+import wold.gateway.json.JsonReader;
+import wold.placement.Catalog;
+import wold.runtime.LoopContext;
+import wold.transaction.Database;
+
+/** What the operations of one loop share. */
+record ApiContext(
+        Database database,
+        Catalog catalog,
+        String region,
+        LoopContext loop,
+        Tables tables,
+        ExpressionCompiler compiler,
+        RequestDigests digests,
+        JsonReader json) {
+
+    static ApiContext create(Database database, Catalog catalog, String region, LoopContext loop) {
+        return new ApiContext(
+                database,
+                catalog,
+                region,
+                loop,
+                new Tables(catalog),
+                new ExpressionCompiler(),
+                new RequestDigests(),
+                new JsonReader());
+    }
+}

@@ -1,0 +1,57 @@
+package wold.gateway.api;
+
+import java.util.List;
+import java.util.function.Function;
+import wold.placement.AccessKey;
+
+/**
+ * An operation of the API.
+ *
+ * @param preparer reads the request's members, validates them without any effect, and returns the task that executes
+ *     the request. It runs again after a refresh of the catalog.
+ */
+record ApiOperation(String name, Access access, Function<Call, Runnable> preparer) {
+    /** What an operation does, which decides the rights that it needs. */
+    enum Access {
+        READ_ITEMS,
+        WRITE_ITEMS,
+        READ_TABLES,
+        ADMINISTER;
+
+        boolean isGrantedTo(AccessKey key) {
+            return switch (this) {
+                case READ_ITEMS, WRITE_ITEMS -> key.dataRights();
+                case READ_TABLES -> key.dataRights() || key.adminRights();
+                case ADMINISTER -> key.adminRights();
+            };
+        }
+    }
+
+    static List<ApiOperation> listOperations() {
+        return List.of(
+                new ApiOperation("TransactWriteItems", Access.WRITE_ITEMS, TransactWriteRequest::new),
+                new ApiOperation("PutItem", Access.WRITE_ITEMS, call -> new WriteItemRequest(call, WriteKind.PUT)),
+                new ApiOperation(
+                        "UpdateItem", Access.WRITE_ITEMS, call -> new WriteItemRequest(call, WriteKind.UPDATE)),
+                new ApiOperation(
+                        "DeleteItem", Access.WRITE_ITEMS, call -> new WriteItemRequest(call, WriteKind.DELETE)),
+                new ApiOperation("BatchWriteItem", Access.WRITE_ITEMS, BatchWriteRequest::new),
+                new ApiOperation("CancelTransaction", Access.WRITE_ITEMS, TokenRequests::prepareCancel),
+                new ApiOperation("DescribeTransaction", Access.READ_ITEMS, TokenRequests::prepareDescribe),
+                new ApiOperation("GetItem", Access.READ_ITEMS, GetRequests::prepareGetItem),
+                new ApiOperation("TransactGetItems", Access.READ_ITEMS, GetRequests::prepareTransactGet),
+                new ApiOperation("BatchGetItem", Access.READ_ITEMS, BatchGetRequest::new),
+                new ApiOperation("Query", Access.READ_ITEMS, RangeRequest::prepareQuery),
+                new ApiOperation("Scan", Access.READ_ITEMS, RangeRequest::prepareScan),
+                new ApiOperation("DescribeTable", Access.READ_TABLES, TableRequests::prepareDescribe),
+                new ApiOperation("ListTables", Access.READ_TABLES, TableRequests::prepareList),
+                new ApiOperation("DescribeTimeToLive", Access.READ_TABLES, TimeToLiveRequests::prepareDescribe),
+                new ApiOperation("CreateTable", Access.ADMINISTER, CreateTableRequest::new),
+                new ApiOperation("UpdateTable", Access.ADMINISTER, TableRequests::prepareUpdate),
+                new ApiOperation("DeleteTable", Access.ADMINISTER, TableRequests::prepareDelete),
+                new ApiOperation("UpdateTimeToLive", Access.ADMINISTER, TimeToLiveRequests::prepareUpdate),
+                new ApiOperation("CreateAccessKey", Access.ADMINISTER, AccessKeyRequests::prepareCreate),
+                new ApiOperation("ListAccessKeys", Access.ADMINISTER, AccessKeyRequests::prepareList),
+                new ApiOperation("DeleteAccessKey", Access.ADMINISTER, AccessKeyRequests::prepareDelete));
+    }
+}

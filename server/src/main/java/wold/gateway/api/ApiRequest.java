@@ -1,0 +1,21 @@
+package wold.gateway.api;
+
+import org.jspecify.annotations.Nullable;
+import wold.gateway.http.Response;
+
+/** The transport's side of a request. */
+public interface ApiRequest {
+    /** Returns an array whose first {@link #getBodyLength} bytes are the body. */
+    byte[] getBody();
+
+    int getBodyLength();
+
+    /** Returns the id that a client repeats on every attempt of one call. */
+    @Nullable
+    CharSequence getInvocationId();
+
+    /** Returns whether the node has memory for a response body of {@code byteCount}. */
+    boolean canBuffer(int byteCount);
+
+    void respond(Response response);
+}

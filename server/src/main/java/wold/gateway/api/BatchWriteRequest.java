@@ -1,0 +1,126 @@
+package wold.gateway.api;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import wold.gateway.json.Json;
+import wold.gateway.json.JsonReader;
+import wold.item.ValidationException;
+import wold.transaction.Operation;
+import wold.transaction.Result;
+
+/** BatchWriteItem: independent plain writes. Those that definitely applied nothing come back as unprocessed. */
+final class BatchWriteRequest implements Runnable {
+    static final String DUPLICATE_KEY = "Provided list of item keys contains duplicates";
+
+    private static final int MAX_WRITE_COUNT = 25;
+    private static final Set<Parameter> PUT = EnumSet.of(Parameter.ITEM);
+    private static final Set<Parameter> DELETE = EnumSet.of(Parameter.KEY);
+
+    private final Call call;
+    private final List<Entry> entries = new ArrayList<>();
+    private final Map<String, List<Entry>> unprocessedByTable = new LinkedHashMap<>();
+    private int resultCount;
+    private int refusalCount;
+
+    /** A result that the list of unprocessed items cannot express. */
+    private @Nullable Result failure;
+
+    private record Entry(String tableName, WriteKind kind, ItemWrite write) {}
+
+    BatchWriteRequest(Call call) {
+        this.call = call;
+        JsonReader json = call.getJson();
+        for (String name; (name = json.nextMember()) != null; ) {
+            if (name.equals("RequestItems")) {
+                readTables(json);
+            } else {
+                Parameters.readOption(json, name, Parameters.WRITE_OPTIONS);
+            }
+        }
+        if (entries.isEmpty()) {
+            throw new ValidationException("RequestItems must have at least one table");
+        }
+        Parameters.requireDistinctKeys(
+                entries, entry -> entry.write().operation().key(), DUPLICATE_KEY);
+    }
+
+    private void readTables(JsonReader json) {
+        json.beginObject();
+        for (String name; (name = json.nextMember()) != null; ) {
+            String tableName = name;
+            entries.addAll(Parameters.readList(
+                    json, "The requests for " + name, MAX_WRITE_COUNT, _ -> readEntry(json, tableName)));
+            if (entries.size() > MAX_WRITE_COUNT) {
+                throw new ValidationException(
+                        "Too many items requested for the BatchWriteItem call: the limit is " + MAX_WRITE_COUNT);
+            }
+        }
+    }
+
+    private Entry readEntry(JsonReader json, String tableName) {
+        return Parameters.readUnion(json, "PutRequest or DeleteRequest", name -> {
+            WriteKind kind = switch (name) {
+                case "PutRequest" -> WriteKind.PUT;
+                case "DeleteRequest" -> WriteKind.DELETE;
+                default -> throw json.createUnsupportedError();
+            };
+            Parameters parameters = Parameters.readObject(json, kind == WriteKind.PUT ? PUT : DELETE);
+            parameters.tableName = tableName;
+            return new Entry(tableName, kind, ItemWrite.compile(call.getContext(), kind, parameters));
+        });
+    }
+
+    @Override
+    public void run() {
+        for (Entry entry : entries) {
+            Operation operation = entry.write().operation();
+            call.getContext()
+                    .database()
+                    .writeItem(call.createRequestId(operation.key()), operation, result -> handleResult(entry, result));
+        }
+    }
+
+    private void handleResult(Entry entry, Result result) {
+        boolean refused = result instanceof Result.Refused || Call.isTableDeleted(result);
+        if (refused || result instanceof Result.Cancelled) {
+            unprocessedByTable
+                    .computeIfAbsent(entry.tableName(), _ -> new ArrayList<>())
+                    .add(entry);
+            refusalCount += refused ? 1 : 0;
+        } else if (!(result instanceof Result.Written) && !(failure instanceof Result.Unknown)) {
+            failure = result;
+        }
+        if (++resultCount < entries.size()) {
+            return;
+        }
+        if (failure != null) {
+            call.respond(Failures.describeResult(failure));
+        } else if (refusalCount == entries.size()) {
+            call.handleFailure(result);
+        } else {
+            call.respondWithObject(this::writeUnprocessed);
+        }
+    }
+
+    private void writeUnprocessed(JsonGenerator json) {
+        json.writeObjectPropertyStart("UnprocessedItems");
+        unprocessedByTable.forEach((tableName, unprocessed) -> {
+            json.writeArrayPropertyStart(tableName);
+            for (Entry entry : unprocessed) {
+                boolean put = entry.kind() == WriteKind.PUT;
+                json.writeStartObject().writeObjectPropertyStart(put ? "PutRequest" : "DeleteRequest");
+                Json.writeItemMember(
+                        json, put ? "Item" : "Key", entry.write().item().attributes());
+                json.writeEndObject().writeEndObject();
+            }
+            json.writeEndArray();
+        });
+        json.writeEndObject();
+    }
+}

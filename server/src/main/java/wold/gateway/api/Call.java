@@ -1,0 +1,153 @@
+package wold.gateway.api;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import wold.gateway.http.Response;
+import wold.gateway.json.Json;
+import wold.gateway.json.JsonReader;
+import wold.item.Digest;
+import wold.item.ValidationException;
+import wold.placement.AccessKey;
+import wold.placement.Catalog;
+import wold.transaction.Reason;
+import wold.transaction.Result;
+
+/** An authorized request, from its body to its response. It starts again if the node's catalog was out of date. */
+final class Call {
+    private static final Logger LOG = LoggerFactory.getLogger(Call.class);
+
+    private final ApiContext context;
+    private final ApiOperation operation;
+    private final AccessKey accessKey;
+    private final ApiRequest request;
+    private boolean refreshed;
+    private boolean metDeletedTable;
+
+    Call(ApiContext context, ApiOperation operation, AccessKey accessKey, ApiRequest request) {
+        this.context = context;
+        this.operation = operation;
+        this.accessKey = accessKey;
+        this.request = request;
+    }
+
+    ApiContext getContext() {
+        return context;
+    }
+
+    /** Returns the reader, positioned in the body's object. Valid only during preparation. */
+    JsonReader getJson() {
+        return context.json();
+    }
+
+    void start() {
+        Runnable task;
+        try {
+            task = prepare();
+        } catch (ApiException e) {
+            if (e.getError() == ApiError.RESOURCE_NOT_FOUND && !refreshed) {
+                restartAfterRefresh();
+            } else {
+                respond(e.toResponse());
+            }
+            return;
+        } catch (RuntimeException e) {
+            respond(describeException(e));
+            return;
+        }
+        task.run();
+    }
+
+    private Runnable prepare() {
+        JsonReader json = context.json();
+        try {
+            json.open(request.getBody(), request.getBodyLength());
+            Runnable task = operation.preparer().apply(this);
+            json.requireEnd();
+            return task;
+        } finally {
+            json.close();
+        }
+    }
+
+    /** Returns the id that makes a resent write of this item apply once, if the client identifies its calls. */
+    @Nullable
+    Digest createRequestId(byte[] itemKey) {
+        CharSequence invocationId = request.getInvocationId();
+        return invocationId == null || invocationId.isEmpty()
+                ? null
+                : context.digests().digestInvocation(accessKey.id(), invocationId, itemKey);
+    }
+
+    void respond(Response response) {
+        // The size of a read's response is unknown at admission, and a read can be refused after the fact.
+        boolean refused =
+                operation.access() == ApiOperation.Access.READ_ITEMS && !request.canBuffer(response.body().length);
+        request.respond(refused ? Failures.OUT_OF_MEMORY : response);
+    }
+
+    byte[] copyBody() {
+        return Arrays.copyOf(request.getBody(), request.getBodyLength());
+    }
+
+    /** Responds with the JSON object whose members {@code members} writes. */
+    void respondWithObject(Consumer<JsonGenerator> members) {
+        Response response;
+        try {
+            response = Response.createJson(200, Json.writeObject(members));
+        } catch (RuntimeException e) {
+            response = describeException(e);
+        }
+        respond(response);
+    }
+
+    /** Ends a call whose result has no meaning that is specific to its operation. Nothing may have been applied. */
+    void handleFailure(Result result) {
+        if (isTableDeleted(result) && !metDeletedTable) {
+            metDeletedTable = true;
+            restartAfterRefresh();
+        } else if (isTableDeleted(result) || (metDeletedTable && result instanceof Result.Mismatch)) {
+            respond(Failures.TABLE_DELETED);
+        } else {
+            respond(Failures.describeResult(result));
+        }
+    }
+
+    static boolean isTableDeleted(Result result) {
+        return (result instanceof Result.Refused refused && refused.cause() == Result.Cause.TABLE_DELETED)
+                || (result instanceof Result.Cancelled cancelled
+                        && cancelled.reasons().stream().anyMatch(reason -> reason.code() == Reason.Code.TABLE_DELETED));
+    }
+
+    private void restartAfterRefresh() {
+        refreshed = true;
+        refreshCatalog(this::start);
+    }
+
+    /** Runs {@code onSuccess} once the catalog's cache is current, or responds with an error. */
+    void refreshCatalog(Runnable onSuccess) {
+        context.catalog().refresh(status -> {
+            if (status == Catalog.Status.OK) {
+                onSuccess.run();
+            } else {
+                respond(Failures.CATALOG_UNREADABLE);
+            }
+        });
+    }
+
+    /** Decoding and encoding change no shared state, so even an unexpected exception there fails only this call. */
+    private Response describeException(RuntimeException exception) {
+        if (exception instanceof ValidationException invalid) {
+            return ApiError.VALIDATION.toResponse(invalid.getMessage());
+        }
+        if (exception instanceof JacksonException malformed) {
+            return ApiError.SERIALIZATION.toResponse("Invalid JSON: " + malformed.getOriginalMessage());
+        }
+        LOG.error("operation={} failed", operation.name(), exception);
+        return ApiError.INTERNAL.toResponse("The node failed while processing the request; its log has the cause");
+    }
+}

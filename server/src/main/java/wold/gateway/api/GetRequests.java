@@ -1,0 +1,114 @@
+package wold.gateway.api;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import wold.expression.ReadPlan;
+import wold.gateway.http.Response;
+import wold.gateway.json.Json;
+import wold.gateway.json.JsonReader;
+import wold.item.Items;
+import wold.item.KeySchema;
+import wold.item.KeySchemaException;
+import wold.transaction.Result;
+
+/** GetItem and TransactGetItems. */
+final class GetRequests {
+    private static final Set<Parameter> ACTION_PARAMETERS =
+            EnumSet.of(Parameter.TABLE_NAME, Parameter.KEY, Parameter.PROJECTION, Parameter.NAMES);
+    private static final Set<Parameter> REQUEST_PARAMETERS = EnumSet.of(
+            Parameter.TABLE_NAME,
+            Parameter.KEY,
+            Parameter.PROJECTION,
+            Parameter.NAMES,
+            Parameter.CONSISTENT_READ,
+            Parameter.RETURN_CAPACITY);
+
+    private record ItemRead(ItemReference item, byte[] key, ReadPlan plan) {
+        byte @Nullable [] project(byte @Nullable [] storedItem) {
+            return storedItem == null ? null : plan.project(storedItem);
+        }
+    }
+
+    private GetRequests() {}
+
+    static Runnable prepareGetItem(Call call) {
+        ItemRead read = compileRead(call, Parameters.readObject(call.getJson(), REQUEST_PARAMETERS));
+        return () -> call.getContext().database().readItems(List.of(read.key()), false, result -> {
+            if (result instanceof Result.Items found) {
+                call.respondWithObject(json -> Json.writeItemMember(
+                        json, "Item", read.project(found.items().getFirst())));
+            } else {
+                call.handleFailure(result);
+            }
+        });
+    }
+
+    static Runnable prepareTransactGet(Call call) {
+        List<Parameters> actions = readActions(call.getJson());
+        List<ItemRead> reads = new ArrayList<>(actions.size());
+        for (Parameters action : actions) {
+            try {
+                reads.add(compileRead(call, action));
+            } catch (KeySchemaException e) {
+                Response response = Cancellations.describeInvalidKey(
+                        actions.size(), reads.size(), Tables.parseName(action.tableName), e.getMessage());
+                return () -> call.respond(response);
+            }
+        }
+        Parameters.requireDistinctKeys(reads, ItemRead::key, TransactWriteRequest.DUPLICATE_KEY);
+        List<byte[]> keys = reads.stream().map(ItemRead::key).toList();
+        return () -> call.getContext().database().readItems(keys, false, result -> {
+            if (result instanceof Result.Items found) {
+                call.respondWithObject(json -> writeResponses(json, reads, found));
+            } else if (result instanceof Result.Cancelled cancelled && !Call.isTableDeleted(result)) {
+                call.respond(Cancellations.describeTransaction(
+                        cancelled, reads.stream().map(ItemRead::item).toList()));
+            } else {
+                call.handleFailure(result);
+            }
+        });
+    }
+
+    private static List<Parameters> readActions(JsonReader json) {
+        List<Parameters> actions = null;
+        for (String name; (name = json.nextMember()) != null; ) {
+            if (name.equals("TransactItems")) {
+                actions = Parameters.readList(json, name, Parameters.MAX_KEY_COUNT, GetRequests::readAction);
+            } else {
+                Parameters.readOption(json, name, Parameters.READ_OPTIONS);
+            }
+        }
+        return Parameters.require(actions, "TransactItems");
+    }
+
+    private static Parameters readAction(JsonReader json) {
+        return Parameters.readUnion(json, "Get", name -> {
+            if (!name.equals("Get")) {
+                throw json.createUnsupportedError();
+            }
+            return Parameters.readObject(json, ACTION_PARAMETERS);
+        });
+    }
+
+    private static ItemRead compileRead(Call call, Parameters parameters) {
+        byte[] attributes = Parameters.require(parameters.key, "Key");
+        KeySchema schema = call.getContext().tables().resolveTable(parameters.tableName);
+        ReadPlan plan = call.getContext().compiler().compileRead(schema, parameters.getReadExpressions());
+        return new ItemRead(new ItemReference(schema, attributes), schema.encodeKey(attributes), plan);
+    }
+
+    private static void writeResponses(JsonGenerator json, List<ItemRead> reads, Result.Items found) {
+        json.writeArrayPropertyStart("Responses");
+        for (int index = 0; index < reads.size(); index++) {
+            byte[] item = reads.get(index).project(found.items().get(index));
+            json.writeStartObject();
+            Json.writeItemMember(json, "Item", item == null || Items.isEmpty(item) ? null : item);
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+    }
+}

@@ -1,0 +1,30 @@
+package wold.gateway.api;
+
+import wold.expression.WriteAction;
+import wold.item.KeySchema;
+import wold.transaction.Operation;
+
+/** A validated write to one item. */
+record ItemWrite(ItemReference item, WriteAction action, Operation operation) {
+    static ItemWrite compile(ApiContext context, WriteKind kind, Parameters parameters) {
+        byte[] attributes = kind == WriteKind.PUT
+                ? Parameters.require(parameters.item, "Item")
+                : Parameters.require(parameters.key, "Key");
+        KeySchema schema = context.tables().resolveTable(parameters.tableName);
+        WriteAction action = switch (kind) {
+            case PUT -> WriteAction.createPut(attributes);
+            case UPDATE -> WriteAction.createUpdate(attributes);
+            case DELETE -> WriteAction.createDelete(attributes);
+            case CONDITION_CHECK -> WriteAction.createConditionCheck(attributes);
+        };
+        action.setCondition(parameters.condition)
+                .setUpdate(parameters.update)
+                .setNames(parameters.names)
+                .setValues(parameters.values)
+                .setReturnValues(parameters.returnValues)
+                .setReturnOldOnConditionFailure(parameters.returnOldOnFailure);
+        byte[] program = context.compiler().compileWrite(schema, action);
+        byte[] key = kind == WriteKind.PUT ? schema.encodeKeyOfItem(attributes) : schema.encodeKey(attributes);
+        return new ItemWrite(new ItemReference(schema, attributes), action, new Operation(key, program));
+    }
+}

@@ -1,0 +1,52 @@
+package wold.gateway.api;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The members that item operations share. */
+enum Parameter {
+    TABLE_NAME("TableName"),
+    KEY("Key"),
+    KEYS("Keys"),
+    ITEM("Item"),
+    CONDITION("ConditionExpression"),
+    UPDATE("UpdateExpression"),
+    KEY_CONDITION("KeyConditionExpression"),
+    FILTER("FilterExpression"),
+    PROJECTION("ProjectionExpression"),
+    NAMES("ExpressionAttributeNames"),
+    VALUES("ExpressionAttributeValues"),
+    RETURN_VALUES("ReturnValues"),
+    RETURN_VALUES_ON_FAILURE("ReturnValuesOnConditionCheckFailure"),
+    RETURN_CAPACITY("ReturnConsumedCapacity"),
+    RETURN_METRICS("ReturnItemCollectionMetrics"),
+    CONSISTENT_READ("ConsistentRead"),
+    SELECT("Select"),
+    LIMIT("Limit"),
+    START_KEY("ExclusiveStartKey"),
+    SCAN_FORWARD("ScanIndexForward"),
+    SEGMENT("Segment"),
+    TOTAL_SEGMENTS("TotalSegments");
+
+    private static final Map<String, Parameter> BY_MEMBER_NAME = Arrays.stream(values())
+            .collect(
+                    Collectors.toMap(Parameter::getMemberName, Function.identity(), (first, _) -> first, HashMap::new));
+
+    private final String memberName;
+
+    Parameter(String memberName) {
+        this.memberName = memberName;
+    }
+
+    static @Nullable Parameter findParameter(String memberName) {
+        return BY_MEMBER_NAME.get(memberName);
+    }
+
+    String getMemberName() {
+        return memberName;
+    }
+}

@@ -1,0 +1,134 @@
+package wold.gateway.api;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import tools.jackson.core.JsonGenerator;
+import wold.expression.ReadPlan;
+import wold.gateway.json.Json;
+import wold.item.KeyLayout;
+import wold.item.KeySchema;
+import wold.item.KeySchemaException;
+import wold.item.ValidationException;
+import wold.runtime.KeyRange;
+import wold.runtime.Row;
+import wold.transaction.Result;
+
+/** Query and Scan: one page of a key range, filtered and projected here. */
+final class RangeRequest {
+    private static final Set<Parameter> QUERY_PARAMETERS =
+            listParameters(Parameter.KEY_CONDITION, Parameter.SCAN_FORWARD);
+    private static final Set<Parameter> SCAN_PARAMETERS = listParameters(Parameter.SEGMENT, Parameter.TOTAL_SEGMENTS);
+
+    private final Call call;
+    private final Parameters parameters;
+    private final KeySchema schema;
+    private final ReadPlan plan;
+
+    private RangeRequest(Call call, Parameters parameters) {
+        this.call = call;
+        this.parameters = parameters;
+        if (parameters.select != null
+                && (parameters.select == Parameters.Select.SPECIFIC_ATTRIBUTES) != (parameters.projection != null)) {
+            throw new ValidationException(
+                    "Select must be SPECIFIC_ATTRIBUTES exactly when there is a ProjectionExpression, got "
+                            + parameters.select);
+        }
+        schema = call.getContext().tables().resolveTable(parameters.tableName);
+        plan = call.getContext().compiler().compileRead(schema, parameters.getReadExpressions());
+    }
+
+    static Runnable prepareQuery(Call call) {
+        Parameters parameters = Parameters.readObject(call.getJson(), QUERY_PARAMETERS);
+        Parameters.require(parameters.keyCondition, Parameter.KEY_CONDITION.getMemberName());
+        var request = new RangeRequest(call, parameters);
+        return request.prepareRead(request.plan.getKeyRange());
+    }
+
+    static Runnable prepareScan(Call call) {
+        Parameters parameters = Parameters.readObject(call.getJson(), SCAN_PARAMETERS);
+        if ((parameters.segment < 0) != (parameters.totalSegments < 0)) {
+            throw new ValidationException("The parameters Segment and TotalSegments must be given together");
+        }
+        int segment = Math.max(parameters.segment, 0);
+        int segmentCount = Math.max(parameters.totalSegments, 1);
+        if (segment >= segmentCount) {
+            throw new ValidationException("Segment " + segment + " must be less than TotalSegments " + segmentCount);
+        }
+        var request = new RangeRequest(call, parameters);
+        int tableId = request.schema.getTable().id();
+        return request.prepareRead(new KeyRange(
+                KeyLayout.createBound(tableId, segment, segmentCount),
+                KeyLayout.createBound(tableId, segment + 1, segmentCount)));
+    }
+
+    private static Set<Parameter> listParameters(Parameter... specificParameters) {
+        Set<Parameter> allowed = EnumSet.of(
+                Parameter.TABLE_NAME,
+                Parameter.FILTER,
+                Parameter.PROJECTION,
+                Parameter.NAMES,
+                Parameter.VALUES,
+                Parameter.SELECT,
+                Parameter.LIMIT,
+                Parameter.START_KEY,
+                Parameter.CONSISTENT_READ,
+                Parameter.RETURN_CAPACITY);
+        Collections.addAll(allowed, specificParameters);
+        return allowed;
+    }
+
+    private Runnable prepareRead(KeyRange wholeRange) {
+        KeyRange range = parameters.startKey == null ? wholeRange : narrowRange(wholeRange, parameters.startKey);
+        if (Arrays.compareUnsigned(range.start(), range.end()) >= 0) {
+            return () -> handleResult(new Result.Page(List.of(), true));
+        }
+        return () -> call.getContext()
+                .database()
+                .readRange(range, !parameters.scanForward, parameters.limit, this::handleResult);
+    }
+
+    private KeyRange narrowRange(KeyRange range, byte[] startAttributes) {
+        byte[] startKey;
+        try {
+            startKey = schema.encodeKey(startAttributes);
+        } catch (KeySchemaException e) {
+            throw new ValidationException("The provided starting key is invalid: " + e.getMessage());
+        }
+        if (!range.contains(startKey)) {
+            throw new ValidationException(
+                    "The provided starting key is outside query boundaries based on provided conditions or the scan's segment");
+        }
+        return parameters.scanForward
+                ? new KeyRange(KeyRange.getSuccessor(startKey), range.end())
+                : new KeyRange(range.start(), startKey);
+    }
+
+    private void handleResult(Result result) {
+        if (result instanceof Result.Page page) {
+            call.respondWithObject(json -> writePage(json, page));
+        } else {
+            call.handleFailure(result);
+        }
+    }
+
+    private void writePage(JsonGenerator json, Result.Page page) {
+        List<Row> rows = page.rows();
+        List<Row> matches =
+                rows.stream().filter(row -> plan.matchesFilter(row.value())).toList();
+        if (parameters.select != Parameters.Select.COUNT) {
+            json.writeArrayPropertyStart("Items");
+            matches.forEach(row -> Json.writeItem(json, plan.project(row.value())));
+            json.writeEndArray();
+        }
+        json.writeNumberProperty("Count", matches.size()).writeNumberProperty("ScannedCount", rows.size());
+        if (!page.exhausted() || rows.size() == parameters.limit) {
+            Json.writeItemMember(
+                    json,
+                    "LastEvaluatedKey",
+                    schema.extractKeyAttributes(rows.getLast().value()));
+        }
+    }
+}

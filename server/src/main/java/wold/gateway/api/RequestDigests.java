@@ -1,0 +1,40 @@
+package wold.gateway.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import wold.item.Digest;
+import wold.item.ValidationException;
+import wold.runtime.ByteWriter;
+
+/** Derives the ledger's identifiers. The first byte keeps tokens and the ids of plain writes apart. */
+final class RequestDigests {
+    private static final int TOKEN_DOMAIN = 1;
+    private static final int INVOCATION_DOMAIN = 2;
+    private static final int MAX_TOKEN_CHARS = 36;
+
+    private final ByteWriter input = new ByteWriter(256);
+
+    /** A token has the same meaning for every access key, so that it survives the rotation of a client's key. */
+    Digest digestToken(String token) {
+        int length = token.codePointCount(0, token.length());
+        if (length < 1 || length > MAX_TOKEN_CHARS) {
+            throw new ValidationException(
+                    "ClientRequestToken must have 1 to " + MAX_TOKEN_CHARS + " characters, got " + length);
+        }
+        input.truncate(0).writeByte(TOKEN_DOMAIN);
+        // UTF-8 would map all unpaired surrogates to one byte, and so merge distinct tokens.
+        for (int index = 0; index < token.length(); index++) {
+            input.writeVarint(token.charAt(index));
+        }
+        return Digest.compute(input.getArray(), 0, input.getLength());
+    }
+
+    Digest digestInvocation(String accessKeyId, CharSequence invocationId, byte[] itemKey) {
+        input.truncate(0)
+                .writeByte(INVOCATION_DOMAIN)
+                .writeBytes(accessKeyId.getBytes(UTF_8))
+                .writeBytes(invocationId.toString().getBytes(UTF_8))
+                .writeBytes(itemKey);
+        return Digest.compute(input.getArray(), 0, input.getLength());
+    }
+}

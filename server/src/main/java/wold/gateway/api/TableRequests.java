@@ -1,0 +1,179 @@
+package wold.gateway.api;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import wold.gateway.json.JsonReader;
+import wold.item.TableDefinition;
+import wold.item.TableDefinition.KeyAttribute;
+import wold.placement.Catalog;
+
+/** DescribeTable, ListTables, UpdateTable and DeleteTable. */
+final class TableRequests {
+    private static final int MAX_LIST_COUNT = 100;
+
+    private TableRequests() {}
+
+    static Runnable prepareDescribe(Call call) {
+        String name = readTableName(call);
+        return () -> readTable(call, name, table -> respondWithTable(call, "Table", table));
+    }
+
+    static Runnable prepareList(Call call) {
+        JsonReader json = call.getJson();
+        String startName = "";
+        int limit = MAX_LIST_COUNT;
+        for (String name; (name = json.nextMember()) != null; ) {
+            switch (name) {
+                case "ExclusiveStartTableName" -> startName = Tables.parseName(json.readString());
+                case "Limit" -> limit = json.readInt(1, MAX_LIST_COUNT);
+                default -> throw json.createUnsupportedError();
+            }
+        }
+        return createListTask(call, startName, limit);
+    }
+
+    private static Runnable createListTask(Call call, String startName, int limit) {
+        Catalog catalog = call.getContext().catalog();
+        return () -> call.refreshCatalog(() -> call.respondWithObject(json -> {
+            List<String> names = catalog.getTables().stream()
+                    .map(TableDefinition::name)
+                    .filter(name -> name.compareTo(startName) > 0)
+                    .toList();
+            json.writeArrayPropertyStart("TableNames");
+            names.stream().limit(limit).forEach(json::writeString);
+            json.writeEndArray();
+            if (names.size() > limit) {
+                json.writeStringProperty("LastEvaluatedTableName", names.get(limit - 1));
+            }
+        }));
+    }
+
+    static Runnable prepareUpdate(Call call) {
+        JsonReader json = call.getJson();
+        String tableName = null;
+        Boolean enabled = null;
+        for (String name; (name = json.nextMember()) != null; ) {
+            switch (name) {
+                case "TableName" -> tableName = json.readString();
+                case "DeletionProtectionEnabled" -> enabled = json.readBoolean();
+                default -> throw json.createUnsupportedError();
+            }
+        }
+        String name = Tables.parseName(tableName);
+        boolean protect = Parameters.require(enabled, "DeletionProtectionEnabled");
+        return () -> updateTable(
+                call,
+                name,
+                table -> copyTable(table, protect, table.timeToLiveAttribute(), table.deleting()),
+                table -> respondWithTable(call, "TableDescription", table));
+    }
+
+    static Runnable prepareDelete(Call call) {
+        String name = readTableName(call);
+        return () -> readTable(
+                call,
+                name,
+                table -> call.getContext().catalog().deleteTable(name, status -> {
+                    if (status == Catalog.Status.OK) {
+                        respondWithTable(
+                                call, "TableDescription", copyTable(table, false, table.timeToLiveAttribute(), true));
+                    } else {
+                        respondWithFailure(call, status, name);
+                    }
+                }));
+    }
+
+    static String readTableName(Call call) {
+        return Tables.parseName(Parameters.readOnlyString(call.getJson(), "TableName"));
+    }
+
+    /** Passes the table's current definition to {@code onFound}, or responds with an error. */
+    static void readTable(Call call, String name, Consumer<TableDefinition> onFound) {
+        call.refreshCatalog(() -> passCachedTable(call, name, onFound));
+    }
+
+    /** Changes the table and passes its new definition to {@code onUpdated}, or responds with an error. */
+    static void updateTable(
+            Call call, String name, UnaryOperator<TableDefinition> change, Consumer<TableDefinition> onUpdated) {
+        call.getContext().catalog().updateTable(name, change, status -> {
+            if (status == Catalog.Status.OK) {
+                passCachedTable(call, name, onUpdated);
+            } else {
+                respondWithFailure(call, status, name);
+            }
+        });
+    }
+
+    private static void passCachedTable(Call call, String name, Consumer<TableDefinition> onFound) {
+        TableDefinition table = call.getContext().catalog().getTable(name);
+        if (table == null) {
+            respondWithFailure(call, Catalog.Status.NOT_FOUND, name);
+        } else {
+            onFound.accept(table);
+        }
+    }
+
+    static TableDefinition copyTable(
+            TableDefinition table, boolean deletionProtected, @Nullable String timeToLiveAttribute, boolean deleting) {
+        return new TableDefinition(
+                table.id(),
+                table.name(),
+                table.partitionKey(),
+                table.sortKey(),
+                table.creationMillis(),
+                deletionProtected,
+                timeToLiveAttribute,
+                deleting);
+    }
+
+    static void respondWithFailure(Call call, Catalog.Status status, String name) {
+        call.respond(Failures.describeStatus(
+                status, "Table: " + name, "it has deletion protection. Disable that with UpdateTable first"));
+    }
+
+    static void respondWithTable(Call call, String memberName, TableDefinition table) {
+        call.respondWithObject(json -> {
+            json.writeObjectPropertyStart(memberName)
+                    .writeStringProperty("TableName", table.name())
+                    .writeStringProperty(
+                            "TableArn", Tables.formatArn(call.getContext().region(), table.name()))
+                    .writeStringProperty("TableStatus", table.deleting() ? "DELETING" : "ACTIVE")
+                    .writeNumberProperty("CreationDateTime", BigDecimal.valueOf(table.creationMillis(), 3))
+                    .writeBooleanProperty("DeletionProtectionEnabled", table.deletionProtected());
+            writeKeys(json, table, "KeySchema", "KeyType", key -> key.equals(table.partitionKey()) ? "HASH" : "RANGE");
+            writeKeys(
+                    json,
+                    table,
+                    "AttributeDefinitions",
+                    "AttributeType",
+                    key -> key.type().name());
+            json.writeObjectPropertyStart("BillingModeSummary")
+                    .writeStringProperty("BillingMode", "PAY_PER_REQUEST")
+                    .writeEndObject()
+                    .writeEndObject();
+        });
+    }
+
+    private static void writeKeys(
+            JsonGenerator json,
+            TableDefinition table,
+            String listName,
+            String propertyName,
+            Function<KeyAttribute, String> property) {
+        KeyAttribute sortKey = table.sortKey();
+        json.writeArrayPropertyStart(listName);
+        for (KeyAttribute key :
+                sortKey == null ? List.of(table.partitionKey()) : List.of(table.partitionKey(), sortKey)) {
+            json.writeStartObject()
+                    .writeStringProperty("AttributeName", key.name())
+                    .writeStringProperty(propertyName, property.apply(key))
+                    .writeEndObject();
+        }
+        json.writeEndArray();
+    }
+}

@@ -1,0 +1,48 @@
+package wold.gateway.api;
+
+import java.util.List;
+import wold.item.Digest;
+import wold.transaction.Result;
+
+/** DescribeTransaction and CancelTransaction. */
+final class TokenRequests {
+    private TokenRequests() {}
+
+    static Runnable prepareDescribe(Call call) {
+        Digest token = readToken(call);
+        return () -> call.getContext().database().describeTransaction(token, result -> handleResult(call, result));
+    }
+
+    static Runnable prepareCancel(Call call) {
+        Digest token = readToken(call);
+        return () -> call.getContext().database().cancelTransaction(token, result -> handleResult(call, result));
+    }
+
+    private static Digest readToken(Call call) {
+        return call.getContext().digests().digestToken(Parameters.readOnlyString(call.getJson(), "ClientRequestToken"));
+    }
+
+    private static void handleResult(Call call, Result result) {
+        switch (result) {
+            case Result.Committed _ -> respondWithStatus(call, "COMMITTED");
+            case Result.InProgress _ -> respondWithStatus(call, "IN_PROGRESS");
+            case Result.Absent _ -> respondWithStatus(call, "NOT_FOUND");
+            case Result.Revoked _ ->
+                call.respondWithObject(json -> json.writeStringProperty("Status", "CANCELLED")
+                        .writeStringProperty("Message", Cancellations.REVOKED));
+            case Result.Cancelled cancelled ->
+                call.respondWithObject(json -> Cancellations.writeReasons(
+                        json.writeStringProperty("Status", "CANCELLED"), cancelled.reasons(), List.of()));
+            case Result.Refused _,
+                    Result.Unknown _,
+                    Result.Mismatch _,
+                    Result.Written _,
+                    Result.Items _,
+                    Result.Page _ -> call.handleFailure(result);
+        }
+    }
+
+    private static void respondWithStatus(Call call, String status) {
+        call.respondWithObject(json -> json.writeStringProperty("Status", status));
+    }
+}

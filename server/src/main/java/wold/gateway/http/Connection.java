@@ -1,0 +1,130 @@
+package wold.gateway.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the HTTP versions share for one client connection: timeouts, backpressure, and the count of unsent bytes. */
+@SuppressWarnings("FutureReturnValueIgnored") // Every failure of a channel ends in channelInactive.
+final class Connection extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+    private final HttpServer server;
+    private final Channel channel;
+    private @Nullable Protocol protocol;
+    private boolean flushScheduled;
+    private long unsentBytes;
+
+    /** When the connection opened, a write completed, or output started to wait. */
+    private long progressNanos;
+
+    Connection(HttpServer server, Channel channel) {
+        this.server = server;
+        this.channel = channel;
+        progressNanos = server.getNanos();
+    }
+
+    HttpServer getServer() {
+        return server;
+    }
+
+    Channel getChannel() {
+        return channel;
+    }
+
+    void setProtocol(Protocol newProtocol) {
+        protocol = newProtocol;
+    }
+
+    void scheduleFlush() {
+        if (!flushScheduled) {
+            flushScheduled = true;
+            server.scheduleFlush(this);
+        }
+    }
+
+    void flush() {
+        flushScheduled = false;
+        if (protocol != null && channel.isActive()) {
+            protocol.flush();
+            updateBackpressure();
+        }
+    }
+
+    /** Counts {@code byteCount} against the memory budget until {@code write} ends. */
+    void trackWrite(ChannelFuture write, int byteCount) {
+        if (unsentBytes == 0) {
+            progressNanos = server.getNanos();
+        }
+        unsentBytes += byteCount;
+        server.addBufferedBytes(byteCount);
+        write.addListener(_ -> {
+            unsentBytes -= byteCount;
+            server.addBufferedBytes(-byteCount);
+            progressNanos = server.getNanos();
+        });
+    }
+
+    /** Stops reading while the client does not take its responses or has too many requests open. */
+    void updateBackpressure() {
+        boolean readable = channel.isWritable() && (protocol == null || protocol.canReceive());
+        if (channel.config().isAutoRead() != readable) {
+            channel.config().setAutoRead(readable);
+        }
+    }
+
+    void enforceTimeouts(long transferCutoffNanos, long idleCutoffNanos) {
+        if (unsentBytes > 0 && progressNanos < transferCutoffNanos) {
+            close();
+            return;
+        }
+        if (protocol != null) {
+            protocol.expireRequests(transferCutoffNanos);
+        }
+        if (progressNanos < idleCutoffNanos && !flushScheduled && (protocol == null || !protocol.isBusy())) {
+            channel.close();
+        }
+    }
+
+    /** Closes the socket without the exchange of closing messages, which a stalled client would never take. */
+    void close() {
+        ChannelHandlerContext first = channel.pipeline().firstContext();
+        if (first == null) {
+            channel.close();
+        } else {
+            first.close();
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        scheduleFlush();
+        updateBackpressure();
+    }
+
+    @Override
+    public void channelUnregistered(ChannelHandlerContext context) {
+        server.removeConnection(this);
+        if (protocol != null) {
+            protocol.release();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof Error) {
+            HttpServer.reportFatal(cause);
+        } else if (cause instanceof IOException || cause instanceof DecoderException) {
+            LOG.debug("closing client connection {}", channel.remoteAddress(), cause);
+        } else {
+            LOG.warn("closing client connection {}", channel.remoteAddress(), cause);
+        }
+        close();
+    }
+}

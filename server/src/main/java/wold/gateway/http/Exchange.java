@@ -1,0 +1,168 @@
+package wold.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.util.AsciiString;
+import java.util.Arrays;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+import wold.gateway.http.RequestHandler.Failure;
+import wold.gateway.signature.SignatureVerifier;
+import wold.runtime.Invariants;
+
+/**
+ * One request and its response. The body counts against the server's memory budget from its first byte until the
+ * response, even if the connection closes earlier.
+ */
+public abstract class Exchange implements SignatureVerifier.Headers {
+    private static final byte[] NO_BYTES = {};
+
+    private final HttpServer server;
+    private final long startNanos;
+    private byte[] body = NO_BYTES;
+    private int bodyLength;
+    private State state = State.RECEIVING;
+
+    private enum State {
+        RECEIVING,
+        HANDLING,
+        FINISHED
+    }
+
+    Exchange(HttpServer server) {
+        this.server = server;
+        startNanos = server.getNanos();
+    }
+
+    public abstract CharSequence getMethod();
+
+    /** Returns the request target, with its query. */
+    public abstract CharSequence getPath();
+
+    abstract Iterator<? extends CharSequence> iterateHeaderValues(AsciiString lowercaseName);
+
+    abstract void writeResponse(Response response);
+
+    @Override
+    public @Nullable CharSequence getHeader(AsciiString lowercaseName) {
+        Iterator<? extends CharSequence> values = iterateHeaderValues(lowercaseName);
+        if (!values.hasNext()) {
+            return null;
+        }
+        CharSequence first = values.next();
+        if (!values.hasNext()) {
+            return first;
+        }
+        var joined = new StringBuilder(first);
+        values.forEachRemaining(value -> joined.append(',').append(value));
+        return joined.toString();
+    }
+
+    /** Returns an array whose first {@link #getBodyLength} bytes are the body. */
+    public final byte[] getBody() {
+        return body;
+    }
+
+    public final int getBodyLength() {
+        return bodyLength;
+    }
+
+    /** Returns the clock's reading when the request's headers arrived. */
+    public final long getStartNanos() {
+        return startNanos;
+    }
+
+    /** Returns whether the server's memory budget has room for {@code byteCount} more bytes. */
+    public final boolean canBuffer(int byteCount) {
+        return server.canBuffer(byteCount);
+    }
+
+    /** Replaces the body with its decompressed form. Returns false if the memory budget does not allow it. */
+    public final boolean replaceBody(byte[] newBody) {
+        if (!server.canBuffer(newBody.length)) {
+            return false;
+        }
+        setBody(newBody);
+        bodyLength = newBody.length;
+        return true;
+    }
+
+    public final void respond(Response response) {
+        if (state == State.FINISHED) {
+            throw Invariants.createViolation("second response with status=%d to one request", response.status());
+        }
+        finish();
+        writeResponse(response);
+    }
+
+    final boolean isReceiving() {
+        return state == State.RECEIVING;
+    }
+
+    /** Refuses the request at once if {@code contentLength} is above the limit. */
+    final void checkContentLength(long contentLength) {
+        if (contentLength > HttpSettings.MAX_BODY_BYTES) {
+            fail(Failure.TOO_LARGE, "the request body exceeds the limit of " + HttpSettings.MAX_BODY_BYTES + " bytes");
+        }
+    }
+
+    /** Grows with the bytes received, not with the announced length, which costs a client nothing to send. */
+    final void appendBody(ByteBuf content) {
+        int count = content.readableBytes();
+        int newLength = bodyLength + count;
+        checkContentLength(newLength);
+        if (!isReceiving()) {
+            return;
+        }
+        if (newLength > body.length) {
+            int capacity = Math.clamp(2L * body.length, newLength, HttpSettings.MAX_BODY_BYTES);
+            if (!server.canBuffer(capacity)) {
+                fail(Failure.OUT_OF_MEMORY, "the node's request buffers are full");
+                return;
+            }
+            setBody(Arrays.copyOf(body, capacity));
+        }
+        content.getBytes(content.readerIndex(), body, bodyLength, count);
+        bodyLength = newLength;
+    }
+
+    final void dispatch() {
+        if (isReceiving()) {
+            state = State.HANDLING;
+            try {
+                server.getHandler().handleRequest(this);
+            } catch (RuntimeException | Error e) {
+                HttpServer.reportFatal(e);
+            }
+        }
+    }
+
+    final void fail(Failure failure, String detail) {
+        if (isReceiving()) {
+            respond(server.getHandler().describeFailure(failure, detail));
+        }
+    }
+
+    final void failByTimeout() {
+        fail(
+                Failure.TIMED_OUT,
+                "the request did not arrive within " + server.getSettings().transferTimeoutMillis() + " ms");
+    }
+
+    /** Drops a request that the client gave up before its end. */
+    final void abandon() {
+        if (isReceiving()) {
+            finish();
+        }
+    }
+
+    private void finish() {
+        state = State.FINISHED;
+        setBody(NO_BYTES);
+        bodyLength = 0;
+    }
+
+    private void setBody(byte[] newBody) {
+        server.addBufferedBytes(newBody.length - body.length);
+        body = newBody;
+    }
+}

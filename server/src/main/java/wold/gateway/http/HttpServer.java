@@ -1,0 +1,122 @@
+package wold.gateway.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.handler.ssl.SslContext;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.Clock;
+
+/** The client connections of one event loop, and their shared memory budget. Only that loop calls it. */
+public final class HttpServer {
+    /** A larger buffer may fill only three quarters of the budget, so that bulk transfers cannot starve small requests. */
+    private static final int SMALL_BUFFER_BYTES = 64 << 10;
+
+    private static final int SWEEPS_PER_TRANSFER_TIMEOUT = 20;
+
+    private final Clock clock;
+    private final HttpSettings settings;
+    private final RequestHandler handler;
+    private final ResponseHeaders responseHeaders;
+    private final Set<Connection> connections = new LinkedHashSet<>();
+    private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
+    private long bufferedBytes;
+    private long nextSweepNanos;
+
+    public HttpServer(Clock clock, long firstRequestId, HttpSettings settings, RequestHandler handler) {
+        this.clock = clock;
+        this.settings = settings;
+        this.handler = handler;
+        responseHeaders = new ResponseHeaders(firstRequestId, clock.getWallMillis());
+    }
+
+    public ChannelInitializer<Channel> createChannelInitializer(@Nullable SslContext sslContext) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                var connection = new Connection(HttpServer.this, channel);
+                if (connections.size() >= settings.maxConnections()) {
+                    connection.close();
+                    return;
+                }
+                connections.add(connection);
+                if (sslContext != null) {
+                    channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+                }
+                channel.pipeline().addLast(new ProtocolDetector(connection), connection);
+            }
+        };
+    }
+
+    /** Advances the {@code Date} header and enforces the timeouts. */
+    public void tick() {
+        responseHeaders.setTime(clock.getWallMillis());
+        long nowNanos = clock.getNanos();
+        if (nowNanos >= nextSweepNanos) {
+            long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(settings.transferTimeoutMillis());
+            nextSweepNanos = nowNanos + timeoutNanos / SWEEPS_PER_TRANSFER_TIMEOUT;
+            long idleCutoffNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(settings.idleTimeoutMillis());
+            for (Connection connection : List.copyOf(connections)) {
+                connection.enforceTimeouts(nowNanos - timeoutNanos, idleCutoffNanos);
+            }
+        }
+    }
+
+    /** Sends the responses of this loop iteration, with one write for each connection. */
+    public void flush() {
+        for (Connection connection; (connection = unflushedConnections.poll()) != null; ) {
+            connection.flush();
+        }
+    }
+
+    /** Returns whether the memory budget has room for a buffer of {@code byteCount}. */
+    public boolean canBuffer(int byteCount) {
+        long limit = settings.maxBufferedBytes();
+        return bufferedBytes + byteCount <= (byteCount <= SMALL_BUFFER_BYTES ? limit : limit / 4 * 3);
+    }
+
+    public int getConnectionCount() {
+        return connections.size();
+    }
+
+    public long getBufferedBytes() {
+        return bufferedBytes;
+    }
+
+    /** Passes a failure to the thread's handler, which stops the node. Netty would only close the connection. */
+    static void reportFatal(Throwable cause) {
+        Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), cause);
+    }
+
+    void addBufferedBytes(long delta) {
+        bufferedBytes += delta;
+    }
+
+    void scheduleFlush(Connection connection) {
+        unflushedConnections.add(connection);
+    }
+
+    void removeConnection(Connection connection) {
+        connections.remove(connection);
+    }
+
+    long getNanos() {
+        return clock.getNanos();
+    }
+
+    HttpSettings getSettings() {
+        return settings;
+    }
+
+    RequestHandler getHandler() {
+        return handler;
+    }
+
+    ResponseHeaders getResponseHeaders() {
+        return responseHeaders;
+    }
+}

@@ -1,0 +1,19 @@
+package wold.gateway.http;
+
+/** The HTTP version that a {@link Connection} speaks. */
+interface Protocol {
+    /** Passes the finished responses to the channel and flushes it. */
+    void flush();
+
+    /** Refuses each request that started before {@code cutoffNanos} and is still incomplete. */
+    void expireRequests(long cutoffNanos);
+
+    /** Returns whether a request is being received or awaits its response. */
+    boolean isBusy();
+
+    /** Returns whether the connection has room for more requests. */
+    boolean canReceive();
+
+    /** Releases everything after the channel has closed. */
+    void release();
+}

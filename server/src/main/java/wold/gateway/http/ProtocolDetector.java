@@ -1,0 +1,31 @@
+package wold.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import java.util.List;
+
+/** Chooses the HTTP version from the first bytes. An HTTP/2 client sends its preface after ALPN too. */
+final class ProtocolDetector extends ByteToMessageDecoder {
+    private static final int HTTP2_PREFACE_START =
+            Http2CodecUtil.connectionPrefaceBuf().getInt(0);
+
+    private final Connection connection;
+
+    ProtocolDetector(Connection connection) {
+        this.connection = connection;
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+        if (input.readableBytes() < Integer.BYTES) {
+            return;
+        }
+        connection.setProtocol(
+                input.getInt(input.readerIndex()) == HTTP2_PREFACE_START
+                        ? Http2Protocol.install(connection, context)
+                        : Http1Protocol.install(connection, context));
+        context.pipeline().remove(this);
+    }
+}

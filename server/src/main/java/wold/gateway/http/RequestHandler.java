@@ -1,0 +1,18 @@
+package wold.gateway.http;
+
+/** The application behind an {@link HttpServer}. */
+public interface RequestHandler {
+    /** Takes a complete request, and calls {@link Exchange#respond} exactly once, now or later, on the loop. */
+    void handleRequest(Exchange exchange);
+
+    /** Returns the response to a request that the server could not receive. */
+    Response describeFailure(Failure failure, String detail);
+
+    /** Why a request could not be received. */
+    enum Failure {
+        MALFORMED,
+        TOO_LARGE,
+        TIMED_OUT,
+        OUT_OF_MEMORY
+    }
+}

@@ -1,0 +1,173 @@
+package wold.gateway.signature;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.util.AsciiString;
+import java.security.MessageDigest;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import wold.placement.AccessKey;
+
+/** Checks the SigV4 signature of {@code POST /} requests. One thread may use an instance. */
+public final class SignatureVerifier {
+    /** Half of the ledger's window, so that a delayed duplicate is never authentic after its token has expired. */
+    private static final long MAX_SKEW_SECONDS = 300;
+
+    private static final int MAX_CACHE_ENTRIES = 1024;
+    private static final List<AsciiString> REQUIRED_HEADERS =
+            List.of(HttpHeaderNames.HOST, SignatureHeaders.DATE, SignatureHeaders.TARGET);
+    private static final Pattern AUTHORIZATION = Pattern.compile(CanonicalRequest.ALGORITHM
+            + " +Credential=([^/, ]+)/([^, ]+) *, *SignedHeaders=([^, ]+) *, *Signature=[^, ]{64}");
+
+    private final String region;
+    private final Function<String, @Nullable AccessKey> accessKeys;
+    private final CanonicalRequest request = new CanonicalRequest();
+
+    /** By the part of {@code Authorization} before the signature, which a client repeats all day. */
+    private final Map<AsciiString, Credential> credentials = new HashMap<>();
+
+    private final Map<AsciiString, Long> secondsByTimestamp = new HashMap<>();
+
+    /** The headers of a request. */
+    public interface Headers {
+        /** Returns the header's value, or its values joined by commas. */
+        @Nullable
+        CharSequence getHeader(AsciiString lowercaseName);
+    }
+
+    private record Credential(
+            Verification.Verified success,
+            AsciiString day,
+            SigningKey signingKey,
+            AsciiString signedHeaders,
+            List<AsciiString> headerNames) {}
+
+    public SignatureVerifier(String region, Function<String, @Nullable AccessKey> accessKeys) {
+        this.region = region;
+        this.accessKeys = accessKeys;
+    }
+
+    public Verification verify(Headers headers, byte[] body, int length, long wallMillis) {
+        CharSequence header = headers.getHeader(HttpHeaderNames.AUTHORIZATION);
+        if (header == null) {
+            return new Verification.Unsigned();
+        }
+        AsciiString authorization = AsciiString.of(header);
+        int prefixLength = Math.max(0, authorization.length() - CanonicalRequest.SIGNATURE_CHARS);
+        AsciiString prefix = authorization.subSequence(0, prefixLength, false);
+        Credential cached = credentials.get(prefix);
+        if (cached != null) {
+            AccessKey accessKey = cached.success().accessKey();
+            if (accessKey.equals(accessKeys.apply(accessKey.id()))) {
+                return verifyRequest(cached, authorization, headers, body, length, wallMillis);
+            }
+        }
+
+        Matcher parts = AUTHORIZATION.matcher(authorization);
+        if (!parts.matches()) {
+            return new Verification.Incomplete("Authorization must have the form '" + CanonicalRequest.ALGORITHM
+                    + " Credential=<key id>/<scope>, SignedHeaders=<names>, Signature=<64 hexadecimal digits>'");
+        }
+        List<AsciiString> headerNames = Arrays.stream(parts.group(3).split(";"))
+                .map(AsciiString::cached)
+                .toList();
+        if (!headerNames.containsAll(REQUIRED_HEADERS)) {
+            return new Verification.Incomplete("SignedHeaders must include " + REQUIRED_HEADERS);
+        }
+        // Each name is hashed with its value, so repeats would multiply the work that an unsigned request can cause.
+        if (headerNames.stream().map(AsciiString::toLowerCase).distinct().count() != headerNames.size()) {
+            return new Verification.Incomplete("SignedHeaders must not repeat a name");
+        }
+        AccessKey accessKey = accessKeys.apply(parts.group(1));
+        if (accessKey == null) {
+            return new Verification.UnknownKey();
+        }
+        String scope = parts.group(2);
+        String day = scope.substring(0, Math.min(scope.length(), SignatureHeaders.DAY_CHARS));
+        if (!scope.equals(SigningKey.formatScope(day, region))) {
+            return new Verification.Invalid("Credential should be scoped to " + SigningKey.formatScope("<date>", region)
+                    + ", but the scope is " + scope);
+        }
+        var credential = new Credential(
+                new Verification.Verified(accessKey),
+                AsciiString.of(day),
+                new SigningKey(accessKey.secret(), day, region),
+                AsciiString.of(parts.group(3)),
+                headerNames);
+        Verification result = verifyRequest(credential, authorization, headers, body, length, wallMillis);
+        if (result instanceof Verification.Verified) {
+            putBounded(credentials, prefix, credential);
+        }
+        return result;
+    }
+
+    private Verification verifyRequest(
+            Credential credential,
+            AsciiString authorization,
+            Headers headers,
+            byte[] body,
+            int length,
+            long wallMillis) {
+        AsciiString timestamp = AsciiString.EMPTY_STRING;
+        request.reset();
+        for (AsciiString name : credential.headerNames()) {
+            CharSequence value = headers.getHeader(name);
+            if (value == null) {
+                return new Verification.Incomplete("the signed header " + name + " is absent");
+            }
+            request.addHeader(name, value);
+            if (name.equals(SignatureHeaders.DATE)) {
+                timestamp = AsciiString.of(value);
+            }
+        }
+        Verification timeFailure = checkTimestamp(timestamp, credential.day(), wallMillis / 1000);
+        if (timeFailure != null) {
+            return timeFailure;
+        }
+        byte[] expected = request.sign(credential.signedHeaders(), body, 0, length, timestamp, credential.signingKey());
+        byte[] actual = authorization.toByteArray(authorization.length() - expected.length, authorization.length());
+        return MessageDigest.isEqual(expected, actual)
+                ? credential.success()
+                : new Verification.Invalid("The request signature we calculated does not match the signature you "
+                        + "provided. Check your secret access key and signing method.");
+    }
+
+    private @Nullable Verification checkTimestamp(AsciiString timestamp, AsciiString day, long nowSecond) {
+        Long second = secondsByTimestamp.get(timestamp);
+        if (second == null) {
+            try {
+                second = Instant.from(SignatureHeaders.TIMESTAMP_FORMAT.parse(timestamp))
+                        .getEpochSecond();
+            } catch (DateTimeException e) {
+                return new Verification.Incomplete("X-Amz-Date must have the form 20270106T093000Z, got " + timestamp);
+            }
+            putBounded(secondsByTimestamp, timestamp, second);
+        }
+        if (!timestamp.startsWith(day)) {
+            return new Verification.Invalid("the scope's date " + day + " is not that of X-Amz-Date " + timestamp);
+        }
+        if (Math.abs(second - nowSecond) > MAX_SKEW_SECONDS) {
+            return new Verification.Invalid("Signature %s: %s is more than %d seconds from the server's time %s"
+                    .formatted(
+                            second < nowSecond ? "expired" : "not yet current",
+                            timestamp,
+                            MAX_SKEW_SECONDS,
+                            SignatureHeaders.TIMESTAMP_FORMAT.format(Instant.ofEpochSecond(nowSecond))));
+        }
+        return null;
+    }
+
+    private static <V> void putBounded(Map<AsciiString, V> cache, AsciiString key, V value) {
+        if (cache.size() >= MAX_CACHE_ENTRIES) {
+            cache.clear();
+        }
+        cache.put(new AsciiString(key.toByteArray(), false), value);
+    }
+}
