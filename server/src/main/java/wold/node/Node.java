@@ -1,0 +1,94 @@
+package wold.node;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+import wold.placement.ClusterMap;
+import wold.placement.MapCache;
+import wold.placement.MapFiles;
+import wold.raft.ReplicaStatus;
+import wold.runtime.LoopContext;
+import wold.runtime.PeerStatus;
+import wold.storage.NodeStorage;
+import wold.transport.Transport;
+
+/**
+ * One node without its threads, sockets and files: the production process and the simulator both drive this class. A
+ * driver constructs it, passes inbound frames to {@link #getTransport}, and runs each {@link NodeLoop}.
+ */
+public final class Node implements AutoCloseable {
+    private final NodeIdentity identity;
+    private final Transport transport;
+    private final NodeStorage storage;
+    private final MapCache cache;
+    private final List<NodeLoop> loops = new ArrayList<>();
+
+    /** Opens the storage, which blocks. No loop may run a task before its {@link NodeLoop#start}. */
+    public Node(NodeIdentity identity, NodeSettings settings, NodeEnvironment environment) {
+        this.identity = identity;
+        ClusterMap foundingMap = identity.createFoundingMap();
+        transport = new Transport(environment.loops(), environment.network(), settings.transport());
+        String clusterId = HexFormat.of().toHexDigits(foundingMap.clusterId());
+        storage = NodeStorage.open(environment.storage(), settings.storage(), clusterId, environment.loops());
+        MapFiles files =
+                new MapFiles(environment.storage().disk(), environment.storage().maintenanceExecutor());
+        cache = new MapCache(foundingMap, identity.seeds(), files, environment.network());
+        for (LoopContext context : environment.loops()) {
+            loops.add(new NodeLoop(identity, settings, context, transport, storage, cache));
+        }
+    }
+
+    public NodeLoop getLoop(int loopIndex) {
+        return loops.get(loopIndex);
+    }
+
+    /** Returns the receiver of inbound frames. */
+    public Transport getTransport() {
+        return transport;
+    }
+
+    /** Returns the cached map. Any thread may call it. */
+    public ClusterMap getMap() {
+        return cache.getMap();
+    }
+
+    /** Visits each loop in turn. Any thread may call it; {@code callback} runs on the last loop. */
+    public void collectStatus(Consumer<NodeStatus> callback) {
+        collectStatus(new ArrayList<>(), new ArrayList<>(), callback);
+    }
+
+    /** Closes the storage, after the loops have stopped. */
+    @Override
+    public void close() {
+        storage.close();
+    }
+
+    private void collectStatus(
+            List<ReplicaStatus> replicas, List<NodeStatus.Loop> loopStatuses, Consumer<NodeStatus> callback) {
+        if (loopStatuses.size() == loops.size()) {
+            replicas.sort(Comparator.comparingInt(ReplicaStatus::shard));
+            callback.accept(new NodeStatus(
+                    identity.self(), getMap(), replicas, listPeers(replicas), loopStatuses, storage.getStatistics()));
+            return;
+        }
+        NodeLoop loop = loops.get(loopStatuses.size());
+        loop.getContext().executor().execute(() -> {
+            replicas.addAll(loop.getRaft().listStatuses());
+            loopStatuses.add(loop.getStatus());
+            collectStatus(replicas, loopStatuses, callback);
+        });
+    }
+
+    private List<NodeStatus.Peer> listPeers(List<ReplicaStatus> replicas) {
+        PeerStatus peers = transport.getPeerStatus();
+        return replicas.stream()
+                .flatMap(replica -> replica.configuration().getMembers().stream())
+                .filter(nodeId -> nodeId != identity.self().id())
+                .distinct()
+                .sorted()
+                .map(nodeId -> new NodeStatus.Peer(nodeId, peers.isSuspected(nodeId), peers.getRoundTripNanos(nodeId)))
+                .toList();
+    }
+}

@@ -1,0 +1,163 @@
+package wold.node;
+
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import wold.placement.Catalog;
+import wold.placement.MapCache;
+import wold.placement.MapPlacement;
+import wold.placement.Membership;
+import wold.placement.PlacementHost;
+import wold.raft.RaftHost;
+import wold.raft.ReplicaStatus;
+import wold.routing.LocalReplicas;
+import wold.routing.ShardRouter;
+import wold.routing.Topology;
+import wold.runtime.ByteReader;
+import wold.runtime.LoopContext;
+import wold.runtime.LoopStorage;
+import wold.runtime.PeerStatus;
+import wold.storage.NodeStorage;
+import wold.transaction.Database;
+import wold.transaction.TransactionHost;
+import wold.transport.LoopTransport;
+import wold.transport.Transport;
+
+/**
+ * The components that one event loop owns. Every method runs on that loop. Its driver calls {@link #start} once; then,
+ * in each iteration, it runs the executor's tasks, calls {@link #tick} if one is due, and calls {@link #flush}.
+ */
+public final class NodeLoop {
+    /** The production interval of {@link #tick}. A longer one only delays timeouts. */
+    public static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private final LocalReplicas localReplicas = new RaftReplicas();
+    private final LoopContext context;
+    private final LoopTransport transport;
+    private final NodeStorage nodeStorage;
+    private final LoopStorage storage;
+    private final ShardRouter router;
+    private final TransactionHost transactions;
+    private final RaftHost raft;
+    private final PlacementHost placement;
+
+    NodeLoop(
+            NodeIdentity identity,
+            NodeSettings settings,
+            LoopContext context,
+            Transport nodeTransport,
+            NodeStorage nodeStorage,
+            MapCache cache) {
+        this.context = context;
+        this.nodeStorage = nodeStorage;
+        transport = nodeTransport.getLoop(context.loopIndex());
+        storage = nodeStorage.getLoopStorage(context.loopIndex());
+        PeerStatus peers = nodeTransport.getPeerStatus();
+        Topology topology = cache.getMap().topology();
+        router = new ShardRouter(identity.self(), topology, context.clock(), peers, localReplicas);
+        transactions = new TransactionHost(context, transport, router, storage, settings.transaction());
+        raft = new RaftHost(
+                context,
+                transport,
+                peers,
+                storage,
+                new MapPlacement(cache),
+                transactions,
+                topology.getShardCount() + 1,
+                settings.raft());
+        var collaborators = new PlacementHost.Collaborators(
+                transport, peers, router, transactions.getDatabase(), this::getLeaderStatus);
+        placement = new PlacementHost(
+                identity.self(), identity.seeds(), context, cache, collaborators, settings.placement());
+        transport.setHandler(this::dispatchMessage);
+    }
+
+    /** Replays the log, which blocks, and starts the replicas. */
+    public void start() {
+        raft.start();
+    }
+
+    public void tick() {
+        transport.tick();
+        nodeStorage.tick(context.loopIndex());
+        placement.tick();
+        raft.tick();
+        transactions.tick();
+    }
+
+    /** Ends an iteration: hands its log records to the group commit and its messages to the network. */
+    public void flush() {
+        transport.deliverLocalMessages();
+        raft.flush();
+        storage.flush();
+        transport.flush();
+    }
+
+    public LoopContext getContext() {
+        return context;
+    }
+
+    public Database getDatabase() {
+        return transactions.getDatabase();
+    }
+
+    public Catalog getCatalog() {
+        return placement.getCatalog();
+    }
+
+    public Membership getMembership() {
+        return placement;
+    }
+
+    public RaftHost getRaft() {
+        return raft;
+    }
+
+    public TransactionHost getTransactions() {
+        return transactions;
+    }
+
+    public LoopStorage getStorage() {
+        return storage;
+    }
+
+    NodeStatus.Loop getStatus() {
+        return new NodeStatus.Loop(
+                router.canReachMajority(),
+                placement.getJoinRefusal(),
+                storage.getPressure(),
+                placement.getExpiredItemCount(),
+                raft.getStatistics(),
+                transactions.getStatistics());
+    }
+
+    private void dispatchMessage(int senderId, int address, int type, ByteReader body) {
+        if (type <= RaftHost.LAST_MESSAGE_TYPE) {
+            raft.handleMessage(senderId, address, type, body);
+        } else if (type < PlacementHost.FIRST_MESSAGE_TYPE) {
+            transactions.handleMessage(senderId, address, type, body);
+        } else {
+            placement.handleMessage(senderId, address, type, body);
+        }
+    }
+
+    private @Nullable ReplicaStatus getLeaderStatus(int shard) {
+        ReplicaStatus status = localReplicas.getLeaderId(shard) == context.nodeId() ? raft.getStatus(shard) : null;
+        return status != null && status.isServing() ? status : null;
+    }
+
+    private final class RaftReplicas implements LocalReplicas {
+        @Override
+        public int getLeaderId(int shard) {
+            return ownsShard(shard) ? raft.getLeaderId(shard) : PeerStatus.NO_NODE;
+        }
+
+        @Override
+        public boolean hasReplica(int shard) {
+            return ownsShard(shard) && raft.getStatus(shard) != null;
+        }
+
+        private boolean ownsShard(int shard) {
+            return shard % context.loopCount() == context.loopIndex();
+        }
+    }
+}

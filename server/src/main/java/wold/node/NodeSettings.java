@@ -1,0 +1,23 @@
+package wold.node;
+
+import wold.placement.PlacementSettings;
+import wold.raft.RaftSettings;
+import wold.storage.StorageSettings;
+import wold.transaction.TransactionSettings;
+import wold.transport.TransportSettings;
+
+/** The timeouts and limits of each part of a node. They may differ between nodes and between starts. */
+public record NodeSettings(
+        TransportSettings transport,
+        StorageSettings storage,
+        RaftSettings raft,
+        TransactionSettings transaction,
+        PlacementSettings placement) {
+
+    public static final NodeSettings DEFAULT = new NodeSettings(
+            TransportSettings.DEFAULT,
+            StorageSettings.DEFAULT,
+            RaftSettings.DEFAULT,
+            TransactionSettings.DEFAULT,
+            PlacementSettings.DEFAULT);
+}

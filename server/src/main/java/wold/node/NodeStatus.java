@@ -1,0 +1,66 @@
+package wold.node;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wold.placement.ClusterMap;
+import wold.raft.RaftStatistics;
+import wold.raft.ReplicaStatus;
+import wold.routing.Member;
+import wold.routing.NodeEntry;
+import wold.runtime.LoopStorage;
+import wold.storage.StorageStatistics;
+import wold.transaction.TransactionStatistics;
+
+/**
+ * A snapshot of one node, for the command line, metrics and the status page.
+ *
+ * @param map holds the access keys' secrets, so it must not be serialized as a whole
+ * @param replicas in shard order, the metadata group last
+ * @param peers the nodes that share a shard with this one, in id order
+ * @param loops in index order
+ */
+public record NodeStatus(
+        Member self,
+        ClusterMap map,
+        List<ReplicaStatus> replicas,
+        List<Peer> peers,
+        List<Loop> loops,
+        StorageStatistics storage) {
+
+    /** {@code roundTripNanos} is 0 if it is not known. */
+    public record Peer(int nodeId, boolean isSuspected, long roundTripNanos) {}
+
+    /** {@code joinRefusal} says why the cluster does not accept this node. */
+    public record Loop(
+            boolean canReachMajority,
+            @Nullable String joinRefusal,
+            LoopStorage.Pressure pressure,
+            long expiredItemCount,
+            RaftStatistics raft,
+            TransactionStatistics transactions) {}
+
+    /** Returns the node's state in the map, or null until it has joined. */
+    public NodeEntry.@Nullable State getState() {
+        NodeEntry entry = map.topology().getNode(self.id());
+        return entry != null && entry.member().equals(self) ? entry.state() : null;
+    }
+
+    /** Returns whether the node is a member, reaches another site, and has no replica that waits. */
+    public boolean isReady() {
+        NodeEntry.State state = getState();
+        return state != null
+                && state != NodeEntry.State.REMOVED
+                && loops.stream().allMatch(Loop::canReachMajority)
+                && getWaitingReplicas().isEmpty();
+    }
+
+    public List<ReplicaStatus> getServingLeaders() {
+        return replicas.stream().filter(ReplicaStatus::isServing).toList();
+    }
+
+    public List<ReplicaStatus> getWaitingReplicas() {
+        return replicas.stream()
+                .filter(replica -> replica.waitReason() != ReplicaStatus.WaitReason.NONE)
+                .toList();
+    }
+}
