@@ -6,47 +6,71 @@ import java.util.function.Consumer;
 import wold.runtime.Row;
 
 /**
- * Reads one page across consecutive shards, so that a small table does not take a page per shard. The page ends before
- * the first shard that a writer has touched between the passes.
+ * Reads one atomic page across consecutive shards, so that a small table does not take a page per shard. The page ends
+ * before the first shard that a writer has touched between the passes.
+ *
+ * <p>A shard that is collected alone and last fixes the page's moment, so later writes to it do not matter. A busy
+ * shard is therefore read last, and a scan makes progress under any write load.
  */
 final class MultiShardScan {
-    private static final int FIRST_WINDOW_SHARDS = 4;
+    /** A page with this many rows is worth its round trip without further shards. */
+    private static final int SUFFICIENT_ROW_COUNT = 256;
 
+    private final LoopServices services;
     private final RequestRouter requests;
     private final Request.Range selection;
     private final RangeShards shards;
+    private final long deadlineMillis;
     private final Consumer<Result> callback;
-    private final ReadRound round;
     private final List<ReadRound.Part> parts = new ArrayList<>();
+    /** The index of the part that is collected alone. At first the second, since the first is often an empty rest. */
+    private int separateIndex = 1;
+
+    private int sufficientRowCount = SUFFICIENT_ROW_COUNT;
     private int rowCount;
     private long byteCount;
 
-    MultiShardScan(LoopServices services, RequestRouter requests, Request.Range selection, Consumer<Result> callback) {
+    MultiShardScan(
+            LoopServices services,
+            RequestRouter requests,
+            Request.Range selection,
+            long deadlineMillis,
+            Consumer<Result> callback) {
+        this.services = services;
         this.requests = requests;
         this.selection = selection;
+        this.deadlineMillis = deadlineMillis;
         this.callback = callback;
         shards = new RangeShards(selection.range(), services.router.getShardCount());
-        round = new ReadRound(services, requests);
     }
 
-    /** Collects as many further shards as were collected so far. */
-    void collectNextShards() {
-        int windowShards = Math.max(FIRST_WINDOW_SHARDS, parts.size());
+    void startRound() {
+        parts.clear();
+        rowCount = 0;
+        byteCount = 0;
+        collectWindow(new ReadRound(services, requests));
+    }
+
+    private void collectWindow(ReadRound round) {
+        int windowSize = parts.size() < separateIndex
+                ? separateIndex - parts.size()
+                : parts.size() == separateIndex ? 1 : 3 * parts.size();
         // Twice the even share: a part that exceeds it ends the page, and all parts together stay bounded.
-        int maxBytes = (int) Math.max(1, 2 * (selection.maxBytes() - byteCount) / windowShards);
+        int maxBytes = (int) Math.max(1, Math.min(2, windowSize) * (selection.maxBytes() - byteCount) / windowSize);
         List<ReadRound.Part> window = new ArrayList<>();
         int shard = shards.getFirstShard() + parts.size();
         do {
             window.add(new ReadRound.Part(
                     shard,
                     new Request.Range(shards.getPart(shard), false, selection.maxRows() - rowCount, maxBytes, false)));
-        } while (window.size() < windowShards && shards.continuesAfter(shard++));
+        } while (window.size() < windowSize && shards.continuesAfter(shard++));
         round.collectParts(window, refusal -> {
             if (refusal != null) {
                 callback.accept(refusal);
-            } else if (addParts(window)) {
-                collectNextShards();
+            } else if (addParts(window) && (window.size() > 1 || rowCount < sufficientRowCount)) {
+                collectWindow(round);
             } else {
+                parts.getLast().collectedLast = window.size() == 1;
                 round.validateParts(parts, false, this::completePage);
             }
         });
@@ -67,10 +91,6 @@ final class MultiShardScan {
         return shards.continuesAfter(parts.getLast().shard);
     }
 
-    private void readFromShard(RangeShards remainder) {
-        new RangeRead(requests, selection.maxRows(), callback).readFirstShard(remainder, false);
-    }
-
     private void completePage() {
         List<ReadRound.Part> validParts =
                 parts.stream().takeWhile(part -> part.valid).toList();
@@ -85,10 +105,10 @@ final class MultiShardScan {
                 && !shards.continuesAfter(lastPart.shard);
         if (exhausted || !rows.isEmpty()) {
             callback.accept(new Result.Page(rows, exhausted));
-        } else {
-            // The shards before this one were empty, so a page of this shard alone is the next page.
-            int shard = parts.get(validParts.size()).shard;
-            readFromShard(shard == shards.getFirstShard() ? shards : shards.getRemainder(shard - 1));
+        } else if (services.timers.getNowMillis() < deadlineMillis) {
+            separateIndex = validParts.size();
+            sufficientRowCount = 1;
+            startRound();
         }
     }
 }

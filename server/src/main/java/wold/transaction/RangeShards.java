@@ -21,11 +21,6 @@ record RangeShards(KeyRange range, int shardCount) {
                 continuesAfter(shard) ? getBound(shard + 1) : range.end());
     }
 
-    /** Returns the rest of a range that continues after {@code shard}. */
-    RangeShards getRemainder(int shard) {
-        return new RangeShards(new KeyRange(getBound(shard + 1), range.end()), shardCount);
-    }
-
     private byte[] getBound(int shard) {
         return KeyLayout.createBound(KeyLayout.getTableId(range.start()), shard, shardCount);
     }

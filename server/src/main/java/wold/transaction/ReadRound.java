@@ -19,6 +19,9 @@ final class ReadRound {
         @Nullable
         Position position;
 
+        /** Whether it was evaluated after every other part had answered, so that later writes do not matter. */
+        boolean collectedLast;
+
         boolean valid;
 
         Part(int shard, Request.Selection selection) {
@@ -59,7 +62,9 @@ final class ReadRound {
         outstandingCount = parts.size();
         for (Part part : parts) {
             requests.sendRequest(
-                    part.shard, new Request.Validate(readId, Objects.requireNonNull(part.position)), result -> {
+                    part.shard,
+                    new Request.Validate(readId, Objects.requireNonNull(part.position), part.collectedLast),
+                    result -> {
                         if (outstandingCount == 0) {
                             return;
                         }

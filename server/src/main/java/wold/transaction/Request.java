@@ -24,8 +24,11 @@ sealed interface Request {
     /** The first pass of a multi-shard read. Its result is valid only if {@link Validate} succeeds. */
     record Collect(long readId, Selection selection) implements Request {}
 
-    /** The second pass: Committed if the collected items are unchanged and have no write mark, else Absent. */
-    record Validate(long readId, Position collectedAt) implements Request {}
+    /**
+     * The second pass: Committed if the first pass saw committed state and, unless {@code ignoresWrites}, its items are
+     * unchanged and have no write mark; else Absent.
+     */
+    record Validate(long readId, Position collectedAt, boolean ignoresWrites) implements Request {}
 
     /** Runs both passes from the receiving node, where they take in-site round trips only. */
     record ReadShards(Selection selection) implements Request {}

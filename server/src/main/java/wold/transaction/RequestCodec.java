@@ -47,9 +47,11 @@ final class RequestCodec {
             case Request.Read read -> writeSelection(writeType(writer, Type.READ), read.selection());
             case Request.Collect collect ->
                 writeSelection(writeType(writer, Type.COLLECT).writeLong(collect.readId()), collect.selection());
-            case Request.Validate validate ->
+            case Request.Validate validate -> {
                 FieldCodec.writePosition(
                         writeType(writer, Type.VALIDATE).writeLong(validate.readId()), validate.collectedAt());
+                writer.writeBoolean(validate.ignoresWrites());
+            }
             case Request.ReadShards read -> writeSelection(writeType(writer, Type.READ_SHARDS), read.selection());
         }
     }
@@ -65,7 +67,8 @@ final class RequestCodec {
             case DROP_TABLE -> new Request.DropTable(reader.readVarint());
             case READ -> new Request.Read(readSelection(reader));
             case COLLECT -> new Request.Collect(reader.readLong(), readSelection(reader));
-            case VALIDATE -> new Request.Validate(reader.readLong(), FieldCodec.readPosition(reader));
+            case VALIDATE ->
+                new Request.Validate(reader.readLong(), FieldCodec.readPosition(reader), reader.readBoolean());
             case READ_SHARDS -> new Request.ReadShards(readSelection(reader));
         };
     }

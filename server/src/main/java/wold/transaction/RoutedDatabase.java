@@ -9,6 +9,8 @@ import wold.runtime.KeyRange;
 
 /** Turns each {@link Database} call into requests to the shards that own its token or keys. */
 final class RoutedDatabase implements Database {
+    private static final int PAGE_BYTES = 1 << 20;
+
     private final LoopServices services;
     private final RequestRouter requests;
 
@@ -40,12 +42,12 @@ final class RoutedDatabase implements Database {
     @Override
     public void readRange(KeyRange range, boolean descending, int maxRows, Consumer<Result> callback) {
         var shards = new RangeShards(range, services.router.getShardCount());
-        var read = new RangeRead(requests, maxRows, callback);
-        if (shards.continuesAfter(shards.getFirstShard())) {
-            read.readFirstShard(shards, true);
-        } else {
-            read.readQueryPage(shards, descending);
-        }
+        boolean isOneShard = !shards.continuesAfter(shards.getFirstShard());
+        var selection = new Request.Range(range, descending, maxRows, PAGE_BYTES, isOneShard);
+        requests.sendRequest(
+                shards.getFirstShard(),
+                isOneShard ? new Request.Read(selection) : new Request.ReadShards(selection),
+                callback);
     }
 
     @Override

@@ -93,7 +93,9 @@ final class ShardLeader {
                                 services, requests, keys, caller.deadlineMillis(), result -> log.reply(caller, result))
                         .startRound();
             case Request.ReadShards(Request.Range range) ->
-                new MultiShardScan(services, requests, range, result -> log.reply(caller, result)).collectNextShards();
+                new MultiShardScan(
+                                services, requests, range, caller.deadlineMillis(), result -> log.reply(caller, result))
+                        .startRound();
         }
     }
 

@@ -58,10 +58,13 @@ final class ShardReader {
 
     void handleValidate(Caller caller, Request.Validate validate) {
         Request.Selection selection = collectedReads.removeRead(validate.readId(), validate.collectedAt());
-        if (selection == null || hasWriteMark(selection)) {
-            log.reply(caller, new Result.Absent());
-        } else {
+        boolean valid = validate.ignoresWrites()
+                ? validate.collectedAt().term() == log.term
+                : selection != null && !hasWriteMark(selection);
+        if (valid) {
             log.replyAfterConfirmation(caller, Outcome.Final.COMMITTED.result());
+        } else {
+            log.reply(caller, new Result.Absent());
         }
     }
 

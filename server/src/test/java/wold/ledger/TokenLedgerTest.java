@@ -1,0 +1,129 @@
+package wold.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wold.item.Digest;
+import wold.runtime.KeyRange;
+import wold.runtime.Row;
+import wold.runtime.ShardStore;
+
+class TokenLedgerTest {
+    private static final long RETENTION_MILLIS = 600_000;
+    private static final byte[] COMMITTED = new byte[0];
+
+    private record Expected(Digest payload, byte[] outcome, long decisionMillis) {}
+
+    private final PagePool pool = new PagePool();
+    private final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+    private TokenLedger ledger = createLedger();
+
+    @Test
+    void keepsATokenForTheWholeRetentionAndThenForgetsIt() {
+        Digest token = new Digest(1, 2);
+        ledger.advanceClock(1_001);
+        ledger.addRecord(token, new Digest(3, 4), COMMITTED);
+        ledger.advanceClock(1_000 + RETENTION_MILLIS);
+        assertThat(ledger.findEntry(token).payload()).isEqualTo(new Digest(3, 4));
+        ledger.advanceClock(1_250 + RETENTION_MILLIS);
+        assertThat(ledger.findEntry(token)).isNull();
+    }
+
+    @Test
+    void usesAtMost64BytesPerTokenAndFreesThemOnClose() {
+        Random random = new Random(1);
+        for (int count = 1; count <= 300_000; count++) {
+            ledger.advanceClock(count * 7L);
+            ledger.addRecord(createDigest(random), createDigest(random), COMMITTED);
+            if (count > 10_000) {
+                assertThat(pool.getUsedBytes()).isLessThanOrEqualTo(64 * ledger.getRecordCount());
+            }
+        }
+        assertThat(ledger.getRecordCount()).isBetween(85_000L, 86_000L);
+        ledger.close();
+        assertThat(pool.getUsedBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void matchesAMapAcrossReplacementExpiryAndRestarts(long seed) {
+        Random random = new Random(seed);
+        Map<Digest, Expected> expectedByToken = new HashMap<>();
+        List<Digest> tokens = new ArrayList<>();
+        for (int step = 0; step < 40_000; step++) {
+            ledger.advanceClock(ledger.getClockMillis()
+                    + (random.nextInt(15_000) == 0 ? 2 * RETENTION_MILLIS : random.nextInt(200)));
+            Digest token =
+                    tokens.isEmpty() || random.nextInt(10) > 0 ? createDigest(random) : selectRecent(tokens, random);
+            byte[] outcome = new byte[random.nextInt(2_000) == 0 ? 700_000 : random.nextInt(3) * random.nextInt(20)];
+            random.nextBytes(outcome);
+            var added = new Expected(createDigest(random), outcome, ledger.getClockMillis());
+            ledger.addRecord(token, added.payload, outcome);
+            tokens.add(token);
+            expectedByToken.put(token, added);
+            if (random.nextInt(500) == 0) {
+                ledger.saveChunks();
+                if (random.nextBoolean()) {
+                    restartLedger();
+                }
+            }
+            Digest probe = selectRecent(tokens, random);
+            Expected expected = expectedByToken.get(probe);
+            long ageMillis = ledger.getClockMillis() - expected.decisionMillis;
+            if (ageMillis < RETENTION_MILLIS) {
+                assertThat(ledger.findEntry(probe).payload()).isEqualTo(expected.payload);
+                assertThat(ledger.findEntry(probe).outcome()).isEqualTo(expected.outcome);
+            } else if (ageMillis >= RETENTION_MILLIS + 250) {
+                assertThat(ledger.findEntry(probe)).isNull();
+            }
+        }
+        ledger.advanceClock(ledger.getClockMillis() + 2 * RETENTION_MILLIS);
+        ledger.saveChunks();
+        assertThat(rows).isEmpty();
+    }
+
+    private void restartLedger() {
+        long headOffset = ledger.getHeadOffset();
+        long clockMillis = ledger.getClockMillis();
+        long recordCount = ledger.getRecordCount();
+        ledger.close();
+        ledger = createLedger();
+        ledger.loadChunks(headOffset, clockMillis, () -> {});
+        assertThat(ledger.getRecordCount()).isEqualTo(recordCount);
+    }
+
+    /** The store has the two methods that a ledger uses, and returns one row per scan. */
+    @SuppressWarnings("unchecked")
+    private TokenLedger createLedger() {
+        var store = (ShardStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ShardStore.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("put")) {
+                        return rows.compute((byte[]) arguments[0], (_, _) -> (byte[]) arguments[1]);
+                    }
+                    var entry = rows.ceilingEntry(((KeyRange) arguments[0]).start());
+                    ((Consumer<List<Row>>) arguments[4])
+                            .accept(entry == null ? List.of() : List.of(new Row(entry.getKey(), entry.getValue())));
+                    return null;
+                });
+        return new TokenLedger(pool, store, RETENTION_MILLIS);
+    }
+
+    private static Digest selectRecent(List<Digest> tokens, Random random) {
+        return tokens.get(tokens.size() - 1 - random.nextInt(Math.min(tokens.size(), 9_000)));
+    }
+
+    private static Digest createDigest(Random random) {
+        return new Digest(random.nextLong(), random.nextLong());
+    }
+}
