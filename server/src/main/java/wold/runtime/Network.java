@@ -5,6 +5,8 @@ public interface Network {
     /** The lane of the failure detector, which loop 0 uses and which never queues behind another lane. */
     int PROBE_LANE = -1;
 
+    int MAX_FRAME_BYTES = 64 << 20;
+
     /**
      * Sends a copy of the first {@code length} bytes of {@code array} to another node.
      *

@@ -8,7 +8,6 @@ import wold.runtime.ByteWriter;
  * length. The length {@code 0xFFFF} means that the actual length follows in four bytes.
  */
 public final class FrameCursor {
-    static final int MAX_FRAME_BYTES = 64 << 20;
     static final int HEADER_BYTES = 5;
     static final int MAX_ADDRESS = 0xFFFF;
     private static final int EXTENDED_LENGTH = 0xFFFF;

@@ -6,6 +6,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.ByteWriter;
 import wold.runtime.Invariants;
+import wold.runtime.Network;
 
 /** Collects messages into one frame per destination. Buffers are pooled, so an idle destination holds no memory. */
 final class FrameOutbox {
@@ -65,9 +66,9 @@ final class FrameOutbox {
         openBuffer = null;
         FrameCursor.endMessage(buffer.frame, openOffset, openAddress);
         int frameLength = buffer.frame.getLength();
-        if (frameLength > FrameCursor.MAX_FRAME_BYTES) {
+        if (frameLength > Network.MAX_FRAME_BYTES) {
             throw Invariants.createViolation(
-                    "frameLength=%d exceeds maxFrameBytes=%d", frameLength, FrameCursor.MAX_FRAME_BYTES);
+                    "frameLength=%d exceeds maxFrameBytes=%d", frameLength, Network.MAX_FRAME_BYTES);
         }
         if (frameLength >= TARGET_FRAME_BYTES) {
             emitFrame(buffer);

@@ -1,0 +1,99 @@
+package wold.node.config;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import wold.node.NodeIdentity;
+import wold.placement.AccessKey;
+import wold.routing.Member;
+import wold.routing.Topology;
+
+/**
+ * The file that is the same on every node of a cluster.
+ *
+ * @param isolationFile lists the sites and nodes that are cut off; set in local test clusters only
+ */
+public record ClusterConfig(
+        String clusterId,
+        String region,
+        int shardCount,
+        int replicaCount,
+        AccessKey initialKey,
+        List<Member> founders,
+        List<InjectedDelay> injectedDelays,
+        @Nullable Path isolationFile) {
+    private static final List<String> KEYS = List.of(
+            "cluster_id",
+            "region",
+            "shards",
+            "replicas",
+            "access_key_id",
+            "secret_access_key",
+            "founders",
+            "injected_delays",
+            "isolation_file");
+    private static final int MAX_ROUND_TRIP_MILLIS = 1000;
+
+    /** A round trip that the nodes add between two sites. */
+    public record InjectedDelay(String firstSite, String secondSite, int roundTripMillis) {}
+
+    /** Throws {@code StartupException} if the file is wrong. */
+    public static ClusterConfig readFile(Path file) {
+        ConfigTable table = ConfigTable.readFile(file, KEYS);
+        List<Member> founders = MemberConfig.readMembers(table, "founders");
+        int shardCount = table.getInt("shards", 1, Topology.MAX_SHARD_COUNT, NodeIdentity.DEFAULT_SHARD_COUNT);
+        int replicaCount = table.getInt("replicas", 3, 5, NodeIdentity.DEFAULT_REPLICA_COUNT);
+        List<String> sites = table.construct(() -> Topology.createFounding(founders, shardCount, replicaCount))
+                .getSites();
+        return new ClusterConfig(
+                table.parseString("cluster_id", ClusterConfig::checkIdentifier),
+                table.parseString("region", ClusterConfig::checkIdentifier),
+                shardCount,
+                replicaCount,
+                new AccessKey(
+                        table.parseString("access_key_id", ClusterConfig::checkIdentifier),
+                        table.getString("secret_access_key"),
+                        true,
+                        true),
+                founders,
+                table.getTables("injected_delays", List.of("from_site", "to_site", "round_trip_millis")).stream()
+                        .map(delay -> new InjectedDelay(
+                                readSite(delay, "from_site", sites),
+                                readSite(delay, "to_site", sites),
+                                delay.getInt("round_trip_millis", 0, MAX_ROUND_TRIP_MILLIS)))
+                        .toList(),
+                table.hasKey("isolation_file") ? table.getPath("isolation_file") : null);
+    }
+
+    /** Returns the injected one-way delay between {@code site} and each site that has one. */
+    public Map<String, Long> getDelayNanosBySite(String site) {
+        Map<String, Long> delayNanosBySite = new HashMap<>();
+        for (InjectedDelay delay : injectedDelays) {
+            long delayNanos = TimeUnit.MILLISECONDS.toNanos(delay.roundTripMillis()) / 2;
+            if (delay.firstSite().equals(site)) {
+                delayNanosBySite.put(delay.secondSite(), delayNanos);
+            } else if (delay.secondSite().equals(site)) {
+                delayNanosBySite.put(delay.firstSite(), delayNanos);
+            }
+        }
+        return delayNanosBySite;
+    }
+
+    private static String readSite(ConfigTable table, String key, List<String> sites) {
+        String site = table.getString(key);
+        if (!sites.contains(site)) {
+            throw table.createError(key, "is \"" + site + "\", expected one of " + sites);
+        }
+        return site;
+    }
+
+    private static String checkIdentifier(String text) {
+        if (!text.matches("[A-Za-z0-9_-]{1,64}")) {
+            throw new IllegalArgumentException("expected 1 to 64 letters, digits, hyphens or underscores");
+        }
+        return text;
+    }
+}

@@ -1,0 +1,33 @@
+package wold.node.config;
+
+import java.util.List;
+import wold.routing.Member;
+import wold.transport.netty.HostAndPort;
+
+/** The keys that describe a node, in its own file and in the lists of founders and seeds. */
+final class MemberConfig {
+    static final List<String> KEYS = List.of("id", "name", "site", "peer_address", "endpoint");
+
+    private MemberConfig() {}
+
+    static Member readMember(ConfigTable table) {
+        table.parseString("endpoint", MemberConfig::parseEndpoint);
+        return table.construct(() -> new Member(
+                table.getInt("id", 1, Integer.MAX_VALUE),
+                table.getString("name"),
+                table.getString("site"),
+                table.parseString("peer_address", HostAndPort::parse).toString(),
+                table.getString("endpoint")));
+    }
+
+    static List<Member> readMembers(ConfigTable table, String key) {
+        return table.getTables(key, KEYS).stream().map(MemberConfig::readMember).toList();
+    }
+
+    static HostAndPort parseEndpoint(String url) {
+        if (!url.matches("https?://.*")) {
+            throw new IllegalArgumentException("expected http://host:port or https://host:port, got \"" + url + "\"");
+        }
+        return HostAndPort.parse(url.replaceFirst("https?://", ""));
+    }
+}

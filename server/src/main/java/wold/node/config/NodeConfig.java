@@ -1,0 +1,102 @@
+package wold.node.config;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import wold.node.NodeIdentity;
+import wold.placement.Seed;
+import wold.routing.Member;
+import wold.transport.Transport;
+import wold.transport.netty.HostAndPort;
+
+/** A node's configuration file, with the cluster file that it names. docs/operations.md describes every key. */
+public record NodeConfig(
+        ClusterConfig cluster,
+        NodeIdentity identity,
+        InetSocketAddress peerListenAddress,
+        InetSocketAddress clientListenAddress,
+        Path dataDirectory,
+        Path markerDirectory,
+        Resources resources,
+        int loopPeriodMicros,
+        @Nullable TlsFiles tls) {
+    private static final List<String> KEYS = Stream.concat(
+                    MemberConfig.KEYS.stream(),
+                    Stream.of(
+                            "cluster_file",
+                            "listen_host",
+                            "data_directory",
+                            "marker_directory",
+                            "nodes_per_machine",
+                            "loops",
+                            "memory_mib",
+                            "loop_period_micros",
+                            "allow_plaintext",
+                            "seeds",
+                            "tls"))
+            .toList();
+    private static final int DEFAULT_LOOP_PERIOD_MICROS = 400;
+
+    /** Throws {@code StartupException} if either file is wrong. */
+    public static NodeConfig readFile(Path file) {
+        ConfigTable table = ConfigTable.readFile(file, KEYS);
+        Member self = MemberConfig.readMember(table);
+        ClusterConfig cluster = ClusterConfig.readFile(table.getPath("cluster_file"));
+        List<Seed> seeds = table.getTables("seeds", List.of("id", "peer_address")).stream()
+                .map(seed -> new Seed(seed.getInt("id", 1, Integer.MAX_VALUE), seed.parseString("peer_address", HostAndPort::parse).toString()))
+                .toList();
+        NodeIdentity identity = table.construct(() -> new NodeIdentity(
+                self, cluster.founders(), seeds, cluster.shardCount(), cluster.replicaCount(), cluster.initialKey()));
+        TlsFiles tls = readTlsFiles(table);
+        if (self.endpoint().startsWith("https:") != (tls != null)) {
+            throw table.createError("endpoint", "must start with https:// if and only if there is a [tls] table");
+        }
+        boolean loopbackOnly = !table.getBoolean("allow_plaintext") && tls == null;
+        Resources share = Resources.computeShare(table.getInt("nodes_per_machine", 1, 1024, 1));
+        return new NodeConfig(
+                cluster,
+                identity,
+                resolveListenAddress(table, "peer_address", HostAndPort.parse(self.peerAddress()), loopbackOnly),
+                resolveListenAddress(table, "endpoint", MemberConfig.parseEndpoint(self.endpoint()), loopbackOnly),
+                table.getPath("data_directory"),
+                table.hasKey("marker_directory") ? table.getPath("marker_directory") : Path.of("/dev/shm"),
+                new Resources(
+                        table.getInt("loops", 1, Transport.MAX_LOOP_COUNT, share.loopCount()),
+                        table.getInt(
+                                "memory_mib", Resources.MIN_MEMORY_MIB, Resources.MAX_MEMORY_MIB, share.memoryMib())),
+                table.getInt("loop_period_micros", 0, 5000, DEFAULT_LOOP_PERIOD_MICROS),
+                tls);
+    }
+
+    public Path getMarkerFile() {
+        return markerDirectory.resolve("wold-" + cluster.clusterId() + "-" + identity.self().id() + ".marker");
+    }
+
+    private static @Nullable TlsFiles readTlsFiles(ConfigTable table) {
+        ConfigTable tls = table.findTable("tls", List.of("certificate_file", "private_key_file", "ca_file"));
+        return tls == null
+                ? null
+                : new TlsFiles(
+                        tls.getPath("certificate_file"), tls.getPath("private_key_file"), tls.getPath("ca_file"));
+    }
+
+    private static InetSocketAddress resolveListenAddress(
+            ConfigTable table, String advertisedKey, HostAndPort advertised, boolean loopbackOnly) {
+        boolean overridden = table.hasKey("listen_host");
+        String key = overridden ? "listen_host" : advertisedKey;
+        String host = overridden ? table.getString(key) : advertised.host();
+        InetSocketAddress address = new InetSocketAddress(host, advertised.port());
+        if (address.isUnresolved()) {
+            throw table.createError(key, "has host \"" + host + "\", which does not resolve");
+        }
+        if (loopbackOnly && !address.getAddress().isLoopbackAddress()) {
+            throw table.createError(
+                    key,
+                    "has host \"" + host + "\", which is not loopback; add a [tls] table, or set allow_plaintext ="
+                            + " true if everyone who can reach the peer port may read and change all data");
+        }
+        return address;
+    }
+}

@@ -1,0 +1,66 @@
+package wold.node.config;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import wold.transport.Transport;
+
+/** The loops and the memory of one node, and how the memory is divided. */
+public record Resources(int loopCount, int memoryMib) {
+    public static final int MIN_MEMORY_MIB = 512;
+    public static final int MAX_MEMORY_MIB = 1 << 24;
+    /** What every JVM that runs Wold's classes needs. */
+    public static final List<String> COMMON_JVM_OPTIONS = List.of(
+            "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow");
+
+    private static final int MIN_HEAP_MIB = 192;
+    private static final int MAX_HEAP_MIB = 16 << 10;
+
+    /** Returns an equal part of the usable cores and of 70% of the memory; the rest is for the page cache. */
+    public static Resources computeShare(int nodesPerMachine) {
+        return new Resources(
+                Math.clamp(Runtime.getRuntime().availableProcessors() / nodesPerMachine, 1, Transport.MAX_LOOP_COUNT),
+                Math.clamp(getMachineMemoryMib() * 7 / 10 / nodesPerMachine, MIN_MEMORY_MIB, MAX_MEMORY_MIB));
+    }
+
+    /** Honours the limit of a container. */
+    public static long getMachineMemoryMib() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    }
+
+    public long getHeapBytes() {
+        return (long) Math.clamp(memoryMib / 5, MIN_HEAP_MIB, MAX_HEAP_MIB) << 20;
+    }
+
+    public long getStorageBytes() {
+        return ((long) memoryMib << 20) * 4 / 10;
+    }
+
+    public long getLedgerBytes() {
+        return ((long) memoryMib << 20) * 3 / 10;
+    }
+
+    /** Returns the options of the node's JVM. journal/event-loop.md has the measurements behind them. */
+    public List<String> createJvmOptions() {
+        long heapMib = getHeapBytes() >> 20;
+        List<String> options = new ArrayList<>(COMMON_JVM_OPTIONS);
+        options.addAll(List.of(
+                "-Xms" + heapMib + "m",
+                "-Xmx" + heapMib + "m",
+                "-XX:MaxDirectMemorySize=" + memoryMib + "m",
+                "-XX:+UseG1GC",
+                "-XX:MaxGCPauseMillis=25",
+                "-XX:ParallelGCThreads=" + loopCount,
+                "-XX:+UseCompactObjectHeaders",
+                "-XX:+UseTransparentHugePages",
+                "-XX:+ExitOnOutOfMemoryError",
+                // A memory-mapped statistics file can block a safepoint behind the disk.
+                "-XX:+PerfDisableSharedMem",
+                "-Dio.netty.leakDetection.level=disabled",
+                "-Dio.netty.allocator.type=pooled"));
+        return options;
+    }
+}

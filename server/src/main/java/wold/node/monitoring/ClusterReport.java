@@ -1,0 +1,37 @@
+package wold.node.monitoring;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import wold.routing.NodeEntry;
+import wold.routing.Topology;
+
+/**
+ * The response of {@code DescribeCluster}: the placement in one node's cached map.
+ *
+ * @param leaderSites in order of preference
+ * @param preferredLeaderIds by shard; the last shard is the metadata group
+ * @param moveCount the replicas that are moving to another node
+ */
+public record ClusterReport(
+        List<Node> nodes, List<String> leaderSites, List<Integer> preferredLeaderIds, int moveCount) {
+
+    /** A current or removed member. */
+    public record Node(int id, String name, String site, String endpoint, NodeEntry.State state) {}
+
+    static ClusterReport createFrom(Topology topology) {
+        return new ClusterReport(
+                topology.getNodes().stream()
+                        .map(node -> new Node(
+                                node.getId(),
+                                node.member().name(),
+                                node.getSite(),
+                                node.member().endpoint(),
+                                node.state()))
+                        .toList(),
+                topology.getLeaderSites(),
+                IntStream.rangeClosed(0, topology.getShardCount())
+                        .mapToObj(shard -> topology.getCandidates(shard)[0])
+                        .toList(),
+                topology.getMoves().size());
+    }
+}

@@ -1,0 +1,87 @@
+package wold.node.monitoring;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+import wold.item.Items;
+import wold.item.KeyLayout;
+import wold.item.KeySchema;
+import wold.node.NodeStatus;
+import wold.raft.ReplicaStatus;
+import wold.runtime.LoopStorage;
+import wold.transaction.TransactionStatistics;
+
+/**
+ * The response of {@code DescribeNode}. Counts run from the start of the process.
+ *
+ * @param unreadyReason null if the node is ready
+ * @param ledShards the shards that this node serves as leader
+ * @param latencyMicros a compressed HdrHistogram of all requests
+ */
+public record NodeReport(
+        int id,
+        @Nullable String unreadyReason,
+        long mapVersion,
+        int replicaCount,
+        List<Integer> ledShards,
+        List<WaitingReplica> waitingReplicas,
+        LoopStorage.Pressure pressure,
+        long maxLagEntries,
+        long oldestMarkMillis,
+        long ledgerEntryCount,
+        long ledgerBytes,
+        long committedCount,
+        long declinedCount,
+        long conflictCount,
+        byte[] latencyMicros,
+        List<ContendedKey> contendedKeys) {
+
+    /** {@code awaitedNodeId} is 0 unless the reason refers to a node. */
+    public record WaitingReplica(int shard, ReplicaStatus.WaitReason reason, int awaitedNodeId) {}
+
+    /** {@code key} is users' data. */
+    public record ContendedKey(String table, String key, long conflictCount) {}
+
+    static NodeReport createFrom(ProcessSnapshot snapshot) {
+        NodeStatus status = snapshot.status();
+        return new NodeReport(
+                status.self().id(),
+                snapshot.findUnreadyReason(),
+                status.map().version(),
+                status.replicas().size(),
+                status.getServingLeaders().stream().map(ReplicaStatus::shard).toList(),
+                status.getWaitingReplicas().stream()
+                        .map(replica ->
+                                new WaitingReplica(replica.shard(), replica.waitReason(), replica.awaitedNodeId()))
+                        .toList(),
+                snapshot.getPressure(),
+                snapshot.getMaxLagEntries(),
+                snapshot.getOldestMarkMillis(),
+                snapshot.sumTransactions(TransactionStatistics::ledgerEntryCount),
+                snapshot.sumTransactions(TransactionStatistics::ledgerBytes),
+                snapshot.sumTransactions(TransactionStatistics::committedCount),
+                snapshot.sumTransactions(TransactionStatistics::declinedCount),
+                snapshot.sumTransactions(TransactionStatistics::conflictCount),
+                encodeHistogram(snapshot.mergeLatencyMicros()),
+                listContendedKeys(status));
+    }
+
+    private static List<ContendedKey> listContendedKeys(NodeStatus status) {
+        return status.loops().stream()
+                .flatMap(loop -> loop.transactions().contendedKeys().stream())
+                .flatMap(contended -> status.map().tables().values().stream()
+                        .filter(table -> table.id() == KeyLayout.getTableId(contended.key()))
+                        .map(table -> new ContendedKey(
+                                table.name(),
+                                Items.decode(new KeySchema(table).decodeKey(contended.key())).toString(),
+                                contended.conflictCount())))
+                .toList();
+    }
+
+    private static byte[] encodeHistogram(Histogram histogram) {
+        byte[] bytes = new byte[histogram.getNeededByteBufferCapacity()];
+        return Arrays.copyOf(bytes, histogram.encodeIntoCompressedByteBuffer(ByteBuffer.wrap(bytes)));
+    }
+}

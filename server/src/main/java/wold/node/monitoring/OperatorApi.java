@@ -1,0 +1,110 @@
+package wold.node.monitoring;
+
+import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+import wold.gateway.GatewayExtensions;
+import wold.gateway.api.ApiError;
+import wold.gateway.http.Response;
+import wold.node.NodeLoop;
+import wold.placement.Membership;
+
+/** What a node offers to operators on its client port: three unsigned pages, and operations for admin keys. */
+public final class OperatorApi {
+    /** Names members as the rest of the API does. */
+    public static final JsonMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.UPPER_CAMEL_CASE)
+            .build();
+
+    private static final String TEXT = "text/plain; charset=utf-8";
+    private static final int MAX_QUEUED_REQUESTS = 64;
+    /** Bounds the work that unsigned requests can cause on the loops. */
+    private static final long SNAPSHOT_MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final Supplier<ProcessSnapshot> collector;
+    private final Executor executor = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_QUEUED_REQUESTS),
+            Thread.ofPlatform().name("monitoring").daemon().factory());
+    private @Nullable ProcessSnapshot snapshot;
+    private long snapshotNanos;
+
+    /** {@code collector} may block; it is called on a thread of this class. */
+    public OperatorApi(Supplier<ProcessSnapshot> collector) {
+        this.collector = collector;
+    }
+
+    public GatewayExtensions createExtensions(NodeLoop loop) {
+        return new GatewayExtensions(
+                Map.of(
+                        "/health", callback -> callback.accept(Response.createText(200, TEXT, "ok\n")),
+                        "/ready", callback -> renderSnapshot(OperatorApi::renderReadiness, callback),
+                        "/metrics", callback -> renderSnapshot(Metrics::renderMetrics, callback)),
+                Map.of(
+                        "DescribeNode",
+                        (_, callback) -> renderJson(NodeReport::createFrom, callback),
+                        "DescribeCluster",
+                        (_, callback) -> renderJson(
+                                current -> ClusterReport.createFrom(current.status().map().topology()), callback),
+                        "RemoveNode",
+                        (body, callback) -> removeNode(loop.getMembership(), body, callback)));
+    }
+
+    private void renderJson(Function<ProcessSnapshot, Object> createReport, Consumer<Response> callback) {
+        renderSnapshot(
+                current -> Response.createJson(200, MAPPER.writeValueAsBytes(createReport.apply(current))), callback);
+    }
+
+    private void renderSnapshot(Function<ProcessSnapshot, Response> render, Consumer<Response> callback) {
+        try {
+            executor.execute(() -> callback.accept(render.apply(getSnapshot())));
+        } catch (RejectedExecutionException exception) {
+            callback.accept(ApiError.THROTTLING.toResponse("More than " + MAX_QUEUED_REQUESTS + " status requests wait"));
+        }
+    }
+
+    private ProcessSnapshot getSnapshot() {
+        if (snapshot == null || System.nanoTime() - snapshotNanos > SNAPSHOT_MAX_AGE_NANOS) {
+            snapshot = collector.get();
+            snapshotNanos = System.nanoTime();
+        }
+        return snapshot;
+    }
+
+    private static Response renderReadiness(ProcessSnapshot current) {
+        String reason = current.findUnreadyReason();
+        return reason == null ? Response.createText(200, TEXT, "ready\n") : Response.createText(503, TEXT, reason + "\n");
+    }
+
+    private static void removeNode(Membership membership, byte[] body, Consumer<Response> callback) {
+        String name;
+        try {
+            name = MAPPER.readTree(body).path("Name").stringValue();
+        } catch (JacksonException exception) {
+            callback.accept(ApiError.VALIDATION.toResponse("Expected a JSON object with the string Name"));
+            return;
+        }
+        membership.removeNode(name, status -> callback.accept(switch (status) {
+            case OK -> Response.EMPTY_JSON;
+            case NOT_FOUND -> ApiError.RESOURCE_NOT_FOUND.toResponse("The cluster has no node with that name");
+            case PROTECTED ->
+                ApiError.VALIDATION.toResponse(
+                        "The node's site has no other active node to take its replicas; add one first");
+            case UNAVAILABLE, ALREADY_EXISTS, LIMIT_EXCEEDED ->
+                ApiError.SERVICE_UNAVAILABLE.toResponse("The metadata group answered " + status);
+        }));
+    }
+}

@@ -1,0 +1,88 @@
+package wold.node.monitoring;
+
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+import wold.gateway.GatewayStatistics;
+import wold.node.NodeStatus;
+import wold.raft.RaftStatistics;
+import wold.raft.ReplicaStatus;
+import wold.routing.NodeEntry;
+import wold.runtime.LoopStorage;
+import wold.transaction.TransactionStatistics;
+import wold.transport.TransportCounters;
+
+/** The state of a node's process at one moment. */
+public record ProcessSnapshot(
+        NodeStatus status,
+        List<GatewayStatistics> gateways,
+        boolean draining,
+        long loopIterationCount,
+        long loopLagNanos,
+        int peerConnectionCount,
+        long unsentFrameCount,
+        TransportCounters transport) {
+
+    /** Returns why clients should not be sent to this node, or null if it is ready. */
+    @Nullable
+    String findUnreadyReason() {
+        if (draining) {
+            return "shutting down";
+        }
+        for (NodeStatus.Loop loop : status.loops()) {
+            if (loop.joinRefusal() != null) {
+                return "refused by the cluster: " + loop.joinRefusal();
+            }
+        }
+        if (status.getState() == null || status.getState() == NodeEntry.State.REMOVED) {
+            return "not a member of the cluster";
+        }
+        if (!status.loops().stream().allMatch(NodeStatus.Loop::canReachMajority)) {
+            return "cut off from the other sites";
+        }
+        return status.isReady() ? null : status.getWaitingReplicas().size() + " replicas are waiting";
+    }
+
+    LoopStorage.Pressure getPressure() {
+        return status.loops().stream()
+                .map(NodeStatus.Loop::pressure)
+                .max(Enum::compareTo)
+                .orElseThrow();
+    }
+
+    long getMaxLagEntries() {
+        return status.replicas().stream()
+                .mapToLong(ReplicaStatus::maxLagEntries)
+                .max()
+                .orElse(0);
+    }
+
+    long getOldestMarkMillis() {
+        return status.loops().stream()
+                .mapToLong(loop -> loop.transactions().oldestMarkMillis())
+                .max()
+                .orElseThrow();
+    }
+
+    long sumTransactions(ToLongFunction<TransactionStatistics> getValue) {
+        return status.loops().stream()
+                .map(NodeStatus.Loop::transactions)
+                .mapToLong(getValue)
+                .sum();
+    }
+
+    long sumRaft(ToLongFunction<RaftStatistics> getValue) {
+        return status.loops().stream().map(NodeStatus.Loop::raft).mapToLong(getValue).sum();
+    }
+
+    long sumGateways(ToLongFunction<GatewayStatistics> getValue) {
+        return gateways.stream().mapToLong(getValue).sum();
+    }
+
+    Histogram mergeLatencyMicros() {
+        Histogram merged = new Histogram(2);
+        gateways.forEach(gateway -> merged.add(gateway.latencyMicros()));
+        return merged;
+    }
+}

@@ -1,0 +1,143 @@
+package wold.node.process;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import wold.node.NodeLoop;
+import org.agrona.concurrent.ManyToOneConcurrentLinkedQueue;
+
+/**
+ * The thread of one event loop. Its tasks have their own queue because Netty logs and ignores an error in a task,
+ * whereas here it must reach the uncaught exception handler.
+ */
+public final class LoopThread implements Executor {
+    /** Bounds one iteration if tasks keep posting tasks. */
+    private static final int MAX_TASKS_PER_ITERATION = 8192;
+
+    /** What runs on the loop besides sockets and tasks. */
+    public interface Work {
+        /** Runs once, before any socket is read or task is run. */
+        void start();
+
+        /** Runs every 5 ms, {@code lagNanos} later than it was due. */
+        void tick(long lagNanos);
+
+        void finishIteration();
+    }
+
+    private final ManyToOneConcurrentLinkedQueue<Runnable> tasks = new ManyToOneConcurrentLinkedQueue<>();
+    private final String name;
+    private final long periodNanos;
+    private final ManualIoEventLoop eventLoop = new ManualIoEventLoop(null, EpollIoHandler.newFactory()) {
+        @Override
+        protected boolean canBlock() {
+            return tasks.isEmpty();
+        }
+    };
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    private volatile boolean running = true;
+    private volatile long iterationCount;
+    private volatile long lagNanos;
+    private volatile boolean pacing;
+    private volatile @Nullable Thread thread;
+
+    /** A {@code periodNanos} of 0 turns pacing off. */
+    public LoopThread(String name, long periodNanos) {
+        this.name = name;
+        this.periodNanos = periodNanos;
+    }
+
+    public EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    public long getIterationCount() {
+        return iterationCount;
+    }
+
+    public void start(Work work) {
+        Thread newThread = new FastThreadLocalThread(() -> runLoop(work), name);
+        thread = newThread;
+        eventLoop.setOwningThread(newThread);
+        newThread.start();
+    }
+
+    /** Returns a moving average, over about 300 ms, of how late the ticks run. */
+    long getLagNanos() {
+        return lagNanos;
+    }
+
+    StackTraceElement[] getStackTrace() {
+        return Objects.requireNonNull(thread).getStackTrace();
+    }
+
+    /** Closes the loop's channels and waits for its thread to finish. */
+    public void stop() {
+        running = false;
+        termination.join();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        tasks.offer(task);
+        // The loop clears the flag before it checks the queue and blocks, so no wake-up is lost.
+        if (!pacing) {
+            eventLoop.wakeup();
+        }
+    }
+
+    @SuppressWarnings({"NonAtomicVolatileUpdate", "FutureReturnValueIgnored"}) // Only this thread writes the fields.
+    private void runLoop(Work work) {
+        work.start();
+        long nowNanos = System.nanoTime();
+        long nextTickNanos = nowNanos;
+        LoopPacer pacer = new LoopPacer(periodNanos, nowNanos);
+        long pollNanos = nowNanos;
+        while (running) {
+            int workCount;
+            if (pacing) {
+                LockSupport.parkNanos(pollNanos + pacer.getPeriodNanos() - System.nanoTime());
+                pollNanos = System.nanoTime();
+                workCount = eventLoop.runNow();
+            } else {
+                pollNanos = System.nanoTime();
+                // A timeout of 0 would block without limit.
+                workCount = eventLoop.run(Math.max(1, nextTickNanos - pollNanos));
+            }
+            workCount += runTasks();
+            nowNanos = System.nanoTime();
+            if (nowNanos - nextTickNanos >= 0) {
+                lagNanos += (nowNanos - nextTickNanos - lagNanos) / 64;
+                work.tick(nowNanos - nextTickNanos);
+                nextTickNanos = nowNanos + NodeLoop.TICK_INTERVAL_NANOS;
+            }
+            work.finishIteration();
+            iterationCount++;
+            pacer.recordIteration(nowNanos, workCount > 0);
+            if (pacing != pacer.isPacing()) {
+                pacing = pacer.isPacing();
+            }
+        }
+        eventLoop.shutdownGracefully(0, 0, MILLISECONDS);
+        while (!eventLoop.isTerminated()) {
+            eventLoop.runNow();
+        }
+        termination.complete(null);
+    }
+
+    private int runTasks() {
+        int taskCount = 0;
+        for (Runnable task; taskCount < MAX_TASKS_PER_ITERATION && (task = tasks.poll()) != null; taskCount++) {
+            task.run();
+        }
+        return taskCount;
+    }
+}

@@ -1,0 +1,239 @@
+package wold.node.process;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.ToIntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wold.gateway.Gateway;
+import wold.gateway.GatewaySettings;
+import wold.gateway.GatewayStatistics;
+import wold.node.Node;
+import wold.node.NodeEnvironment;
+import wold.node.NodeLoop;
+import wold.node.NodeSettings;
+import wold.node.NodeStatus;
+import wold.node.StartupException;
+import wold.node.config.NodeConfig;
+import wold.node.config.Resources;
+import wold.node.monitoring.OperatorApi;
+import wold.node.monitoring.ProcessSnapshot;
+import wold.routing.Member;
+import wold.runtime.Clock;
+import wold.runtime.FaultInjector;
+import wold.runtime.LoopContext;
+import wold.runtime.StorageException;
+import wold.storage.FileStorage;
+import wold.transport.netty.InjectedConditions;
+import wold.transport.netty.PeerIdentity;
+import wold.transport.netty.TcpNetwork;
+import wold.transport.netty.TcpSettings;
+
+/** The process of one node: it wires the sans-IO {@link Node} to threads, sockets and files. */
+public final class Server {
+    private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+    private static final int MAX_STALL_SECONDS = 10;
+    private static final long DRAIN_STEP_TIMEOUT_NANOS = SECONDS.toNanos(5);
+    /** Lets the last responses and redirects leave, and peers learn the new leaders. */
+    private static final long DRAIN_SETTLE_NANOS = MILLISECONDS.toNanos(200);
+
+    private final NodeConfig config;
+    private final List<ServerLoop> loops = new ArrayList<>();
+    private final Phaser replayBarrier;
+    private final TcpNetwork network;
+    private final Node node;
+    private volatile boolean draining;
+    private int nextClientLoopIndex;
+
+    private Server(NodeConfig config, boolean trustDisk) {
+        this.config = config;
+        Member self = config.identity().self();
+        int loopCount = config.resources().loopCount();
+        TlsContexts tls = config.tls() == null ? null : TlsContexts.loadFiles(config.tls());
+        Clock clock = new SystemClock();
+        List<LoopThread> threads = new ArrayList<>();
+        List<LoopContext> contexts = new ArrayList<>();
+        for (int i = 0; i < loopCount; i++) {
+            LoopThread thread = new LoopThread("loop-" + i, MICROSECONDS.toNanos(config.loopPeriodMicros()));
+            threads.add(thread);
+            var random = new SplittableRandom(new SecureRandom().nextLong());
+            contexts.add(new LoopContext(self.id(), i, loopCount, clock, random, thread, FaultInjector.NONE));
+        }
+        network = new TcpNetwork(
+                new TcpSettings(
+                        formatClusterId(config),
+                        new PeerIdentity(self.id(), self.name(), self.site(), self.peerAddress()),
+                        tls == null ? null : tls.peers(),
+                        createConditions(config)),
+                threads.stream().map(LoopThread::getEventLoop).toList());
+        node = openNode(config, trustDisk, contexts, network);
+        network.setReceiver(node.getTransport());
+        replayBarrier = new Phaser(loopCount + 1);
+        OperatorApi operatorApi = new OperatorApi(this::collectSnapshot);
+        for (int i = 0; i < loopCount; i++) {
+            NodeLoop loop = node.getLoop(i);
+            Gateway gateway = new Gateway(
+                    loop.getContext(),
+                    loop.getDatabase(),
+                    loop.getCatalog(),
+                    config.cluster().region(),
+                    operatorApi.createExtensions(loop),
+                    GatewaySettings.DEFAULT);
+            loops.add(new ServerLoop(threads.get(i), loop, gateway, tls == null ? null : tls.api(), replayBarrier));
+        }
+    }
+
+    /**
+     * Runs the node until a signal or an error ends the process. It leaves only by throwing {@link StartupException},
+     * after which the caller must exit.
+     */
+    public static void runNode(NodeConfig config, boolean trustDisk) {
+        Thread.setDefaultUncaughtExceptionHandler(Server::haltProcess);
+        LOG.info("starting {} with {}", config.identity().self(), config.resources());
+        Server server = new Server(config, trustDisk);
+        server.startServing();
+        server.watchLoops();
+    }
+
+    private void startServing() {
+        loops.forEach(loop -> loop.thread.start(loop));
+        replayBarrier.arriveAndAwaitAdvance();
+        EventLoop acceptLoop = loops.getFirst().thread.getEventLoop();
+        Listener.bindSocket(acceptLoop, config.peerListenAddress(), network::acceptConnection);
+        Channel clientListener = Listener.bindSocket(acceptLoop, config.clientListenAddress(), channel -> {
+            loops.get(nextClientLoopIndex).acceptClient(channel);
+            nextClientLoopIndex = (nextClientLoopIndex + 1) % loops.size();
+        });
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> drainAndExit(clientListener), "shutdown"));
+        LOG.info("listening for clients on {} and for peers on {}", config.clientListenAddress(), config.peerListenAddress());
+    }
+
+    /** A stuck loop would keep its shards for good, because loop 0 goes on answering pings. */
+    private void watchLoops() {
+        long[] iterationCounts = new long[loops.size()];
+        int[] stallSeconds = new int[loops.size()];
+        while (true) {
+            LockSupport.parkNanos(SECONDS.toNanos(1));
+            for (int i = 0; i < loops.size(); i++) {
+                LoopThread thread = loops.get(i).thread;
+                stallSeconds[i] = thread.getIterationCount() == iterationCounts[i] ? stallSeconds[i] + 1 : 0;
+                iterationCounts[i] = thread.getIterationCount();
+                if (stallSeconds[i] >= MAX_STALL_SECONDS) {
+                    Error stall = new AssertionError("loop=" + i + " has not iterated for " + MAX_STALL_SECONDS + " s");
+                    stall.setStackTrace(thread.getStackTrace());
+                    haltProcess(Thread.currentThread(), stall);
+                }
+            }
+        }
+    }
+
+    /** Everything acknowledged is in the log, so the process ends as it would in a crash once nobody depends on it. */
+    private void drainAndExit(Channel clientListener) {
+        LOG.info("draining");
+        draining = true;
+        loops.forEach(loop -> loop.thread.execute(loop.components.getRaft()::beginShutdown));
+        waitUntilZero("leaders", loop -> loop.components.getRaft().getLeaderCount());
+        clientListener.close().awaitUninterruptibly();
+        loops.forEach(loop -> loop.thread.execute(loop.gateway::startDraining));
+        waitUntilZero("requests", loop -> loop.gateway.getStatistics().inFlightCount());
+        LockSupport.parkNanos(DRAIN_SETTLE_NANOS);
+        LOG.info("stopped");
+        Runtime.getRuntime().halt(0);
+    }
+
+    private void waitUntilZero(String description, ToIntFunction<ServerLoop> getCount) {
+        long deadlineNanos = System.nanoTime() + DRAIN_STEP_TIMEOUT_NANOS;
+        while (true) {
+            int count = loops.stream()
+                    .mapToInt(loop -> loop.submitQuery(() -> getCount.applyAsInt(loop)).join())
+                    .sum();
+            if (count == 0) {
+                return;
+            }
+            if (System.nanoTime() - deadlineNanos > 0) {
+                LOG.warn("stopping with {} {} left", count, description);
+                return;
+            }
+            LockSupport.parkNanos(MILLISECONDS.toNanos(20));
+        }
+    }
+
+    /** Blocks, so no loop may call it. */
+    private ProcessSnapshot collectSnapshot() {
+        CompletableFuture<NodeStatus> status = new CompletableFuture<>();
+        node.collectStatus(status::complete);
+        List<GatewayStatistics> gateways = loops.stream()
+                .map(loop -> loop.submitQuery(loop.gateway::getStatistics).join())
+                .toList();
+        return new ProcessSnapshot(
+                status.join(),
+                gateways,
+                draining,
+                loops.stream().mapToLong(loop -> loop.thread.getIterationCount()).sum(),
+                loops.stream().mapToLong(loop -> loop.thread.getLagNanos()).max().orElseThrow(),
+                network.getConnectionCount(),
+                network.getDroppedFrameCount(),
+                node.getTransport().getCounters());
+    }
+
+    private static Node openNode(NodeConfig config, boolean trustDisk, List<LoopContext> contexts, TcpNetwork network) {
+        Resources resources = config.resources();
+        NodeSettings defaults = NodeSettings.DEFAULT;
+        NodeSettings settings = new NodeSettings(
+                defaults.transport(),
+                defaults.storage().withMemoryBytes(resources.getStorageBytes()).withTrustDisk(trustDisk),
+                defaults.raft().withMaxLogBytes(resources.getHeapBytes() / 8 / resources.loopCount()),
+                defaults.transaction().withMaxLedgerBytes(resources.getLedgerBytes() / resources.loopCount()),
+                defaults.placement());
+        try {
+            // The directory holds the access keys.
+            Files.createDirectories(
+                    config.dataDirectory(),
+                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            var storage = FileStorage.createEnvironment(
+                    config.dataDirectory(), config.getMarkerFile(), settings.storage(), Server::haltProcess);
+            return new Node(config.identity(), settings, new NodeEnvironment(contexts, network, storage));
+        } catch (IOException | StorageException exception) {
+            throw new StartupException(
+                    "cannot open data_directory=" + config.dataDirectory() + ": " + exception, exception);
+        }
+    }
+
+    /** Includes the fingerprint of the creation settings, so that nodes whose cluster files differ never talk. */
+    private static String formatClusterId(NodeConfig config) {
+        return config.cluster().clusterId() + "/"
+                + HexFormat.of().toHexDigits(config.identity().createFoundingMap().clusterId());
+    }
+
+    private static InjectedConditions createConditions(NodeConfig config) {
+        var conditions = new InjectedConditions(
+                config.cluster().getDelayNanosBySite(config.identity().self().site()));
+        if (config.cluster().isolationFile() != null) {
+            IsolationWatcher.startWatching(config.cluster().isolationFile(), conditions);
+        }
+        return conditions;
+    }
+
+    private static void haltProcess(Thread thread, Throwable error) {
+        try {
+            LOG.error("stopping after an error in thread={}", thread.getName(), error);
+        } finally {
+            Runtime.getRuntime().halt(1);
+        }
+    }
+}

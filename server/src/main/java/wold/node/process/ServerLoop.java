@@ -1,0 +1,65 @@
+package wold.node.process;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.ssl.SslContext;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Phaser;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import wold.gateway.Gateway;
+import wold.node.NodeLoop;
+
+/** One loop of a running node: its thread, its sans-IO components and its share of the client connections. */
+final class ServerLoop implements LoopThread.Work {
+    final LoopThread thread;
+    final NodeLoop components;
+    final Gateway gateway;
+    private final ChannelHandler clientInitializer;
+    private final Phaser replayBarrier;
+
+    ServerLoop(LoopThread thread, NodeLoop components, Gateway gateway, @Nullable SslContext tls, Phaser replayBarrier) {
+        this.thread = thread;
+        this.components = components;
+        this.gateway = gateway;
+        this.replayBarrier = replayBarrier;
+        clientInitializer = gateway.createChannelInitializer(tls);
+    }
+
+    /** Takes an accepted connection that is not registered with a loop yet. Any thread may call it. */
+    @SuppressWarnings("FutureReturnValueIgnored") // A failed registration closes the channel.
+    void acceptClient(Channel channel) {
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        channel.pipeline().addLast(clientInitializer);
+        thread.getEventLoop().register(channel);
+    }
+
+    /** Evaluates {@code query} on this loop. */
+    <T> CompletableFuture<T> submitQuery(Supplier<T> query) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        thread.execute(() -> result.complete(query.get()));
+        return result;
+    }
+
+    /** No loop answers a ping until all have replayed, or peers would count on a node that is not there yet. */
+    @Override
+    public void start() {
+        components.start();
+        replayBarrier.arriveAndAwaitAdvance();
+    }
+
+    @Override
+    public void tick(long lagNanos) {
+        components.getTransactions().recordLoopLag(lagNanos);
+        gateway.recordLoopLag(lagNanos);
+        components.tick();
+        gateway.tick();
+    }
+
+    @Override
+    public void finishIteration() {
+        components.flush();
+        gateway.flush();
+    }
+}

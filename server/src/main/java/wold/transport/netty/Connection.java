@@ -1,0 +1,189 @@
+package wold.transport.netty;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.DecodingException;
+import wold.runtime.Network;
+import wold.runtime.PeerStatus;
+
+/** One peer connection: the handshake, then frames in both directions. Any malformed input closes it. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation closes the channel, which is handled.
+final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
+    static final int HANDSHAKE_TIMEOUT_SECONDS = 5;
+    private static final int IDLE_TIMEOUT_SECONDS = 120;
+
+    private final Lane lane;
+    private final Channel channel;
+    private final TcpSettings settings;
+    private final boolean dialed;
+    private final FrameCodec codec = new FrameCodec();
+    private final ArrayDeque<DelayedFrame> delayedFrames = new ArrayDeque<>();
+    private int peerId;
+    private @Nullable PeerIdentity peer;
+    private long delayNanos;
+    private boolean closedQuietly;
+
+    private Connection(Lane lane, Channel channel, int peerId) {
+        this.lane = lane;
+        this.channel = channel;
+        this.peerId = peerId;
+        settings = lane.network.settings;
+        dialed = peerId != PeerStatus.NO_NODE;
+    }
+
+    static Connection attachDialed(Lane lane, Channel channel, int peerId) {
+        Connection connection = new Connection(lane, channel, peerId);
+        connection.attachToChannel();
+        connection.writeHandshake();
+        return connection;
+    }
+
+    static void attachAccepted(Lane lane, Channel channel) {
+        new Connection(lane, channel, PeerStatus.NO_NODE).attachToChannel();
+    }
+
+    /** Returns false if the frame is dropped. Before the socket connects, frames wait in the send queue. */
+    boolean writeFrame(byte[] array, int length) {
+        if (!channel.isWritable()) {
+            return false;
+        }
+        long sendMicros = settings.conditions().getTimestampMicros();
+        channel.write(codec.encodeFrame(channel.alloc(), array, length, sendMicros), channel.voidPromise());
+        if (channel.isActive()) {
+            channel.flush();
+        }
+        return true;
+    }
+
+    boolean isEstablishedByDialing() {
+        return dialed && channel.isActive();
+    }
+
+    /** Closes the connection for a reason that says nothing about the peer's process. */
+    void closeQuietly() {
+        closedQuietly = true;
+        channel.close();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+        while (input.isReadable() && channel.isOpen()) {
+            PeerIdentity sender = peer;
+            byte[] frame = codec.decodeFrame(input, sender == null ? Handshake.MAX_BYTES : Network.MAX_FRAME_BYTES);
+            if (frame == null) {
+                return;
+            }
+            if (sender == null) {
+                acceptHandshake(Handshake.decode(frame));
+            } else if (!settings.conditions().isPartitioned(settings.self(), sender)) {
+                deliverFrame(frame);
+            }
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent) {
+            closeQuietly();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof Error) {
+            Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), cause);
+        }
+        // The failure detector reports ordinary socket errors.
+        if (!(cause instanceof IOException)) {
+            lane.logWarning(String.valueOf(channel.remoteAddress()), cause);
+        }
+        channel.close();
+    }
+
+    private void attachToChannel() {
+        channel.pipeline().addLast(new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS), this);
+        lane.network.connectionCount.incrementAndGet();
+        // The task runs after the listener of a failed connect, which tells a timeout from a refusal.
+        channel.closeFuture()
+                .addListener(_ -> lane.eventLoop.execute(() -> {
+                    lane.network.connectionCount.decrementAndGet();
+                    lane.onConnectionClosed(peerId, this, !closedQuietly);
+                }));
+        lane.eventLoop.schedule(
+                () -> {
+                    if (peer == null) {
+                        closeQuietly();
+                    }
+                },
+                HANDSHAKE_TIMEOUT_SECONDS,
+                SECONDS);
+    }
+
+    private void writeHandshake() {
+        byte[] frame = new Handshake(settings.clusterId(), settings.self(), peerId).encode();
+        writeFrame(frame, frame.length);
+    }
+
+    private void acceptHandshake(Handshake handshake) {
+        PeerIdentity sender = handshake.sender();
+        int ownId = settings.self().nodeId();
+        if (!handshake.clusterId().equals(settings.clusterId())) {
+            throw new DecodingException("node " + sender.name() + " has cluster=" + handshake.clusterId()
+                    + ", expected " + settings.clusterId());
+        }
+        boolean senderValid =
+                dialed ? sender.nodeId() == peerId : sender.nodeId() != ownId && sender.nodeId() != PeerStatus.NO_NODE;
+        if (!senderValid || handshake.receiverId() != ownId) {
+            throw new DecodingException("handshake from nodeId=" + sender.nodeId() + " to nodeId="
+                    + handshake.receiverId() + " reached nodeId=" + ownId);
+        }
+        lane.network.recordIdentity(sender);
+        peer = sender;
+        peerId = sender.nodeId();
+        delayNanos = settings.conditions().getDelayNanos(sender);
+        if (!dialed) {
+            writeHandshake();
+            lane.adoptConnection(peerId, this);
+        }
+    }
+
+    private void deliverFrame(byte[] frame) {
+        if (delayNanos == 0) {
+            lane.network.getReceiver().receiveFrame(peerId, frame);
+            return;
+        }
+        // The delay runs from the send time, so the time that the frame waited in the socket is not added to it.
+        long ageNanos = MICROSECONDS.toNanos(settings.conditions().getTimestampMicros() - codec.getSendMicros());
+        delayedFrames.add(
+                new DelayedFrame(frame, System.nanoTime() + Math.clamp(delayNanos - ageNanos, 0, delayNanos)));
+        if (delayedFrames.size() == 1) {
+            deliverDueFrames();
+        }
+    }
+
+    private void deliverDueFrames() {
+        long nowNanos = System.nanoTime();
+        for (DelayedFrame next = delayedFrames.peek(); next != null; next = delayedFrames.peek()) {
+            if (next.dueNanos() - nowNanos > 0) {
+                lane.eventLoop.schedule(this::deliverDueFrames, next.dueNanos() - nowNanos, NANOSECONDS);
+                return;
+            }
+            lane.network
+                    .getReceiver()
+                    .receiveFrame(peerId, delayedFrames.remove().frame());
+        }
+    }
+
+    private record DelayedFrame(byte[] frame, long dueNanos) {}
+}

@@ -1,0 +1,80 @@
+package wold.transport.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.DecodingException;
+
+/**
+ * The frames of one connection. Each is a length, a CRC32C of what follows, the send time in wall-clock microseconds (0
+ * unless delay is injected) and the payload.
+ */
+final class FrameCodec {
+    private static final int CHECKSUM_OFFSET = 4;
+    private static final int SEND_TIME_OFFSET = 8;
+    private static final int HEADER_BYTES = 16;
+
+    private final CRC32C checksum = new CRC32C();
+    private final ByteBuffer outboundHeader = ByteBuffer.allocate(HEADER_BYTES);
+    private final ByteBuffer inboundHeader = ByteBuffer.allocate(HEADER_BYTES);
+    private int headerLength;
+    private byte @Nullable [] payload;
+    private int payloadLength;
+
+    ByteBuf encodeFrame(ByteBufAllocator allocator, byte[] array, int length, long sendMicros) {
+        outboundHeader.putInt(0, length).putLong(SEND_TIME_OFFSET, sendMicros);
+        outboundHeader.putInt(CHECKSUM_OFFSET, computeChecksum(outboundHeader, array, length));
+        return allocator
+                .directBuffer(HEADER_BYTES + length)
+                .writeBytes(outboundHeader.array())
+                .writeBytes(array, 0, length);
+    }
+
+    /** Consumes {@code input} up to the end of the next frame and returns its payload, or null if it is incomplete. */
+    byte @Nullable [] decodeFrame(ByteBuf input, int maxLength) {
+        byte[] target = payload;
+        if (target == null) {
+            headerLength += copyAvailable(input, inboundHeader.array(), headerLength);
+            if (headerLength < HEADER_BYTES) {
+                return null;
+            }
+            int length = inboundHeader.getInt(0);
+            if (length < 0 || length > maxLength) {
+                throw new DecodingException("frame length=" + length + " is outside 0.." + maxLength);
+            }
+            target = new byte[length];
+            payload = target;
+        }
+        payloadLength += copyAvailable(input, target, payloadLength);
+        if (payloadLength < target.length) {
+            return null;
+        }
+        if (computeChecksum(inboundHeader, target, target.length) != inboundHeader.getInt(CHECKSUM_OFFSET)) {
+            throw new DecodingException("checksum mismatch in a frame of length=" + target.length);
+        }
+        headerLength = 0;
+        payloadLength = 0;
+        payload = null;
+        return target;
+    }
+
+    /** Returns the send time of the frame that was decoded last. */
+    long getSendMicros() {
+        return inboundHeader.getLong(SEND_TIME_OFFSET);
+    }
+
+    private static int copyAvailable(ByteBuf input, byte[] target, int offset) {
+        int count = Math.min(input.readableBytes(), target.length - offset);
+        input.readBytes(target, offset, count);
+        return count;
+    }
+
+    private int computeChecksum(ByteBuffer header, byte[] array, int length) {
+        checksum.reset();
+        checksum.update(header.array(), header.arrayOffset() + SEND_TIME_OFFSET, Long.BYTES);
+        checksum.update(array, 0, length);
+        return (int) checksum.getValue();
+    }
+}

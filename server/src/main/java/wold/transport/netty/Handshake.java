@@ -1,0 +1,51 @@
+package wold.transport.netty;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.DecodingException;
+
+/** The first frame in each direction of a connection. */
+record Handshake(String clusterId, PeerIdentity sender, int receiverId) {
+    static final int MAX_BYTES = 4096;
+    private static final int MAGIC = 0x574F4C44;
+    /** Covers the framing and every peer message of every package. */
+    private static final int PROTOCOL_VERSION = 1;
+
+    byte[] encode() {
+        return new ByteWriter(128)
+                .writeInt(MAGIC)
+                .writeVarint(PROTOCOL_VERSION)
+                .writeBytes(clusterId.getBytes(UTF_8))
+                .writeVarint(sender.nodeId())
+                .writeBytes(sender.name().getBytes(UTF_8))
+                .writeBytes(sender.site().getBytes(UTF_8))
+                .writeBytes(sender.address().getBytes(UTF_8))
+                .writeVarint(receiverId)
+                .toByteArray();
+    }
+
+    static Handshake decode(byte[] frame) {
+        ByteReader reader = new ByteReader(frame);
+        if (reader.readInt() != MAGIC) {
+            throw new DecodingException("the first frame is not a handshake");
+        }
+        int version = reader.readVarint();
+        if (version != PROTOCOL_VERSION) {
+            throw new DecodingException("peer protocol version=" + version + ", expected " + PROTOCOL_VERSION);
+        }
+        return new Handshake(
+                readText(reader),
+                new PeerIdentity(reader.readVarint(), readText(reader), readText(reader), readText(reader)),
+                reader.readVarint());
+    }
+
+    private static String readText(ByteReader reader) {
+        String text = new String(reader.readBytes(), UTF_8);
+        if (text.chars().anyMatch(Character::isISOControl)) {
+            throw new DecodingException("a handshake field contains a control character");
+        }
+        return text;
+    }
+}

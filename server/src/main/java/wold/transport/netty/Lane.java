@@ -1,0 +1,157 @@
+package wold.transport.netty;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wold.runtime.Network;
+
+/** The connections that one loop uses for one kind of traffic. Only that loop calls it. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation closes the channel, which is handled.
+final class Lane {
+    private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
+    /** With the user timeout, this replaces TCP's exponential backoff during a partition by fresh attempts. */
+    private static final int CONNECT_TIMEOUT_MILLIS = 700;
+
+    private static final int TCP_USER_TIMEOUT_MILLIS = 2000;
+    private static final long RECONNECT_DELAY_MILLIS = 100;
+    private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(10);
+    private static final WriteBufferWaterMark SEND_QUEUE_BYTES = new WriteBufferWaterMark(24 << 20, 32 << 20);
+
+    final TcpNetwork network;
+    final EventLoop eventLoop;
+    private final int laneIndex;
+    /** A closed connection stays here for the reconnect delay. */
+    private final Int2ObjectHashMap<Connection> connectionByNodeId = new Int2ObjectHashMap<>();
+
+    private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
+
+    Lane(TcpNetwork network, int laneIndex, EventLoop eventLoop) {
+        this.network = network;
+        this.laneIndex = laneIndex;
+        this.eventLoop = eventLoop;
+    }
+
+    void sendFrame(int nodeId, byte[] array, int length) {
+        Connection connection = connectionByNodeId.get(nodeId);
+        if (connection == null) {
+            connection = openConnection(nodeId);
+        }
+        if (connection == null || !connection.writeFrame(array, length)) {
+            network.droppedFrames.increment();
+        }
+    }
+
+    void acceptConnection(Channel channel) {
+        TcpSettings.Tls tls = network.settings.tls();
+        if (tls != null) {
+            channel.pipeline().addLast(tls.server().newHandler(channel.alloc()));
+        }
+        Connection.attachAccepted(this, channel);
+        configureChannel(channel);
+    }
+
+    /**
+     * Sends over an accepted connection too, so that TCP acknowledgements travel with data. If both nodes dialed, both
+     * settle on the connection that the lower node id opened, and the other one closes when it is idle.
+     */
+    void adoptConnection(int nodeId, Connection accepted) {
+        Connection current = connectionByNodeId.get(nodeId);
+        if (current == null
+                || !current.isEstablishedByDialing()
+                || nodeId < network.settings.self().nodeId()) {
+            connectionByNodeId.put(nodeId, accepted);
+        }
+    }
+
+    void onConnectionClosed(int nodeId, Connection connection, boolean failed) {
+        if (connectionByNodeId.get(nodeId) != connection) {
+            return;
+        }
+        eventLoop.schedule(() -> connectionByNodeId.remove(nodeId, connection), RECONNECT_DELAY_MILLIS, MILLISECONDS);
+        if (!failed || laneIndex != Network.PROBE_LANE) {
+            return;
+        }
+        InjectedConditions conditions = network.settings.conditions();
+        PeerIdentity peer = network.findIdentity(nodeId);
+        if (peer == null || !conditions.isPartitioned(network.settings.self(), peer)) {
+            long delayNanos = peer == null ? 0 : conditions.getDelayNanos(peer);
+            eventLoop.schedule(() -> network.getReceiver().onConnectionFailed(nodeId), delayNanos, NANOSECONDS);
+        }
+    }
+
+    /** Logs at a limited rate, because a misconfigured peer is dialed again and again. */
+    void logWarning(Object address, Throwable cause) {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - lastWarningNanos >= WARNING_INTERVAL_NANOS) {
+            lastWarningNanos = nowNanos;
+            LOG.warn("peer connection with address={} failed: {}", address, cause.toString());
+        }
+    }
+
+    private @Nullable Connection openConnection(int nodeId) {
+        HostAndPort address = network.findAddress(nodeId);
+        if (address == null) {
+            return null;
+        }
+        Channel channel = new EpollSocketChannel();
+        configureChannel(channel);
+        eventLoop.register(channel);
+        channel.write(Unpooled.wrappedBuffer(new byte[] {(byte) laneIndex}));
+        TcpSettings.Tls tls = network.settings.tls();
+        if (tls != null) {
+            channel.pipeline().addLast(tls.client().newHandler(channel.alloc(), address.host(), address.port()));
+        }
+        Connection connection = Connection.attachDialed(this, channel, nodeId);
+        connectionByNodeId.put(nodeId, connection);
+        network.resolver.execute(() -> {
+            InetSocketAddress resolved = address.resolveAddress();
+            eventLoop.execute(() -> connectChannel(channel, connection, resolved));
+        });
+        return connection;
+    }
+
+    private void connectChannel(Channel channel, Connection connection, InetSocketAddress address) {
+        if (address.isUnresolved()) {
+            logWarning(address, new UnknownHostException(address.getHostString()));
+            channel.close();
+            return;
+        }
+        channel.connect(address).addListener(result -> {
+            if (result.isSuccess()) {
+                channel.flush();
+            } else if (result.cause() instanceof ConnectTimeoutException) {
+                connection.closeQuietly();
+            } else {
+                channel.close();
+            }
+        });
+    }
+
+    /** Leaves the socket buffers alone: setting a size turns off autotuning and is capped far below its limit. */
+    private static void configureChannel(Channel channel) {
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MILLIS);
+        channel.config()
+                .setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS)
+                .setWriteBufferWaterMark(SEND_QUEUE_BYTES)
+                .setRecvByteBufAllocator(
+                        new AdaptiveRecvByteBufAllocator(32 << 10, 32 << 10, 256 << 10).maxMessagesPerRead(16))
+                .setAutoRead(true);
+    }
+}

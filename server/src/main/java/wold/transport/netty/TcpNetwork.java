@@ -1,0 +1,128 @@
+package wold.transport.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wold.runtime.Invariants;
+import wold.runtime.Network;
+
+/**
+ * Peer connections over TCP. Each loop has its own lazy connection to a peer, so that a frame is written and read by
+ * the loops that produce and consume it, without a thread in between. Probes have a further connection on loop 0.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation closes the channel, which is handled.
+public final class TcpNetwork implements Network {
+    private static final Logger LOG = LoggerFactory.getLogger(TcpNetwork.class);
+
+    final TcpSettings settings;
+    final Executor resolver = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("resolver").daemon().factory());
+    final LongAdder droppedFrames = new LongAdder();
+    final AtomicInteger connectionCount = new AtomicInteger();
+
+    private final List<Lane> dataLanes = new ArrayList<>();
+    private final Lane probeLane;
+    private final Map<Integer, HostAndPort> addressByNodeId = new ConcurrentHashMap<>();
+    private final Map<Integer, PeerIdentity> identityByNodeId = new ConcurrentHashMap<>();
+    private volatile @Nullable Receiver receiver;
+
+    public TcpNetwork(TcpSettings settings, List<? extends EventLoop> eventLoops) {
+        this.settings = settings;
+        probeLane = new Lane(this, PROBE_LANE, eventLoops.getFirst());
+        for (EventLoop eventLoop : eventLoops) {
+            dataLanes.add(new Lane(this, dataLanes.size(), eventLoop));
+        }
+    }
+
+    /** Called before any loop runs. */
+    public void setReceiver(Receiver newReceiver) {
+        receiver = newReceiver;
+    }
+
+    /** Takes a connection that the peer port has accepted and that is not registered with a loop yet. */
+    public void acceptConnection(Channel channel) {
+        // The first byte, which precedes TLS, names the lane and so the loop that owns the connection.
+        channel.config().setAutoRead(false).setRecvByteBufAllocator(new FixedRecvByteBufAllocator(1));
+        channel.pipeline().addLast(new ReadTimeoutHandler(Connection.HANDSHAKE_TIMEOUT_SECONDS), new LaneSelector());
+        probeLane.eventLoop.register(channel).addListener(_ -> channel.read());
+    }
+
+    @Override
+    public void sendFrame(int lane, int nodeId, byte[] array, int length) {
+        getLane(lane).sendFrame(nodeId, array, length);
+    }
+
+    @Override
+    public void registerPeer(int nodeId, String address) {
+        addressByNodeId.put(nodeId, HostAndPort.parse(address));
+    }
+
+    /** Returns the number of frames that were not sent because a connection was down or its queue was full. */
+    public long getDroppedFrameCount() {
+        return droppedFrames.sum();
+    }
+
+    public int getConnectionCount() {
+        return connectionCount.get();
+    }
+
+    @Nullable
+    HostAndPort findAddress(int nodeId) {
+        return addressByNodeId.get(nodeId);
+    }
+
+    @Nullable
+    PeerIdentity findIdentity(int nodeId) {
+        return identityByNodeId.get(nodeId);
+    }
+
+    void recordIdentity(PeerIdentity peer) {
+        registerPeer(peer.nodeId(), peer.address());
+        identityByNodeId.put(peer.nodeId(), peer);
+    }
+
+    Receiver getReceiver() {
+        Receiver current = receiver;
+        if (current == null) {
+            throw Invariants.createViolation("a loop ran before setReceiver");
+        }
+        return current;
+    }
+
+    private Lane getLane(int lane) {
+        return lane < 0 ? probeLane : dataLanes.get(lane % dataLanes.size());
+    }
+
+    private final class LaneSelector extends SimpleChannelInboundHandler<ByteBuf> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf firstByte) {
+            Lane lane = getLane(firstByte.readByte());
+            Channel channel = context.channel();
+            channel.pipeline().remove(this).remove(ReadTimeoutHandler.class);
+            channel.deregister()
+                    .addListener(
+                            _ -> lane.eventLoop.register(channel).addListener(_ -> lane.acceptConnection(channel)));
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            LOG.debug("closing a connection that named no lane", cause);
+            context.close();
+        }
+    }
+}

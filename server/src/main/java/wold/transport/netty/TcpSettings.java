@@ -1,0 +1,16 @@
+package wold.transport.netty;
+
+import io.netty.handler.ssl.SslContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node needs to connect to its peers.
+ *
+ * @param clusterId nodes whose values differ refuse each other
+ * @param tls null for plain TCP
+ */
+public record TcpSettings(
+        String clusterId, PeerIdentity self, @Nullable Tls tls, InjectedConditions conditions) {
+    /** Both contexts present the node's certificate and require one from the peer. */
+    public record Tls(SslContext client, SslContext server) {}
+}

@@ -1,0 +1,69 @@
+package wold.tools;
+
+import java.io.UncheckedIOException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import wold.node.StartupException;
+import wold.tools.bench.BenchCommand;
+import wold.tools.cluster.CommandException;
+import wold.tools.command.ClusterCommand;
+import wold.tools.command.DemoCommand;
+import wold.tools.command.DeployCommand;
+import wold.tools.command.ServerCommand;
+
+/** The command line. The {@code wold} script chooses the JVM, and handles the commands that the footer lists. */
+@Command(
+        name = "wold",
+        description = "A transactional key-value store for three sites, with the DynamoDB API.",
+        footer = {
+            "In a source checkout:",
+            "  test         Run every test and check.",
+            "  simulate     Run the deterministic simulator.",
+            "  check        Check the guarantees on a local cluster under faults.",
+            "  release      Build the release archive."
+        },
+        subcommands = {
+            DemoCommand.class,
+            ClusterCommand.class,
+            ServerCommand.class,
+            DeployCommand.class,
+            BenchCommand.class
+        })
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    public static CommandLine createCommandLine() {
+        CommandLine commandLine = new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setExecutionExceptionHandler(Main::reportFailure);
+        addHelpOption(commandLine);
+        return commandLine;
+    }
+
+    private static void addHelpOption(CommandLine command) {
+        if (command.getCommandSpec().findOption("--help") == null) {
+            command.getCommandSpec()
+                    .addOption(CommandLine.Model.OptionSpec.builder("-h", "--help")
+                            .usageHelp(true)
+                            .description("Show this help.")
+                            .build());
+        }
+        command.getSubcommands().values().forEach(Main::addHelpOption);
+    }
+
+    private static int reportFailure(Exception exception, CommandLine command, CommandLine.ParseResult unused)
+            throws Exception {
+        String message = switch (exception) {
+            case CommandException _, StartupException _ -> exception.getMessage();
+            case UncheckedIOException _ -> exception.getMessage() + ": " + exception.getCause();
+            default -> throw exception;
+        };
+        command.getErr().println("wold: " + message);
+        return 1;
+    }
+}

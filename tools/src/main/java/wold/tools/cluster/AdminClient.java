@@ -1,0 +1,147 @@
+package wold.tools.cluster;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import wold.gateway.signature.RequestSigner;
+import wold.gateway.signature.SignatureHeaders;
+import wold.node.monitoring.OperatorApi;
+
+/** Sends signed operations to the nodes of a cluster file. Any thread may call it. */
+public final class AdminClient implements AutoCloseable {
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(8);
+    private static final int MAX_TRIED_NODES = 12;
+
+    private final ClusterFile file;
+    private final HttpClient http;
+
+    public AdminClient(ClusterFile file) {
+        this.file = file;
+        HttpClient.Builder builder = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .connectTimeout(STATUS_TIMEOUT);
+        if (file.caFile() != null) {
+            builder.sslContext(createTlsContext(Path.of(file.caFile())));
+        }
+        http = builder.build();
+    }
+
+    public ClusterFile getClusterFile() {
+        return file;
+    }
+
+    /** Sends an idempotent operation to one node after another, alternating sites, until one gives a final answer. */
+    public JsonNode callCluster(String operation, Map<String, ?> request) {
+        List<String> failures = new ArrayList<>();
+        for (ClusterFile.Node node : selectNodes()) {
+            try {
+                return callNode(node, operation, request, OPERATION_TIMEOUT);
+            } catch (IOException exception) {
+                failures.add(node.name() + ": " + describeFailure(exception));
+            }
+        }
+        throw new CommandException("no node answered " + operation + ":\n  " + String.join("\n  ", failures));
+    }
+
+    <T> T fetchReport(ClusterFile.Node node, String operation, Class<T> type) throws IOException {
+        return OperatorApi.MAPPER.treeToValue(callNode(node, operation, Map.of(), STATUS_TIMEOUT), type);
+    }
+
+    static String describeFailure(Exception exception) {
+        return exception instanceof ConnectException ? "connection refused" : String.valueOf(exception.getMessage());
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+    }
+
+    /** Throws {@link IOException} if another node may do better, and {@link CommandException} for a refusal. */
+    private JsonNode callNode(ClusterFile.Node node, String operation, Map<String, ?> request, Duration timeout)
+            throws IOException {
+        URI uri = URI.create(node.endpoint() + "/");
+        // The client omits a default port from the Host header.
+        String host = uri.getPort() == ("https".equals(uri.getScheme()) ? 443 : 80) ? uri.getHost() : uri.getAuthority();
+        String target = SignatureHeaders.TARGET_PREFIX + operation;
+        byte[] body = OperatorApi.MAPPER.writeValueAsBytes(request);
+        RequestSigner.Signature signature = new RequestSigner(file.accessKeyId(), file.secretAccessKey(), file.region())
+                .sign(host, target, body, 0, body.length, System.currentTimeMillis());
+        HttpRequest signed = HttpRequest.newBuilder(uri)
+                .timeout(timeout)
+                .header("content-type", SignatureHeaders.JSON_CONTENT_TYPE)
+                .header("x-amz-date", signature.timestamp().toString())
+                .header("x-amz-target", target)
+                .header("authorization", signature.authorization().toString())
+                .POST(HttpRequest.BodyPublishers.ofByteArray(body))
+                .build();
+        try {
+            HttpResponse<byte[]> response = http.send(signed, HttpResponse.BodyHandlers.ofByteArray());
+            JsonNode json = OperatorApi.MAPPER.readTree(response.body());
+            if (response.statusCode() == 200) {
+                return json;
+            }
+            String type = json.path("__type").asString("").replaceFirst(".*#", "");
+            String message = type + ": " + json.path("message").asString(json.path("Message").asString(""));
+            if (response.statusCode() >= 500 || type.equals("ThrottlingException")) {
+                throw new IOException(message);
+            }
+            throw new CommandException(message);
+        } catch (JacksonException exception) {
+            throw new IOException("the response is not JSON", exception);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new CommandException("interrupted", exception);
+        }
+    }
+
+    private List<ClusterFile.Node> selectNodes() {
+        List<ClusterFile.Node> selected = new ArrayList<>();
+        for (int index = 0; index < MAX_TRIED_NODES / 3; index++) {
+            for (String site : file.listSites()) {
+                file.nodes().stream()
+                        .filter(node -> node.site().equals(site))
+                        .skip(index)
+                        .findFirst()
+                        .ifPresent(selected::add);
+            }
+        }
+        return selected;
+    }
+
+    private static SSLContext createTlsContext(Path caFile) {
+        try (InputStream input = Files.newInputStream(caFile)) {
+            KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+            authorities.load(null, null);
+            for (Certificate certificate : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+                authorities.setCertificateEntry("ca-" + authorities.size(), certificate);
+            }
+            var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trust.init(authorities);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, trust.getTrustManagers(), null);
+            return context;
+        } catch (IOException | GeneralSecurityException exception) {
+            throw new CommandException("cannot load ca_file=" + caFile + ": " + exception, exception);
+        }
+    }
+}

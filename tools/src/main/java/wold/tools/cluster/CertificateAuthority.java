@@ -1,0 +1,132 @@
+package wold.tools.cluster;
+
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** The private certificate authority of one cluster, kept as two PEM files in the cluster's directory. */
+final class CertificateAuthority {
+    static final String CA_FILE = "ca.pem";
+    static final String CERTIFICATE_FILE = "certificate.pem";
+    static final String PRIVATE_KEY_FILE = "private-key.pem";
+    private static final String CA_KEY_FILE = "ca-key.pem";
+    private static final Duration CA_VALIDITY = Duration.ofDays(3650);
+    private static final Duration HOST_VALIDITY = Duration.ofDays(825);
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private CertificateAuthority() {}
+
+    static void createAuthority(Path clusterDirectory, String clusterId) {
+        try {
+            KeyPair keys = generateKeys();
+            X500Name name = new X500Name("CN=Wold " + clusterId);
+            X509v3CertificateBuilder builder = createBuilder(name, name, keys, CA_VALIDITY)
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+            writePem(clusterDirectory.resolve(CA_KEY_FILE), new JcaPKCS8Generator(keys.getPrivate(), null));
+            writePem(clusterDirectory.resolve(CA_FILE), signCertificate(builder, keys.getPrivate()));
+        } catch (GeneralSecurityException | IOException | OperatorCreationException exception) {
+            throw new CommandException("cannot create a certificate authority: " + exception, exception);
+        }
+    }
+
+    /** Writes a key, a certificate for {@code host} as server and client, and the authority's certificate. */
+    static void issueCertificate(Path clusterDirectory, String host, Path outputDirectory) {
+        try {
+            var authority = (X509CertificateHolder) readPem(clusterDirectory.resolve(CA_FILE));
+            PrivateKey authorityKey = new JcaPEMKeyConverter()
+                    .getPrivateKey((PrivateKeyInfo) readPem(clusterDirectory.resolve(CA_KEY_FILE)));
+            KeyPair keys = generateKeys();
+            boolean isAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+            var hostName = new GeneralName(isAddress ? GeneralName.iPAddress : GeneralName.dNSName, host);
+            KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+            X509v3CertificateBuilder builder = createBuilder(
+                            authority.getSubject(), new X500Name("CN=Wold node"), keys, HOST_VALIDITY)
+                    .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(hostName))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                    .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+                    .addExtension(
+                            Extension.authorityKeyIdentifier,
+                            false,
+                            new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(authority));
+            writePem(outputDirectory.resolve(PRIVATE_KEY_FILE), new JcaPKCS8Generator(keys.getPrivate(), null));
+            writePem(outputDirectory.resolve(CERTIFICATE_FILE), signCertificate(builder, authorityKey));
+            writePem(outputDirectory.resolve(CA_FILE), authority);
+        } catch (GeneralSecurityException | IOException | OperatorCreationException exception) {
+            throw new CommandException("cannot issue a certificate for host=" + host + ": " + exception, exception);
+        }
+    }
+
+    private static KeyPair generateKeys() throws GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(new ECGenParameterSpec("secp256r1"));
+        return generator.generateKeyPair();
+    }
+
+    private static X509v3CertificateBuilder createBuilder(
+            X500Name issuer, X500Name subject, KeyPair keys, Duration validity)
+            throws GeneralSecurityException, IOException {
+        Instant now = Instant.now();
+        return new JcaX509v3CertificateBuilder(
+                        issuer,
+                        new BigInteger(127, RANDOM),
+                        Date.from(now.minus(Duration.ofDays(1))),
+                        Date.from(now.plus(validity)),
+                        subject,
+                        keys.getPublic())
+                .addExtension(
+                        Extension.subjectKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
+    }
+
+    private static X509CertificateHolder signCertificate(X509v3CertificateBuilder builder, PrivateKey key)
+            throws OperatorCreationException {
+        return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key));
+    }
+
+    private static Object readPem(Path file) throws IOException {
+        try (var parser = new PEMParser(new StringReader(PrivateFiles.readText(file)))) {
+            return parser.readObject();
+        }
+    }
+
+    private static void writePem(Path file, Object object) throws IOException {
+        StringWriter text = new StringWriter();
+        try (var writer = new JcaPEMWriter(text)) {
+            writer.writeObject(object);
+        }
+        PrivateFiles.writeText(file, text.toString());
+    }
+}

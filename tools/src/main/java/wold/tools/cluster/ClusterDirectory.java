@@ -1,0 +1,126 @@
+package wold.tools.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import wold.gateway.signature.AccessKeys;
+import wold.node.config.ClusterConfig;
+import wold.placement.AccessKey;
+import wold.routing.Member;
+import wold.routing.Topology;
+import wold.transport.netty.HostAndPort;
+
+/** The directory that holds a local or deployed cluster's {@code cluster.json}, {@code cluster.toml} and authority. */
+public final class ClusterDirectory {
+    static final String CONFIG_FILE = "cluster.toml";
+    private static final String REGION = "us-east-1";
+    private static final int MAX_SEED_COUNT = 9;
+
+    private final Path path;
+
+    public ClusterDirectory(Path path) {
+        this.path = path.toAbsolutePath().normalize();
+    }
+
+    public Path getPath() {
+        return path;
+    }
+
+    public Path getClusterFilePath() {
+        return path.resolve("cluster.json");
+    }
+
+    public boolean exists() {
+        return Files.exists(getClusterFilePath());
+    }
+
+    public ClusterFile readClusterFile() {
+        if (!exists()) {
+            throw new CommandException("no cluster in " + path + ": cluster.json is missing");
+        }
+        return ClusterFile.read(getClusterFilePath());
+    }
+
+    ClusterConfig readConfig() {
+        return ClusterConfig.readFile(path.resolve(CONFIG_FILE));
+    }
+
+    /** Returns a cluster file with a new access key and no nodes. */
+    static ClusterFile createClusterFile(@Nullable String caFile, @Nullable String profile) {
+        AccessKey key = AccessKeys.generateAccessKey(true, true);
+        return new ClusterFile(key.id(), key.secret(), REGION, caFile, profile, List.of(), List.of());
+    }
+
+    /** Writes {@code cluster.toml} and, for TLS, the authority. The nodes of {@code file} become the founders. */
+    void createConfig(
+            ClusterFile file, int shardCount, int replicaCount, NetworkProfile profile, @Nullable Path isolationFile) {
+        List<Member> founders = file.nodes().stream().map(ClusterDirectory::createMember).toList();
+        try {
+            Topology.createFounding(founders, shardCount, replicaCount);
+        } catch (IllegalArgumentException exception) {
+            throw new CommandException("cannot create the cluster: " + exception.getMessage(), exception);
+        }
+        if (Files.exists(path.resolve(CONFIG_FILE))) {
+            throw new CommandException(path + " has a cluster.toml but no cluster.json; use an empty directory");
+        }
+        String clusterId = UUID.randomUUID().toString();
+        AccessKey key = new AccessKey(file.accessKeyId(), file.secretAccessKey(), true, true);
+        PrivateFiles.writeText(
+                path.resolve(CONFIG_FILE),
+                ConfigFiles.formatCluster(new ClusterConfig(
+                        clusterId, REGION, shardCount, replicaCount, key, founders, profile.listDelays(), isolationFile)));
+        if (file.caFile() != null) {
+            CertificateAuthority.createAuthority(path, clusterId);
+        }
+    }
+
+    /** Changes {@code cluster.json} under a lock that excludes other threads and commands. */
+    void updateClusterFile(UnaryOperator<ClusterFile> change) {
+        synchronized (ClusterDirectory.class) {
+            try (var lock = FileChannel.open(path.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                lock.lock();
+                change.apply(ClusterFile.readVerbatim(getClusterFilePath())).write(getClusterFilePath());
+            } catch (IOException exception) {
+                throw new UncheckedIOException("cannot lock " + path, exception);
+            }
+        }
+    }
+
+    static String formatEndpoint(ClusterFile file, String host, int clientPort) {
+        if (clientPort < 1 || clientPort >= HostAndPort.MAX_PORT) {
+            throw new CommandException("port=" + clientPort + " is outside 1 to 65534; choose another --base-port");
+        }
+        return (file.caFile() == null ? "http://" : "https://") + new HostAndPort(host, clientPort);
+    }
+
+    static HostAndPort getClientAddress(ClusterFile.Node node) {
+        return HostAndPort.parse(URI.create(node.endpoint()).getAuthority());
+    }
+
+    /** A generated node's peer port follows its client port. */
+    static Member createMember(ClusterFile.Node node) {
+        HostAndPort client = getClientAddress(node);
+        String peerAddress = new HostAndPort(client.host(), client.port() + 1).toString();
+        try {
+            return new Member(node.id(), node.name(), node.site(), peerAddress, node.endpoint());
+        } catch (IllegalArgumentException exception) {
+            throw new CommandException("invalid " + exception.getMessage(), exception);
+        }
+    }
+
+    /** Returns the newest nodes of {@code file}, which are the most likely to outlive the founders. */
+    static List<Member> selectSeeds(ClusterFile file) {
+        return file.nodes().reversed().stream()
+                .limit(MAX_SEED_COUNT)
+                .map(ClusterDirectory::createMember)
+                .toList();
+    }
+}

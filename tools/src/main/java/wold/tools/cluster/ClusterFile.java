@@ -1,0 +1,139 @@
+package wold.tools.cluster;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The contents of {@code cluster.json}: what a client needs to reach a cluster.
+ *
+ * @param caFile the authority of the nodes' certificates, or null without TLS; {@link #read} makes it absolute
+ * @param profile the injected delays of a local cluster, or null on real machines
+ * @param removedNodes the names of former nodes, so that no name or id is used twice
+ */
+@JsonInclude(JsonInclude.Include.NON_EMPTY)
+public record ClusterFile(
+        String accessKeyId,
+        String secretAccessKey,
+        String region,
+        @Nullable String caFile,
+        @Nullable String profile,
+        List<Node> nodes,
+        List<String> removedNodes) {
+    private static final JsonMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .build();
+
+    /** {@code pid} is that of the latest start, and null for a node that runs on another machine. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public record Node(
+            int id, String name, String site, String endpoint, @Nullable Long pid, @Nullable String dataDirectory) {
+        public Node {
+            checkPresent(name, "name");
+            checkPresent(site, "site");
+            checkPresent(endpoint, "endpoint");
+        }
+
+        Node withPid(long newPid) {
+            return new Node(id, name, site, endpoint, newPid, dataDirectory);
+        }
+    }
+
+    public ClusterFile {
+        checkPresent(accessKeyId, "access_key_id");
+        checkPresent(secretAccessKey, "secret_access_key");
+        checkPresent(region, "region");
+        checkPresent(nodes, "nodes");
+        removedNodes = removedNodes == null ? List.of() : removedNodes;
+    }
+
+    public static ClusterFile read(Path file) {
+        ClusterFile stored = readVerbatim(file);
+        String caFile = stored.caFile == null
+                ? null
+                : file.toAbsolutePath().resolveSibling(stored.caFile).toString();
+        return new ClusterFile(
+                stored.accessKeyId, stored.secretAccessKey, stored.region, caFile, stored.profile, stored.nodes, stored.removedNodes);
+    }
+
+    static ClusterFile readVerbatim(Path file) {
+        try {
+            return MAPPER.readValue(file, ClusterFile.class);
+        } catch (JacksonException exception) {
+            // Jackson's own message can quote the secret.
+            String problem = exception.getCause() != null
+                    ? exception.getCause().getMessage()
+                    : "invalid JSON at " + exception.getLocation().offsetDescription();
+            throw new CommandException("cannot read cluster file " + file + ": " + problem, exception);
+        }
+    }
+
+    public Node getNode(String name) {
+        return nodes.stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new CommandException("unknown node \"" + name + "\"; expected one of "
+                        + nodes.stream().map(Node::name).toList()));
+    }
+
+    public List<String> listSites() {
+        return nodes.stream().map(Node::site).distinct().toList();
+    }
+
+    void write(Path file) {
+        PrivateFiles.writeText(file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+    }
+
+    int computeNextNodeId() {
+        return nodes.size() + removedNodes.size() + 1;
+    }
+
+    /** Returns the site's name followed by the lowest unused number. */
+    String computeNextNodeName(String site) {
+        var usedNames = Stream.concat(nodes.stream().map(Node::name), removedNodes.stream())
+                .collect(Collectors.toSet());
+        int index = 0;
+        while (usedNames.contains(site + index)) {
+            index++;
+        }
+        return site + index;
+    }
+
+    ClusterFile withNodes(List<Node> newNodes) {
+        return new ClusterFile(accessKeyId, secretAccessKey, region, caFile, profile, newNodes, removedNodes);
+    }
+
+    ClusterFile withNode(Node added) {
+        return withNodes(Stream.concat(nodes.stream(), Stream.of(added)).toList());
+    }
+
+    ClusterFile withoutNode(String name) {
+        return new ClusterFile(
+                accessKeyId,
+                secretAccessKey,
+                region,
+                caFile,
+ profile,
+                nodes.stream().filter(node -> !node.name().equals(name)).toList(),
+                Stream.concat(removedNodes.stream(), Stream.of(name)).distinct().toList());
+    }
+
+    @Override
+    public String toString() {
+        return "ClusterFile[accessKeyId=" + accessKeyId + ", nodes=" + nodes + "]";
+    }
+
+    private static void checkPresent(@Nullable Object value, String key) {
+        if (value == null) {
+            throw new IllegalArgumentException("\"" + key + "\" is missing");
+        }
+    }
+}

@@ -1,0 +1,204 @@
+package wold.tools.cluster;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import wold.node.monitoring.ClusterReport;
+import wold.node.monitoring.NodeReport;
+import wold.routing.NodeEntry;
+import wold.runtime.LoopStorage;
+
+/**
+ * What the nodes of a cluster file say about themselves.
+ *
+ * @param placement from the node with the newest map; null if no node answers
+ */
+public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placement) {
+    private static final int MAX_CONCURRENT_REQUESTS = 128;
+    private static final int MAX_LISTED_SHARDS = 8;
+
+    /** {@code report} is null if the node did not answer, and then {@code failure} says why. */
+    public record NodeView(ClusterFile.Node node, @Nullable NodeReport report, String failure) {
+        public boolean isReady() {
+            return report != null && report.unreadyReason() == null;
+        }
+    }
+
+    public static ClusterStatus fetchStatus(AdminClient client) {
+        List<NodeView> nodes = client.getClusterFile().nodes().stream()
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_REQUESTS, node -> fetchNode(client, node)))
+                .toList();
+        List<NodeView> newestFirst = nodes.stream()
+                .filter(view -> view.report() != null)
+                .sorted(Comparator.comparingLong(view -> -Objects.requireNonNull(view.report()).mapVersion()))
+                .toList();
+        for (NodeView view : newestFirst) {
+            try {
+                return new ClusterStatus(nodes, client.fetchReport(view.node(), "DescribeCluster", ClusterReport.class));
+            } catch (IOException exception) {
+                // The node has just failed, and the next one has the same map or a slightly older one.
+            }
+        }
+        return new ClusterStatus(nodes, null);
+    }
+
+    static NodeView fetchNode(AdminClient client, ClusterFile.Node node) {
+        try {
+            return new NodeView(node, client.fetchReport(node, "DescribeNode", NodeReport.class), "");
+        } catch (IOException | CommandException exception) {
+            return new NodeView(node, null, AdminClient.describeFailure(exception));
+        }
+    }
+
+    public List<NodeReport> listReports() {
+        return nodes.stream().map(NodeView::report).filter(Objects::nonNull).toList();
+    }
+
+    /** Returns whether every shard has a serving leader. */
+    public boolean isServing() {
+        return placement != null && listLeaderlessShards(placement).isEmpty();
+    }
+
+    /** Returns whether every node is ready and every shard serves at its preferred leader. */
+    public boolean isSettled() {
+        return placement != null
+                && nodes.stream().allMatch(NodeView::isReady)
+                && countPreferredLeaders(placement) == placement.preferredLeaderIds().size();
+    }
+
+    /** Returns the node's state in the cluster map, or null if the map does not list it. */
+    public NodeEntry.@Nullable State findState(String name) {
+        return placement == null
+                ? null
+                : placement.nodes().stream()
+                        .filter(node -> node.name().equals(name))
+                        .map(ClusterReport.Node::state)
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    public String describeNode(NodeView view) {
+        NodeReport report = view.report();
+        List<String> parts = new ArrayList<>();
+        if (report == null) {
+            parts.add("unreachable: " + view.failure());
+        } else {
+            parts.add(Objects.requireNonNullElse(report.unreadyReason(), "ready"));
+            if (report.pressure() != LoopStorage.Pressure.NONE) {
+                parts.add("refuses writes: " + report.pressure());
+            }
+        }
+        NodeEntry.State state = findState(view.node().name());
+        if (state != null && state != NodeEntry.State.ACTIVE) {
+            parts.add("listed as " + state);
+        }
+        return String.join("; ", parts);
+    }
+
+    public String formatSummary() {
+        if (placement == null) {
+            return "No node answers.";
+        }
+        int groupCount = placement.preferredLeaderIds().size();
+        return "%d of %d shards (the metadata group included) serve, %d at their preferred leader. Leader site: %s. Replicas moving: %d."
+                .formatted(
+                        groupCount - listLeaderlessShards(placement).size(),
+                        groupCount,
+                        countPreferredLeaders(placement),
+                        placement.leaderSites().getFirst(),
+                        placement.moveCount());
+    }
+
+    /** Returns one line for each group of shards that wait for the same reason. */
+    public List<String> listProblems() {
+        List<String> lines = new ArrayList<>();
+        if (placement != null && !isServing()) {
+            lines.add("No serving leader: " + formatShards(listLeaderlessShards(placement)));
+        }
+        for (NodeView view : nodes) {
+            if (view.report() != null) {
+                Map<String, List<Integer>> shardsByReason = view.report().waitingReplicas().stream()
+                        .collect(Collectors.groupingBy(
+                                this::describeWait,
+                                TreeMap::new,
+                                Collectors.mapping(NodeReport.WaitingReplica::shard, Collectors.toList())));
+                shardsByReason.forEach((reason, shards) ->
+                        lines.add(view.node().name() + " " + reason + ": " + formatShards(shards)));
+            }
+        }
+        return lines;
+    }
+
+    public String formatText() {
+        String rowFormat = "%-8s %-6s %-26s %8s %8s  %s%n";
+        StringBuilder text =
+                new StringBuilder(rowFormat.formatted("NODE", "SITE", "ENDPOINT", "REPLICAS", "LEADERS", "STATE"));
+        for (NodeView view : nodes) {
+            NodeReport report = view.report();
+            text.append(rowFormat.formatted(
+                    view.node().name(),
+                    view.node().site(),
+                    view.node().endpoint(),
+                    report == null ? "-" : report.replicaCount(),
+                    report == null ? "-" : report.ledShards().size(),
+                    describeNode(view)));
+        }
+        text.append(formatSummary());
+        listProblems().forEach(line -> text.append('\n').append(line));
+        return text.toString();
+    }
+
+    private String describeWait(NodeReport.WaitingReplica replica) {
+        return switch (replica.reason()) {
+            case NONE -> "does not wait";
+            case LOADING_STATE -> "loads its state from disk";
+            case TERM_OF_MEMBER ->
+                "cannot prove that its disk is current, and waits for " + getNodeName(replica.awaitedNodeId());
+            case CATCH_UP -> "catches up with the leader";
+            case SNAPSHOT -> "receives a snapshot";
+            case ELECTION -> "waits for an election";
+            case FIRST_COMMIT -> "waits for a majority to accept it as leader";
+        };
+    }
+
+    private String getNodeName(int nodeId) {
+        return nodes.stream()
+                .map(NodeView::node)
+                .filter(node -> node.id() == nodeId)
+                .map(ClusterFile.Node::name)
+                .findFirst()
+                .orElse("node " + nodeId);
+    }
+
+    private List<Integer> listLeaderlessShards(ClusterReport cluster) {
+        Set<Integer> ledShards = new HashSet<>();
+        listReports().forEach(report -> ledShards.addAll(report.ledShards()));
+        return IntStream.range(0, cluster.preferredLeaderIds().size())
+                .boxed()
+                .filter(shard -> !ledShards.contains(shard))
+                .toList();
+    }
+
+    private long countPreferredLeaders(ClusterReport cluster) {
+        return listReports().stream()
+                .flatMap(report -> report.ledShards().stream()
+                        .filter(shard -> cluster.preferredLeaderIds().get(shard) == report.id()))
+                .count();
+    }
+
+    private static String formatShards(List<Integer> shards) {
+        String listed = shards.stream().limit(MAX_LISTED_SHARDS).map(String::valueOf).collect(Collectors.joining(", "));
+        int omittedCount = shards.size() - MAX_LISTED_SHARDS;
+        return "shards " + listed + (omittedCount > 0 ? " and " + omittedCount + " more" : "");
+    }
+}

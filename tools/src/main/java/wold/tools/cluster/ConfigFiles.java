@@ -1,0 +1,78 @@
+package wold.tools.cluster;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.tomlj.Toml;
+import wold.node.config.ClusterConfig;
+import wold.routing.Member;
+
+/** Formats the TOML files that {@code wold.node.config} reads. */
+final class ConfigFiles {
+    private ConfigFiles() {}
+
+    static String formatCluster(ClusterConfig config) {
+        StringBuilder text = new StringBuilder(
+                "# The same on every node. cluster_id, shards, replicas and the founders never change.\n");
+        appendEntry(text, "cluster_id", config.clusterId());
+        appendEntry(text, "region", config.region());
+        appendEntry(text, "shards", config.shardCount());
+        appendEntry(text, "replicas", config.replicaCount());
+        appendEntry(text, "access_key_id", config.initialKey().id());
+        appendEntry(text, "secret_access_key", config.initialKey().secret());
+        if (config.isolationFile() != null) {
+            appendEntry(text, "isolation_file", config.isolationFile().toString());
+        }
+        appendTables(
+                text,
+                "injected_delays",
+                config.injectedDelays().stream()
+                        .map(delay -> "from_site = %s, to_site = %s, round_trip_millis = %s"
+                                .formatted(quote(delay.firstSite()), quote(delay.secondSite()), delay.roundTripMillis()))
+                        .toList());
+        appendTables(text, "founders", config.founders().stream().map(member -> formatMember(member, ", ")).toList());
+        return text.toString();
+    }
+
+    /** Takes further keys and their values, which are strings or numbers, in {@code settings}. */
+    static String formatNode(Member self, Map<String, ?> settings, List<Member> seeds, boolean tls) {
+        StringBuilder text = new StringBuilder(formatMember(self, "\n")).append('\n');
+        new TreeMap<>(settings).forEach((key, value) -> appendEntry(text, key, value));
+        appendTables(text, "seeds", seeds.stream().map(seed -> "id = " + seed.id() + ", peer_address = " + quote(seed.peerAddress())).toList());
+        if (tls) {
+            text.append("\n[tls]\n");
+            appendEntry(text, "certificate_file", CertificateAuthority.CERTIFICATE_FILE);
+            appendEntry(text, "private_key_file", CertificateAuthority.PRIVATE_KEY_FILE);
+            appendEntry(text, "ca_file", CertificateAuthority.CA_FILE);
+        }
+        return text.toString();
+    }
+
+    private static void appendTables(StringBuilder text, String key, List<String> tables) {
+        if (!tables.isEmpty()) {
+            text.append(tables.stream().collect(Collectors.joining(" },\n  { ", key + " = [\n  { ", " },\n]\n")));
+        }
+    }
+
+    private static String formatMember(Member member, String separator) {
+        return String.join(
+                separator,
+                "id = " + member.id(),
+                "name = " + quote(member.name()),
+                "site = " + quote(member.site()),
+                "peer_address = " + quote(member.peerAddress()),
+                "endpoint = " + quote(member.endpoint()));
+    }
+
+    private static void appendEntry(StringBuilder text, String key, Object value) {
+        text.append(key)
+                .append(" = ")
+                .append(value instanceof String string ? quote(string) : value)
+                .append('\n');
+    }
+
+    private static String quote(String value) {
+        return "\"" + Toml.tomlEscape(value) + "\"";
+    }
+}

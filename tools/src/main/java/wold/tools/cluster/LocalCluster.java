@@ -1,0 +1,300 @@
+package wold.tools.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import wold.node.config.NodeConfig;
+import wold.node.config.Resources;
+import wold.node.process.IsolationWatcher;
+import wold.routing.Member;
+
+/**
+ * A cluster whose nodes are processes on this machine. All of its state is in its directory, where each node has a
+ * subdirectory with {@code node.toml}, {@code node.log} and {@code data}. Any thread may call it.
+ */
+public final class LocalCluster implements AutoCloseable {
+    private static final List<String> SITES = List.of("a", "b", "c");
+    private static final String HOST = "127.0.0.1";
+    private static final String ISOLATION_FILE = "isolated";
+    private static final Duration SERVING_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
+    private static final int LOG_TAIL_LINES = 15;
+
+    private final ClusterDirectory directory;
+
+    private LocalCluster(ClusterDirectory directory) {
+        this.directory = directory;
+    }
+
+    /**
+     * Creates the cluster unless {@code path} has one, starts the nodes that are not running, and waits until every
+     * shard serves at its preferred leader. If that fails, it kills the nodes that it has started.
+     */
+    public static LocalCluster start(Path path, LocalClusterOptions options) {
+        LocalCluster cluster = new ClusterDirectory(path).exists() ? open(path) : create(path, options);
+        cluster.startNodes(false);
+        return cluster;
+    }
+
+    /** Writes the files of a new cluster, and starts nothing. */
+    public static LocalCluster create(Path path, LocalClusterOptions options) {
+        ClusterDirectory directory = new ClusterDirectory(path);
+        LocalCluster cluster = new LocalCluster(directory);
+        String caFile = directory.getPath().resolve(CertificateAuthority.CA_FILE).toString();
+        ClusterFile file = ClusterDirectory.createClusterFile(options.tls() ? caFile : null, options.profile().name().toLowerCase(Locale.ROOT));
+        for (String site : SITES) {
+            for (int i = 0; i < options.computeNodesPerSite(); i++) {
+                file = file.withNode(cluster.createNode(file, site, options.basePort()));
+            }
+        }
+        directory.createConfig(
+                file, options.shardCount(), options.replicaCount(), options.profile(), Path.of(ISOLATION_FILE));
+        for (ClusterFile.Node node : file.nodes()) {
+            cluster.writeNodeFiles(node, options.computeResources(), List.of(), options.tls());
+        }
+        cluster.heal();
+        file.write(directory.getClusterFilePath());
+        return cluster;
+    }
+
+    public static LocalCluster open(Path path) {
+        ClusterDirectory directory = new ClusterDirectory(path);
+        directory.readClusterFile();
+        if (!isLocal(directory)) {
+            throw new CommandException("the cluster in " + path + " runs on other machines; this command needs a"
+                    + " cluster that `wold cluster start` has created");
+        }
+        return new LocalCluster(directory);
+    }
+
+    public static boolean isLocal(ClusterDirectory directory) {
+        return Files.exists(directory.getPath().resolve(ISOLATION_FILE));
+    }
+
+    public ClusterFile getClusterFile() {
+        return directory.readClusterFile();
+    }
+
+    public Path getClusterFilePath() {
+        return directory.getClusterFilePath();
+    }
+
+    public Path getConfigFile(String name) {
+        return directory.getPath().resolve(name).resolve("node.toml");
+    }
+
+    public Path getLogFile(String name) {
+        return getConfigFile(name).resolveSibling("node.log");
+    }
+
+    /** Returns the file whose deletion, while the node is down, simulates a reboot. */
+    public Path getMarkerFile(String name) {
+        return NodeConfig.readFile(getConfigFile(name)).getMarkerFile();
+    }
+
+    public boolean isRunning(String name) {
+        return getProcess(getClusterFile().getNode(name)).isRunning();
+    }
+
+    /** Heals the network, starts every node that is not running, and waits as {@link #start} does. */
+    public void startNodes(boolean trustDisk) {
+        heal();
+        List<ClusterFile.Node> stoppedNodes = getClusterFile().nodes().stream()
+                .filter(node -> !getProcess(node).isRunning())
+                .toList();
+        try {
+            stoppedNodes.forEach(node -> launchNode(node.name(), trustDisk));
+            waitUntilServing();
+        } catch (RuntimeException exception) {
+            stoppedNodes.forEach(node -> killNode(node.name()));
+            throw exception;
+        }
+    }
+
+    /** Starts the node's process unless it is running, and returns at once. */
+    public void launchNode(String name, boolean trustDisk) {
+        getClusterFile().getNode(name);
+        directory.updateClusterFile(file -> file.withNodes(file.nodes().stream()
+                .map(node -> node.name().equals(name) && !getProcess(node).isRunning()
+                        ? node.withPid(NodeProcess.startProcess(getConfigFile(name), getLogFile(name), trustDisk)
+                                .pid())
+                        : node)
+                .toList()));
+    }
+
+    public void startNode(String name) {
+        startNode(name, false);
+    }
+
+    /** Starts the node unless it is running, and waits until it answers. Its replicas may still be catching up. */
+    public void startNode(String name, boolean trustDisk) {
+        launchNode(name, trustDisk);
+        ClusterFile file = getClusterFile();
+        ClusterFile.Node node = file.getNode(name);
+        try (AdminClient client = new AdminClient(file)) {
+            if (!Polling.waitUntil(SERVING_TIMEOUT, Duration.ofMillis(50), () -> {
+                checkRunning(node);
+                return ClusterStatus.fetchNode(client, node).report() != null;
+            })) {
+                throw new CommandException("node " + name + " does not answer; see " + getLogFile(name));
+            }
+        }
+    }
+
+    /** Waits until every node is ready and every shard serves at its preferred leader. */
+    public void waitUntilServing() {
+        ClusterFile file = getClusterFile();
+        try (AdminClient client = new AdminClient(file)) {
+            if (!Polling.waitUntil(SERVING_TIMEOUT, Duration.ofMillis(200), () -> {
+                file.nodes().forEach(this::checkRunning);
+                return ClusterStatus.fetchStatus(client).isSettled();
+            })) {
+                throw new CommandException("the cluster does not serve every shard after "
+                        + SERVING_TIMEOUT.toSeconds() + " s:\n"
+                        + ClusterStatus.fetchStatus(client).formatText());
+            }
+        }
+    }
+
+    /** Sends SIGKILL and waits for the exit. */
+    public void killNode(String name) {
+        endProcesses(List.of(getClusterFile().getNode(name)), "KILL");
+    }
+
+    /** Sends SIGTERM, on which the node drains, and waits for the exit. */
+    public void stopNode(String name) {
+        endProcesses(List.of(getClusterFile().getNode(name)), "TERM");
+    }
+
+    public void pauseNode(String name) {
+        getProcess(getClusterFile().getNode(name)).sendSignal("STOP");
+    }
+
+    public void resumeNode(String name) {
+        getProcess(getClusterFile().getNode(name)).sendSignal("CONT");
+    }
+
+    /** Silently drops the peer traffic between a site or node and the rest, in addition to earlier isolations. */
+    public synchronized void isolate(String siteOrNode) {
+        if (!SITES.contains(siteOrNode)) {
+            getClusterFile().getNode(siteOrNode);
+        }
+        writeIsolationFile(PrivateFiles.readText(directory.getPath().resolve(ISOLATION_FILE)) + siteOrNode + "\n");
+    }
+
+    public synchronized void heal() {
+        writeIsolationFile("");
+    }
+
+    public List<String> listIsolatedNames() {
+        return PrivateFiles.readText(directory.getPath().resolve(ISOLATION_FILE))
+                .lines()
+                .distinct()
+                .toList();
+    }
+
+    /** Starts a new node, waits until the cluster lists it and returns its name. Replicas move to it afterwards. */
+    public String addNode(String site) {
+        if (!SITES.contains(site)) {
+            throw new CommandException("unknown site \"" + site + "\"; expected one of " + SITES);
+        }
+        String[] addedName = new String[1];
+        directory.updateClusterFile(file -> {
+            ClusterFile.Node template = file.nodes().getFirst();
+            int basePort = ClusterDirectory.getClientAddress(template).port() - 2 * (template.id() - 1);
+            ClusterFile.Node node = createNode(file, site, basePort);
+            Resources resources =
+                    NodeConfig.readFile(getConfigFile(template.name())).resources();
+            writeNodeFiles(node, resources, ClusterDirectory.selectSeeds(file), file.caFile() != null);
+            addedName[0] = node.name();
+            return file.withNode(node);
+        });
+        startNode(addedName[0]);
+        new MembershipCommands(directory).waitUntilJoined(addedName[0], SERVING_TIMEOUT);
+        return addedName[0];
+    }
+
+    /** Waits until the node's replicas have moved, and stops it. Its files stay. */
+    public void removeNode(String name) {
+        ClusterFile.Node node = getClusterFile().getNode(name);
+        new MembershipCommands(directory).removeNode(name);
+        endProcesses(List.of(node), "TERM");
+    }
+
+    /** Ends every node at once. Nothing drains, because no node would remain to take over; no commit is lost. */
+    public void stop() {
+        endProcesses(getClusterFile().nodes(), "KILL");
+    }
+
+    /** Stops the cluster and deletes its markers, so a restart has to wait for all nodes. The directory stays. */
+    @Override
+    public void close() {
+        stop();
+        try {
+            for (ClusterFile.Node node : getClusterFile().nodes()) {
+                Files.deleteIfExists(getMarkerFile(node.name()));
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot delete a marker file", exception);
+        }
+    }
+
+    private ClusterFile.Node createNode(ClusterFile file, String site, int basePort) {
+        int id = file.computeNextNodeId();
+        String name = file.computeNextNodeName(site);
+        String endpoint = ClusterDirectory.formatEndpoint(file, HOST, basePort + 2 * (id - 1));
+        return new ClusterFile.Node(
+                id, name, site, endpoint, null, getConfigFile(name).resolveSibling("data").toString());
+    }
+
+    private void writeNodeFiles(ClusterFile.Node node, Resources resources, List<Member> seeds, boolean tls) {
+        Map<String, Object> settings = Map.of(
+                "cluster_file", "../" + ClusterDirectory.CONFIG_FILE,
+                "data_directory", "data",
+                "loops", resources.loopCount(),
+                "memory_mib", resources.memoryMib());
+        PrivateFiles.writeText(
+                getConfigFile(node.name()),
+                ConfigFiles.formatNode(ClusterDirectory.createMember(node), settings, seeds, tls));
+        if (tls) {
+            CertificateAuthority.issueCertificate(
+                    directory.getPath(), HOST, directory.getPath().resolve(node.name()));
+        }
+    }
+
+    private void writeIsolationFile(String text) {
+        PrivateFiles.writeText(directory.getPath().resolve(ISOLATION_FILE), text);
+        LockSupport.parkNanos(2 * IsolationWatcher.POLL_INTERVAL_NANOS);
+    }
+
+    private NodeProcess getProcess(ClusterFile.Node node) {
+        return new NodeProcess(node.pid() == null ? 0 : node.pid(), getConfigFile(node.name()));
+    }
+
+    private void checkRunning(ClusterFile.Node node) {
+        if (!getProcess(node).isRunning()) {
+            List<String> lines = PrivateFiles.readText(getLogFile(node.name())).lines().toList();
+            throw new CommandException("node " + node.name() + " is not running; the end of "
+                    + getLogFile(node.name()) + ":\n"
+                    + lines.stream().skip(Math.max(0, lines.size() - LOG_TAIL_LINES)).collect(Collectors.joining("\n")));
+        }
+    }
+
+    private void endProcesses(List<ClusterFile.Node> nodes, String signal) {
+        List<NodeProcess> processes = nodes.stream().map(this::getProcess).toList();
+        processes.forEach(process -> process.sendSignal(signal));
+        processes.forEach(process -> process.sendSignal("CONT"));
+        if (!Polling.waitUntil(
+                EXIT_TIMEOUT, Duration.ofMillis(5), () -> processes.stream().noneMatch(NodeProcess::isRunning))) {
+            throw new CommandException("processes still run " + EXIT_TIMEOUT.toSeconds() + " s after SIG" + signal
+                    + ": " + processes.stream().filter(NodeProcess::isRunning).toList());
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package wold.tools.cluster;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import wold.node.config.NodeConfig;
+
+/** The operating system process of a local node, which an earlier command may have started. */
+record NodeProcess(long pid, Path configFile) {
+    /** Starts the node in its own session, so that it outlives the command and its terminal. */
+    static NodeProcess startProcess(Path configFile, Path logFile, boolean trustDisk) {
+        List<String> command = new ArrayList<>();
+        command.add("setsid");
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(NodeConfig.readFile(configFile).resources().createJvmOptions());
+        command.addAll(System.getenv()
+                .getOrDefault("WOLD_JAVA_OPTIONS", "")
+                .replace(' ', '\n')
+                .lines()
+                .filter(option -> !option.isEmpty())
+                .toList());
+        command.addAll(List.of("wold.tools.Main", "server", "--config", configFile.toString()));
+        if (trustDisk) {
+            command.add("--trust-disk");
+        }
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .redirectInput(new File("/dev/null"))
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        try {
+            return new NodeProcess(builder.start().pid(), configFile);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot start the node of " + configFile, exception);
+        }
+    }
+
+    /** Returns false for a zombie, and for another program that has since been given the same pid. */
+    boolean isRunning() {
+        Path processDirectory = Path.of("/proc", Long.toString(pid));
+        try {
+            String arguments = new String(Files.readAllBytes(processDirectory.resolve("cmdline")), StandardCharsets.UTF_8);
+            if (!arguments.isEmpty()) {
+                return arguments.contains("\0--config\0" + configFile + "\0");
+            }
+            // The arguments are unreadable during exec, and while the last threads still hold ports and locks.
+            List<String> status = Files.readAllLines(processDirectory.resolve("status"));
+            return (status.contains("Name:\tjava") || status.contains("Name:\tsetsid"))
+                    && !(status.contains("State:\tZ (zombie)") && status.contains("Threads:\t1"));
+        } catch (IOException exception) {
+            return false;
+        }
+    }
+
+    /** Takes the name of a signal without its prefix. Does nothing if the node is not running. */
+    void sendSignal(String signal) {
+        if (!isRunning()) {
+            return;
+        }
+        try {
+            new ProcessBuilder("sh", "-c", "kill -s \"$0\" \"$1\"", signal, Long.toString(pid))
+                    .start()
+                    .onExit()
+                    .join();
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot send signal=" + signal + " to pid=" + pid, exception);
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package wold.tools.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+
+/** Files and directories that only their owner can read. */
+final class PrivateFiles {
+    private PrivateFiles() {}
+
+    /** Replaces {@code file} atomically, creating its directory if needed. */
+    static void writeText(Path file, String text) {
+        try {
+            Path directory = Files.createDirectories(
+                    file.toAbsolutePath().resolveSibling("").normalize(),
+                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            // A temporary file is created with mode 600.
+            Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
+            Files.writeString(temporaryFile, text, StandardOpenOption.SYNC);
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot write " + file, exception);
+        }
+    }
+
+    static String readText(Path file) {
+        try {
+            return Files.readString(file);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read " + file, exception);
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package wold.tools.command;
+
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import wold.tools.cluster.AdminClient;
+import wold.tools.cluster.ClusterDirectory;
+import wold.tools.cluster.ClusterStatus;
+import wold.tools.cluster.LocalCluster;
+import wold.tools.cluster.MembershipCommands;
+
+@Command(
+        name = "cluster",
+        description = "Run a three-site cluster on this machine; status and remove-node also serve a deployed one.",
+        subcommands = ClusterStartCommand.class)
+public final class ClusterCommand {
+    static final class DirectoryOption {
+        @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The cluster's directory.")
+        Path path = Path.of("");
+
+        LocalCluster openCluster() {
+            return LocalCluster.open(path);
+        }
+    }
+
+    @Command(name = "stop", description = "Stop every node. The data stays.")
+    void stopCluster(@Mixin DirectoryOption directory) {
+        directory.openCluster().stop();
+        System.out.println("Stopped.");
+    }
+
+    @Command(name = "status", description = "Show nodes, leaders and waiting shards. Exits with 1 unless all serve.")
+    int printStatus(@Mixin DirectoryOption directory) {
+        ClusterDirectory cluster = new ClusterDirectory(directory.path);
+        try (AdminClient client = new AdminClient(cluster.readClusterFile())) {
+            ClusterStatus status = ClusterStatus.fetchStatus(client);
+            System.out.println(status.formatText());
+            List<String> isolatedNames =
+                    LocalCluster.isLocal(cluster) ? directory.openCluster().listIsolatedNames() : List.of();
+            if (!isolatedNames.isEmpty()) {
+                System.out.println("Isolated: " + String.join(", ", isolatedNames));
+            }
+            return status.isServing() ? 0 : 1;
+        }
+    }
+
+    @Command(name = "start-node", description = "Start a stopped node.")
+    void startNode(
+            @Mixin DirectoryOption directory,
+            @Parameters(paramLabel = "NODE") String name,
+            @Option(names = "--trust-disk", description = ServerCommand.TRUST_DISK_DESCRIPTION) boolean trustDisk) {
+        directory.openCluster().startNode(name, trustDisk);
+        System.out.println("Node " + name + " is running.");
+    }
+
+    @Command(name = "stop-node", description = "Stop a node after it has handed off its leaders and requests.")
+    void stopNode(@Mixin DirectoryOption directory, @Parameters(paramLabel = "NODE") String name) {
+        directory.openCluster().stopNode(name);
+        System.out.println("Node " + name + " is stopped.");
+    }
+
+    @Command(name = "isolate", description = "Silently drop a site's or node's peer traffic. Clients still reach it.")
+    void isolateSiteOrNode(@Mixin DirectoryOption directory, @Parameters(paramLabel = "SITE_OR_NODE") String name) {
+        directory.openCluster().isolate(name);
+        System.out.println("Isolated " + name + ".");
+    }
+
+    @Command(name = "heal", description = "End every isolation.")
+    void healNetwork(@Mixin DirectoryOption directory) {
+        directory.openCluster().heal();
+        System.out.println("Healed.");
+    }
+
+    @Command(name = "add-node", description = "Start a new node. Replicas then move to it.")
+    void addNode(
+            @Mixin DirectoryOption directory,
+            @Option(names = "--site", required = true, paramLabel = "SITE", description = "a, b or c.") String site) {
+        System.out.println("Added node " + directory.openCluster().addNode(site) + ".");
+    }
+
+    @Command(name = "remove-node", description = "Move a node's replicas away, wait for that, and remove it for good.")
+    void removeNode(@Mixin DirectoryOption directory, @Parameters(paramLabel = "NODE") String name) {
+        ClusterDirectory cluster = new ClusterDirectory(directory.path);
+        if (LocalCluster.isLocal(cluster)) {
+            directory.openCluster().removeNode(name);
+        } else {
+            new MembershipCommands(cluster).removeNode(name);
+        }
+        System.out.println("Removed node " + name + ".");
+    }
+}

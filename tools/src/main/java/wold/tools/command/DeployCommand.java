@@ -1,0 +1,41 @@
+package wold.tools.command;
+
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import wold.tools.cluster.ClusterDirectory;
+import wold.tools.cluster.Deployment;
+
+@Command(
+        name = "deploy",
+        description = "Generate configuration, keys and certificates for real machines, or for further ones.",
+        sortOptions = false)
+public final class DeployCommand implements Runnable {
+    @Mixin
+    ClusterCommand.DirectoryOption directory = new ClusterCommand.DirectoryOption();
+
+    @Option(names = "--hosts", required = true, paramLabel = "FILE", description = "Lines of HOST SITE [NODE_COUNT].")
+    Path hostsFile = Path.of("");
+
+    @Option(names = "--base-port", paramLabel = "PORT", description = "On each host, each node takes two ports from here on. Default: ${DEFAULT-VALUE}.")
+    int basePort = 8000;
+
+    @Option(names = "--data-directory", paramLabel = "PATH", description = "Where each host keeps its nodes' data. Default: ${DEFAULT-VALUE}.")
+    String dataDirectory = "/var/lib/wold";
+
+    @Mixin
+    ShardOptions shards = new ShardOptions();
+
+    @Override
+    public void run() {
+        ClusterDirectory cluster = new ClusterDirectory(directory.path);
+        int addedCount = new Deployment(cluster, basePort, shards.shardCount, shards.replicaCount, dataDirectory)
+                .generateFiles(hostsFile)
+                .size();
+        System.out.printf(
+                "Generated %d nodes. Copy %s/HOST to each new host, and run `wold server --config NODE.toml` there for"
+                        + " each node.%nThe access key is in %s%n",
+                addedCount, cluster.getPath().resolve("hosts"), cluster.getClusterFilePath());
+    }
+}

@@ -1,0 +1,32 @@
+package wold.tools.command;
+
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import wold.node.config.NodeConfig;
+import wold.node.process.Server;
+
+@Command(name = "server", description = "Run one node until SIGTERM.")
+public final class ServerCommand implements Runnable {
+    static final String TRUST_DISK_DESCRIPTION = "After a reboot, vote at once instead of waiting for all other"
+            + " replicas. Loses committed data if the disk is an old copy.";
+
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's TOML file.")
+    Path configFile = Path.of("");
+
+    @Option(names = "--trust-disk", description = TRUST_DISK_DESCRIPTION)
+    boolean trustDisk;
+
+    @Option(names = "--print-jvm-options", description = "Check the file, print the node's JVM options and exit.")
+    boolean printJvmOptions;
+
+    @Override
+    public void run() {
+        NodeConfig config = NodeConfig.readFile(configFile);
+        if (printJvmOptions) {
+            System.out.println(String.join(" ", config.resources().createJvmOptions()));
+        } else {
+            Server.runNode(config, trustDisk);
+        }
+    }
+}
