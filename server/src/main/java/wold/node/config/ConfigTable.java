@@ -76,7 +76,8 @@ final class ConfigTable {
 
     /** A relative path starts at the directory of the file. */
     Path getPath(String key) {
-        return parseString(key, text -> file.toAbsolutePath().resolveSibling(text).normalize());
+        return parseString(
+                key, text -> file.toAbsolutePath().resolveSibling(text).normalize());
     }
 
     int getInt(String key, int min, int max) {

@@ -45,7 +45,9 @@ public record NodeConfig(
         Member self = MemberConfig.readMember(table);
         ClusterConfig cluster = ClusterConfig.readFile(table.getPath("cluster_file"));
         List<Seed> seeds = table.getTables("seeds", List.of("id", "peer_address")).stream()
-                .map(seed -> new Seed(seed.getInt("id", 1, Integer.MAX_VALUE), seed.parseString("peer_address", HostAndPort::parse).toString()))
+                .map(seed -> new Seed(
+                        seed.getInt("id", 1, Integer.MAX_VALUE),
+                        seed.parseString("peer_address", HostAndPort::parse).toString()))
                 .toList();
         NodeIdentity identity = table.construct(() -> new NodeIdentity(
                 self, cluster.founders(), seeds, cluster.shardCount(), cluster.replicaCount(), cluster.initialKey()));
@@ -71,7 +73,8 @@ public record NodeConfig(
     }
 
     public Path getMarkerFile() {
-        return markerDirectory.resolve("wold-" + cluster.clusterId() + "-" + identity.self().id() + ".marker");
+        return markerDirectory.resolve(
+                "wold-" + cluster.clusterId() + "-" + identity.self().id() + ".marker");
     }
 
     private static @Nullable TlsFiles readTlsFiles(ConfigTable table) {

@@ -59,13 +59,23 @@ final class Metrics {
     }
 
     private void addRequestMetrics(ProcessSnapshot snapshot) {
-        addCounters("requests", "Client requests by result", "result", Map.of(
-                "success", snapshot.sumGateways(GatewayStatistics::successTotal),
-                "client_error", snapshot.sumGateways(GatewayStatistics::clientErrorTotal),
-                "server_error", snapshot.sumGateways(GatewayStatistics::serverErrorTotal),
-                "throttled", snapshot.sumGateways(GatewayStatistics::throttledTotal)));
-        addGauge("requests_in_flight", "Admitted requests without a response", snapshot.sumGateways(GatewayStatistics::inFlightCount));
-        addGauge("client_connections", "Open client connections", snapshot.sumGateways(GatewayStatistics::connectionCount));
+        addCounters(
+                "requests",
+                "Client requests by result",
+                "result",
+                Map.of(
+                        "success", snapshot.sumGateways(GatewayStatistics::successTotal),
+                        "client_error", snapshot.sumGateways(GatewayStatistics::clientErrorTotal),
+                        "server_error", snapshot.sumGateways(GatewayStatistics::serverErrorTotal),
+                        "throttled", snapshot.sumGateways(GatewayStatistics::throttledTotal)));
+        addGauge(
+                "requests_in_flight",
+                "Admitted requests without a response",
+                snapshot.sumGateways(GatewayStatistics::inFlightCount));
+        addGauge(
+                "client_connections",
+                "Open client connections",
+                snapshot.sumGateways(GatewayStatistics::connectionCount));
         Histogram latencyMicros = snapshot.mergeLatencyMicros();
         var buckets = ClassicHistogramBuckets.builder();
         long countBelow = 0;
@@ -86,35 +96,78 @@ final class Metrics {
     }
 
     private void addTransactionMetrics(ProcessSnapshot snapshot) {
-        addCounters("transactions", "Attempts that this node coordinated, by outcome", "outcome", Map.of(
-                "committed", snapshot.sumTransactions(TransactionStatistics::committedCount),
-                "declined", snapshot.sumTransactions(TransactionStatistics::declinedCount),
-                "conflict", snapshot.sumTransactions(TransactionStatistics::conflictCount),
-                "void", snapshot.sumTransactions(TransactionStatistics::voidCount),
-                "refused", snapshot.sumTransactions(TransactionStatistics::refusedCount)));
-        addGauge("pending_marks", "Marked items on shards that this node leads", snapshot.sumTransactions(TransactionStatistics::markCount));
+        addCounters(
+                "transactions",
+                "Attempts that this node coordinated, by outcome",
+                "outcome",
+                Map.of(
+                        "committed", snapshot.sumTransactions(TransactionStatistics::committedCount),
+                        "declined", snapshot.sumTransactions(TransactionStatistics::declinedCount),
+                        "conflict", snapshot.sumTransactions(TransactionStatistics::conflictCount),
+                        "void", snapshot.sumTransactions(TransactionStatistics::voidCount),
+                        "refused", snapshot.sumTransactions(TransactionStatistics::refusedCount)));
+        addGauge(
+                "pending_marks",
+                "Marked items on shards that this node leads",
+                snapshot.sumTransactions(TransactionStatistics::markCount));
         addGauge("oldest_mark_seconds", "Age of the oldest mark", (double) snapshot.getOldestMarkMillis() / 1000);
-        addGauge("pending_votes", "Votes that replicas still hold", snapshot.sumTransactions(TransactionStatistics::voteCount));
-        addGauge("pending_attempts", "Attempts that have not ended", snapshot.sumTransactions(TransactionStatistics::attemptCount));
-        addGauge("ledger_entries", "Live tokens in this node's replicas", snapshot.sumTransactions(TransactionStatistics::ledgerEntryCount));
-        addGauge("ledger_bytes", "Memory of the token ledger", snapshot.sumTransactions(TransactionStatistics::ledgerBytes));
-        addCounter("expired_items", "Items deleted by time to live", snapshot.status().loops().stream().mapToLong(NodeStatus.Loop::expiredItemCount).sum());
+        addGauge(
+                "pending_votes",
+                "Votes that replicas still hold",
+                snapshot.sumTransactions(TransactionStatistics::voteCount));
+        addGauge(
+                "pending_attempts",
+                "Attempts that have not ended",
+                snapshot.sumTransactions(TransactionStatistics::attemptCount));
+        addGauge(
+                "ledger_entries",
+                "Live tokens in this node's replicas",
+                snapshot.sumTransactions(TransactionStatistics::ledgerEntryCount));
+        addGauge(
+                "ledger_bytes",
+                "Memory of the token ledger",
+                snapshot.sumTransactions(TransactionStatistics::ledgerBytes));
+        addCounter(
+                "expired_items",
+                "Items deleted by time to live",
+                snapshot.status().loops().stream()
+                        .mapToLong(NodeStatus.Loop::expiredItemCount)
+                        .sum());
     }
 
     private void addReplicationMetrics(ProcessSnapshot snapshot) {
         NodeStatus status = snapshot.status();
         addGauge("replicas", "Shard replicas on this node", status.replicas().size());
-        addGauge("leaders", "Shards that this node serves as leader", status.getServingLeaders().size());
-        addGauge("waiting_replicas", "Replicas that recover or have no leader", status.getWaitingReplicas().size());
-        addGauge("replication_lag_entries", "Most entries that a follower has not acknowledged", snapshot.getMaxLagEntries());
-        addGauge("replica_moves", "Replicas of the cluster that are moving", status.map().topology().getMoves().size());
-        addGauge("suspected_peers", "Replica peers that do not answer", status.peers().stream().filter(NodeStatus.Peer::isSuspected).count());
+        addGauge(
+                "leaders",
+                "Shards that this node serves as leader",
+                status.getServingLeaders().size());
+        addGauge(
+                "waiting_replicas",
+                "Replicas that recover or have no leader",
+                status.getWaitingReplicas().size());
+        addGauge(
+                "replication_lag_entries",
+                "Most entries that a follower has not acknowledged",
+                snapshot.getMaxLagEntries());
+        addGauge(
+                "replica_moves",
+                "Replicas of the cluster that are moving",
+                status.map().topology().getMoves().size());
+        addGauge(
+                "suspected_peers",
+                "Replica peers that do not answer",
+                status.peers().stream().filter(NodeStatus.Peer::isSuspected).count());
         addGauge("raft_log_bytes", "Memory of the replicated logs", snapshot.sumRaft(RaftStatistics::logBytes));
         addCounter("elections", "Elections that this node started", snapshot.sumRaft(RaftStatistics::electionCount));
         addCounter("retransmissions", "Repeated log transfers", snapshot.sumRaft(RaftStatistics::retransmissionCount));
-        addCounters("snapshots", "Shard snapshots", "direction", Map.of(
-                "sent", snapshot.sumRaft(RaftStatistics::sentSnapshotCount),
-                "installed", snapshot.sumRaft(RaftStatistics::installedSnapshotCount)));
+        addCounters(
+                "snapshots",
+                "Shard snapshots",
+                "direction",
+                Map.of(
+                        "sent", snapshot.sumRaft(RaftStatistics::sentSnapshotCount),
+                        "installed", snapshot.sumRaft(RaftStatistics::installedSnapshotCount)));
     }
 
     private void addStorageMetrics(ProcessSnapshot snapshot) {
@@ -123,30 +176,58 @@ final class Metrics {
         addCounter("wal_sync_seconds", "Time spent in those syncs", (double) storage.syncNanos() / NANOS_PER_SECOND);
         addCounter("wal_written_bytes", "Bytes written to the write-ahead log", storage.logBytesWritten());
         addCounter("checkpoints", "Completed checkpoints", storage.checkpointCount());
-        addCounters("item_reads", "Item reads by source", "source", Map.of("memory", storage.memoryReadCount(), "disk", storage.diskReadCount()));
+        addCounters(
+                "item_reads",
+                "Item reads by source",
+                "source",
+                Map.of("memory", storage.memoryReadCount(), "disk", storage.diskReadCount()));
         addGauge("write_buffer_bytes", "Rows that await a checkpoint", storage.writeBufferBytes());
         addGauge("disk_free_bytes", "Free space of the data directory", storage.freeDiskBytes());
-        addGauge("storage_refuses_writes", "1 if the disk is full or checkpoints lag", snapshot.getPressure() == LoopStorage.Pressure.NONE ? 0 : 1);
+        addGauge(
+                "storage_refuses_writes",
+                "1 if the disk is full or checkpoints lag",
+                snapshot.getPressure() == LoopStorage.Pressure.NONE ? 0 : 1);
     }
 
     private void addProcessMetrics(ProcessSnapshot snapshot) {
         TransportCounters transport = snapshot.transport();
         addGauge("ready", "1 if /ready answers 200", snapshot.findUnreadyReason() == null ? 1 : 0);
-        addGauge("loop_lag_seconds", "Recent mean lateness of the busiest loop", (double) snapshot.loopLagNanos() / NANOS_PER_SECOND);
+        addGauge(
+                "loop_lag_seconds",
+                "Recent mean lateness of the busiest loop",
+                (double) snapshot.loopLagNanos() / NANOS_PER_SECOND);
         addCounter("loop_iterations", "Iterations of all loops", snapshot.loopIterationCount());
         addGauge("peer_connections", "Open peer connections", snapshot.peerConnectionCount());
-        addCounter("peer_sent_frames", "Frames handed to peer connections", transport.sentFrames().sum());
-        addCounter("peer_sent_bytes", "Bytes of those frames", transport.sentBytes().sum());
-        addCounters("peer_dropped_frames", "Frames lost to a closed connection or a full queue", "direction", Map.of(
-                "outbound", snapshot.unsentFrameCount(), "inbound", transport.droppedFrames().sum()));
-        addCounter("peer_malformed_messages", "Peer messages that could not be decoded", transport.malformedMessages().sum());
+        addCounter(
+                "peer_sent_frames",
+                "Frames handed to peer connections",
+                transport.sentFrames().sum());
+        addCounter(
+                "peer_sent_bytes",
+                "Bytes of those frames",
+                transport.sentBytes().sum());
+        addCounters(
+                "peer_dropped_frames",
+                "Frames lost to a closed connection or a full queue",
+                "direction",
+                Map.of(
+                        "outbound",
+                        snapshot.unsentFrameCount(),
+                        "inbound",
+                        transport.droppedFrames().sum()));
+        addCounter(
+                "peer_malformed_messages",
+                "Peer messages that could not be decoded",
+                transport.malformedMessages().sum());
     }
 
     private void addGauge(String name, String help, Number value) {
         metrics.metricSnapshot(GaugeSnapshot.builder()
                 .name("wold_" + name)
                 .help(help)
-                .dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder().value(value.doubleValue()).build())
+                .dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder()
+                        .value(value.doubleValue())
+                        .build())
                 .build());
     }
 
@@ -159,12 +240,17 @@ final class Metrics {
     }
 
     private void addCounters(String name, String help, String label, Map<String, Long> valueByLabel) {
-        CounterSnapshot.Builder counter = CounterSnapshot.builder().name("wold_" + name).help(help);
-        valueByLabel.forEach((labelValue, value) -> counter.dataPoint(createCounterPoint(Labels.of(label, labelValue), value)));
+        CounterSnapshot.Builder counter =
+                CounterSnapshot.builder().name("wold_" + name).help(help);
+        valueByLabel.forEach(
+                (labelValue, value) -> counter.dataPoint(createCounterPoint(Labels.of(label, labelValue), value)));
         metrics.metricSnapshot(counter.build());
     }
 
     private static CounterSnapshot.CounterDataPointSnapshot createCounterPoint(Labels labels, Number value) {
-        return CounterSnapshot.CounterDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build();
+        return CounterSnapshot.CounterDataPointSnapshot.builder()
+                .labels(labels)
+                .value(value.doubleValue())
+                .build();
     }
 }

@@ -2,12 +2,11 @@ package wold.node.monitoring;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
-import wold.item.Items;
 import wold.item.KeyLayout;
-import wold.item.KeySchema;
 import wold.node.NodeStatus;
 import wold.raft.ReplicaStatus;
 import wold.runtime.LoopStorage;
@@ -74,9 +73,7 @@ public record NodeReport(
                 .flatMap(contended -> status.map().tables().values().stream()
                         .filter(table -> table.id() == KeyLayout.getTableId(contended.key()))
                         .map(table -> new ContendedKey(
-                                table.name(),
-                                Items.decode(new KeySchema(table).decodeKey(contended.key())).toString(),
-                                contended.conflictCount())))
+                                table.name(), HexFormat.of().formatHex(contended.key()), contended.conflictCount())))
                 .toList();
     }
 

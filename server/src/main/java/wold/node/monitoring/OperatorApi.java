@@ -58,7 +58,9 @@ public final class OperatorApi {
                         (_, callback) -> renderJson(NodeReport::createFrom, callback),
                         "DescribeCluster",
                         (_, callback) -> renderJson(
-                                current -> ClusterReport.createFrom(current.status().map().topology()), callback),
+                                current -> ClusterReport.createFrom(
+                                        current.status().map().topology()),
+                                callback),
                         "RemoveNode",
                         (body, callback) -> removeNode(loop.getMembership(), body, callback)));
     }
@@ -72,7 +74,8 @@ public final class OperatorApi {
         try {
             executor.execute(() -> callback.accept(render.apply(getSnapshot())));
         } catch (RejectedExecutionException exception) {
-            callback.accept(ApiError.THROTTLING.toResponse("More than " + MAX_QUEUED_REQUESTS + " status requests wait"));
+            callback.accept(
+                    ApiError.THROTTLING.toResponse("More than " + MAX_QUEUED_REQUESTS + " status requests wait"));
         }
     }
 
@@ -86,7 +89,9 @@ public final class OperatorApi {
 
     private static Response renderReadiness(ProcessSnapshot current) {
         String reason = current.findUnreadyReason();
-        return reason == null ? Response.createText(200, TEXT, "ready\n") : Response.createText(503, TEXT, reason + "\n");
+        return reason == null
+                ? Response.createText(200, TEXT, "ready\n")
+                : Response.createText(503, TEXT, reason + "\n");
     }
 
     private static void removeNode(Membership membership, byte[] body, Consumer<Response> callback) {
@@ -97,14 +102,18 @@ public final class OperatorApi {
             callback.accept(ApiError.VALIDATION.toResponse("Expected a JSON object with the string Name"));
             return;
         }
-        membership.removeNode(name, status -> callback.accept(switch (status) {
-            case OK -> Response.EMPTY_JSON;
-            case NOT_FOUND -> ApiError.RESOURCE_NOT_FOUND.toResponse("The cluster has no node with that name");
-            case PROTECTED ->
-                ApiError.VALIDATION.toResponse(
-                        "The node's site has no other active node to take its replicas; add one first");
-            case UNAVAILABLE, ALREADY_EXISTS, LIMIT_EXCEEDED ->
-                ApiError.SERVICE_UNAVAILABLE.toResponse("The metadata group answered " + status);
-        }));
+        membership.removeNode(
+                name,
+                status -> callback.accept(
+                        switch (status) {
+                            case OK -> Response.EMPTY_JSON;
+                            case NOT_FOUND ->
+                                ApiError.RESOURCE_NOT_FOUND.toResponse("The cluster has no node with that name");
+                            case PROTECTED ->
+                                ApiError.VALIDATION.toResponse(
+                                        "The node's site has no other active node to take its replicas; add one first");
+                            case UNAVAILABLE, ALREADY_EXISTS, LIMIT_EXCEEDED ->
+                                ApiError.UNAVAILABLE.toResponse("The metadata group answered " + status);
+                        }));
     }
 }

@@ -73,7 +73,10 @@ public record ProcessSnapshot(
     }
 
     long sumRaft(ToLongFunction<RaftStatistics> getValue) {
-        return status.loops().stream().map(NodeStatus.Loop::raft).mapToLong(getValue).sum();
+        return status.loops().stream()
+                .map(NodeStatus.Loop::raft)
+                .mapToLong(getValue)
+                .sum();
     }
 
     long sumGateways(ToLongFunction<GatewayStatistics> getValue) {

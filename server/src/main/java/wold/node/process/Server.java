@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -18,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToIntFunction;
+import org.agrona.IoUtil;
+import org.rocksdb.NativeLibraryLoader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.gateway.Gateway;
@@ -120,7 +123,10 @@ public final class Server {
             nextClientLoopIndex = (nextClientLoopIndex + 1) % loops.size();
         });
         Runtime.getRuntime().addShutdownHook(new Thread(() -> drainAndExit(clientListener), "shutdown"));
-        LOG.info("listening for clients on {} and for peers on {}", config.clientListenAddress(), config.peerListenAddress());
+        LOG.info(
+                "listening for clients on {} and for peers on {}",
+                config.clientListenAddress(),
+                config.peerListenAddress());
     }
 
     /** A stuck loop would keep its shards for good, because loop 0 goes on answering pings. */
@@ -160,7 +166,8 @@ public final class Server {
         long deadlineNanos = System.nanoTime() + DRAIN_STEP_TIMEOUT_NANOS;
         while (true) {
             int count = loops.stream()
-                    .mapToInt(loop -> loop.submitQuery(() -> getCount.applyAsInt(loop)).join())
+                    .mapToInt(loop ->
+                            loop.submitQuery(() -> getCount.applyAsInt(loop)).join())
                     .sum();
             if (count == 0) {
                 return;
@@ -184,8 +191,13 @@ public final class Server {
                 status.join(),
                 gateways,
                 draining,
-                loops.stream().mapToLong(loop -> loop.thread.getIterationCount()).sum(),
-                loops.stream().mapToLong(loop -> loop.thread.getLagNanos()).max().orElseThrow(),
+                loops.stream()
+                        .mapToLong(loop -> loop.thread.getIterationCount())
+                        .sum(),
+                loops.stream()
+                        .mapToLong(loop -> loop.thread.getLagNanos())
+                        .max()
+                        .orElseThrow(),
                 network.getConnectionCount(),
                 network.getDroppedFrameCount(),
                 node.getTransport().getCounters());
@@ -205,6 +217,7 @@ public final class Server {
             Files.createDirectories(
                     config.dataDirectory(),
                     PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            loadStorageLibrary();
             var storage = FileStorage.createEnvironment(
                     config.dataDirectory(), config.getMarkerFile(), settings.storage(), Server::haltProcess);
             return new Node(config.identity(), settings, new NodeEnvironment(contexts, network, storage));
@@ -214,10 +227,18 @@ public final class Server {
         }
     }
 
+    /** RocksDB deletes its extracted library only in an orderly JVM exit, which a node never makes. */
+    private static void loadStorageLibrary() throws IOException {
+        Path directory = Files.createTempDirectory("wold");
+        NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+        IoUtil.delete(directory.toFile(), false);
+    }
+
     /** Includes the fingerprint of the creation settings, so that nodes whose cluster files differ never talk. */
     private static String formatClusterId(NodeConfig config) {
         return config.cluster().clusterId() + "/"
-                + HexFormat.of().toHexDigits(config.identity().createFoundingMap().clusterId());
+                + HexFormat.of()
+                        .toHexDigits(config.identity().createFoundingMap().clusterId());
     }
 
     private static InjectedConditions createConditions(NodeConfig config) {

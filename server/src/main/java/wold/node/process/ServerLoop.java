@@ -19,7 +19,8 @@ final class ServerLoop implements LoopThread.Work {
     private final ChannelHandler clientInitializer;
     private final Phaser replayBarrier;
 
-    ServerLoop(LoopThread thread, NodeLoop components, Gateway gateway, @Nullable SslContext tls, Phaser replayBarrier) {
+    ServerLoop(
+            LoopThread thread, NodeLoop components, Gateway gateway, @Nullable SslContext tls, Phaser replayBarrier) {
         this.thread = thread;
         this.components = components;
         this.gateway = gateway;

@@ -33,7 +33,8 @@ record TlsContexts(SslContext api, TcpSettings.Tls peers) {
                     new TcpSettings.Tls(
                             buildPeerContext(SslContextBuilder.forClient().keyManager(certificate, key), files),
                             buildPeerContext(
-                                    SslContextBuilder.forServer(certificate, key).clientAuth(ClientAuth.REQUIRE),
+                                    SslContextBuilder.forServer(certificate, key)
+                                            .clientAuth(ClientAuth.REQUIRE),
                                     files)));
         } catch (SSLException | IllegalArgumentException exception) {
             throw new StartupException(

@@ -81,7 +81,8 @@ public final class AdminClient implements AutoCloseable {
             throws IOException {
         URI uri = URI.create(node.endpoint() + "/");
         // The client omits a default port from the Host header.
-        String host = uri.getPort() == ("https".equals(uri.getScheme()) ? 443 : 80) ? uri.getHost() : uri.getAuthority();
+        String host =
+                uri.getPort() == ("https".equals(uri.getScheme()) ? 443 : 80) ? uri.getHost() : uri.getAuthority();
         String target = SignatureHeaders.TARGET_PREFIX + operation;
         byte[] body = OperatorApi.MAPPER.writeValueAsBytes(request);
         RequestSigner.Signature signature = new RequestSigner(file.accessKeyId(), file.secretAccessKey(), file.region())
@@ -101,7 +102,8 @@ public final class AdminClient implements AutoCloseable {
                 return json;
             }
             String type = json.path("__type").asString("").replaceFirst(".*#", "");
-            String message = type + ": " + json.path("message").asString(json.path("Message").asString(""));
+            String message = type + ": "
+                    + json.path("message").asString(json.path("Message").asString(""));
             if (response.statusCode() >= 500 || type.equals("ThrottlingException")) {
                 throw new IOException(message);
             }
@@ -132,7 +134,8 @@ public final class AdminClient implements AutoCloseable {
         try (InputStream input = Files.newInputStream(caFile)) {
             KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
             authorities.load(null, null);
-            for (Certificate certificate : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+            for (Certificate certificate :
+                    CertificateFactory.getInstance("X.509").generateCertificates(input)) {
                 authorities.setCertificateEntry("ca-" + authorities.size(), certificate);
             }
             var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());

@@ -62,7 +62,8 @@ public final class ClusterDirectory {
     /** Writes {@code cluster.toml} and, for TLS, the authority. The nodes of {@code file} become the founders. */
     void createConfig(
             ClusterFile file, int shardCount, int replicaCount, NetworkProfile profile, @Nullable Path isolationFile) {
-        List<Member> founders = file.nodes().stream().map(ClusterDirectory::createMember).toList();
+        List<Member> founders =
+                file.nodes().stream().map(ClusterDirectory::createMember).toList();
         try {
             Topology.createFounding(founders, shardCount, replicaCount);
         } catch (IllegalArgumentException exception) {
@@ -76,7 +77,14 @@ public final class ClusterDirectory {
         PrivateFiles.writeText(
                 path.resolve(CONFIG_FILE),
                 ConfigFiles.formatCluster(new ClusterConfig(
-                        clusterId, REGION, shardCount, replicaCount, key, founders, profile.listDelays(), isolationFile)));
+                        clusterId,
+                        REGION,
+                        shardCount,
+                        replicaCount,
+                        key,
+                        founders,
+                        profile.listDelays(),
+                        isolationFile)));
         if (file.caFile() != null) {
             CertificateAuthority.createAuthority(path, clusterId);
         }
@@ -85,7 +93,8 @@ public final class ClusterDirectory {
     /** Changes {@code cluster.json} under a lock that excludes other threads and commands. */
     void updateClusterFile(UnaryOperator<ClusterFile> change) {
         synchronized (ClusterDirectory.class) {
-            try (var lock = FileChannel.open(path.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            try (var lock =
+                    FileChannel.open(path.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
                 lock.lock();
                 change.apply(ClusterFile.readVerbatim(getClusterFilePath())).write(getClusterFilePath());
             } catch (IOException exception) {

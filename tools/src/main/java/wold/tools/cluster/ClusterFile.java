@@ -35,7 +35,12 @@ public record ClusterFile(
     /** {@code pid} is that of the latest start, and null for a node that runs on another machine. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     public record Node(
-            int id, String name, String site, String endpoint, @Nullable Long pid, @Nullable String dataDirectory) {
+            int id,
+            String name,
+            String site,
+            String endpoint,
+            @Nullable Long pid,
+            @Nullable String dataDirectory) {
         public Node {
             checkPresent(name, "name");
             checkPresent(site, "site");
@@ -61,7 +66,13 @@ public record ClusterFile(
                 ? null
                 : file.toAbsolutePath().resolveSibling(stored.caFile).toString();
         return new ClusterFile(
-                stored.accessKeyId, stored.secretAccessKey, stored.region, caFile, stored.profile, stored.nodes, stored.removedNodes);
+                stored.accessKeyId,
+                stored.secretAccessKey,
+                stored.region,
+                caFile,
+                stored.profile,
+                stored.nodes,
+                stored.removedNodes);
     }
 
     static ClusterFile readVerbatim(Path file) {
@@ -121,7 +132,7 @@ public record ClusterFile(
                 secretAccessKey,
                 region,
                 caFile,
- profile,
+                profile,
                 nodes.stream().filter(node -> !node.name().equals(name)).toList(),
                 Stream.concat(removedNodes.stream(), Stream.of(name)).distinct().toList());
     }

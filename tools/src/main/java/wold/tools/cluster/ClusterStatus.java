@@ -40,11 +40,13 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
                 .toList();
         List<NodeView> newestFirst = nodes.stream()
                 .filter(view -> view.report() != null)
-                .sorted(Comparator.comparingLong(view -> -Objects.requireNonNull(view.report()).mapVersion()))
+                .sorted(Comparator.comparingLong(
+                        view -> -Objects.requireNonNull(view.report()).mapVersion()))
                 .toList();
         for (NodeView view : newestFirst) {
             try {
-                return new ClusterStatus(nodes, client.fetchReport(view.node(), "DescribeCluster", ClusterReport.class));
+                return new ClusterStatus(
+                        nodes, client.fetchReport(view.node(), "DescribeCluster", ClusterReport.class));
             } catch (IOException exception) {
                 // The node has just failed, and the next one has the same map or a slightly older one.
             }
@@ -73,7 +75,8 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
     public boolean isSettled() {
         return placement != null
                 && nodes.stream().allMatch(NodeView::isReady)
-                && countPreferredLeaders(placement) == placement.preferredLeaderIds().size();
+                && countPreferredLeaders(placement)
+                        == placement.preferredLeaderIds().size();
     }
 
     /** Returns the node's state in the cluster map, or null if the map does not list it. */
@@ -132,8 +135,8 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
                                 this::describeWait,
                                 TreeMap::new,
                                 Collectors.mapping(NodeReport.WaitingReplica::shard, Collectors.toList())));
-                shardsByReason.forEach((reason, shards) ->
-                        lines.add(view.node().name() + " " + reason + ": " + formatShards(shards)));
+                shardsByReason.forEach(
+                        (reason, shards) -> lines.add(view.node().name() + " " + reason + ": " + formatShards(shards)));
             }
         }
         return lines;
@@ -197,7 +200,8 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
     }
 
     private static String formatShards(List<Integer> shards) {
-        String listed = shards.stream().limit(MAX_LISTED_SHARDS).map(String::valueOf).collect(Collectors.joining(", "));
+        String listed =
+                shards.stream().limit(MAX_LISTED_SHARDS).map(String::valueOf).collect(Collectors.joining(", "));
         int omittedCount = shards.size() - MAX_LISTED_SHARDS;
         return "shards " + listed + (omittedCount > 0 ? " and " + omittedCount + " more" : "");
     }

@@ -29,9 +29,15 @@ final class ConfigFiles {
                 "injected_delays",
                 config.injectedDelays().stream()
                         .map(delay -> "from_site = %s, to_site = %s, round_trip_millis = %s"
-                                .formatted(quote(delay.firstSite()), quote(delay.secondSite()), delay.roundTripMillis()))
+                                .formatted(
+                                        quote(delay.firstSite()), quote(delay.secondSite()), delay.roundTripMillis()))
                         .toList());
-        appendTables(text, "founders", config.founders().stream().map(member -> formatMember(member, ", ")).toList());
+        appendTables(
+                text,
+                "founders",
+                config.founders().stream()
+                        .map(member -> formatMember(member, ", "))
+                        .toList());
         return text.toString();
     }
 
@@ -39,7 +45,12 @@ final class ConfigFiles {
     static String formatNode(Member self, Map<String, ?> settings, List<Member> seeds, boolean tls) {
         StringBuilder text = new StringBuilder(formatMember(self, "\n")).append('\n');
         new TreeMap<>(settings).forEach((key, value) -> appendEntry(text, key, value));
-        appendTables(text, "seeds", seeds.stream().map(seed -> "id = " + seed.id() + ", peer_address = " + quote(seed.peerAddress())).toList());
+        appendTables(
+                text,
+                "seeds",
+                seeds.stream()
+                        .map(seed -> "id = " + seed.id() + ", peer_address = " + quote(seed.peerAddress()))
+                        .toList());
         if (tls) {
             text.append("\n[tls]\n");
             appendEntry(text, "certificate_file", CertificateAuthority.CERTIFICATE_FILE);

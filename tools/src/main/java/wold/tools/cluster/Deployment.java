@@ -16,7 +16,8 @@ import wold.transport.netty.HostAndPort;
  *
  * @param dataDirectory on each host, the parent of the nodes' data directories
  */
-public record Deployment(ClusterDirectory directory, int basePort, int shardCount, int replicaCount, String dataDirectory) {
+public record Deployment(
+        ClusterDirectory directory, int basePort, int shardCount, int replicaCount, String dataDirectory) {
     private static final int MAX_NODES_PER_HOST = 64;
 
     private record Host(String name, String site, int nodeCount) {}
@@ -46,14 +47,16 @@ public record Deployment(ClusterDirectory directory, int basePort, int shardCoun
                         after.computeNextNodeId(), name, host.site(), endpoint, null, dataDirectory + "/" + name));
             }
         }
-        List<ClusterFile.Node> added = after.nodes().subList(before.nodes().size(), after.nodes().size());
+        List<ClusterFile.Node> added =
+                after.nodes().subList(before.nodes().size(), after.nodes().size());
         added.forEach(ClusterDirectory::createMember);
         if (!directory.exists()) {
             directory.createConfig(after, shardCount, replicaCount, NetworkProfile.NONE, null);
         }
         int nodeIndex = 0;
         for (Host host : newHosts) {
-            writeHostFiles(host, added.subList(nodeIndex, nodeIndex + host.nodeCount()), ClusterDirectory.selectSeeds(before));
+            writeHostFiles(
+                    host, added.subList(nodeIndex, nodeIndex + host.nodeCount()), ClusterDirectory.selectSeeds(before));
             nodeIndex += host.nodeCount();
         }
         after.write(directory.getClusterFilePath());
@@ -68,9 +71,12 @@ public record Deployment(ClusterDirectory directory, int basePort, int shardCoun
                 PrivateFiles.readText(directory.getPath().resolve(ClusterDirectory.CONFIG_FILE)));
         for (ClusterFile.Node node : nodes) {
             Map<String, Object> settings = Map.of(
-                    "cluster_file", ClusterDirectory.CONFIG_FILE,
-                    "data_directory", dataDirectory + "/" + node.name(),
-                    "nodes_per_machine", host.nodeCount());
+                    "cluster_file",
+                    ClusterDirectory.CONFIG_FILE,
+                    "data_directory",
+                    dataDirectory + "/" + node.name(),
+                    "nodes_per_machine",
+                    host.nodeCount());
             PrivateFiles.writeText(
                     hostDirectory.resolve(node.name() + ".toml"),
                     ConfigFiles.formatNode(ClusterDirectory.createMember(node), settings, seeds, true));
@@ -82,7 +88,8 @@ public record Deployment(ClusterDirectory directory, int basePort, int shardCoun
     }
 
     private static List<Host> readHosts(Path file) {
-        List<String> lines = PrivateFiles.readText(file).replaceFirst("^\uFEFF", "").lines().toList();
+        List<String> lines =
+                PrivateFiles.readText(file).replaceFirst("^\uFEFF", "").lines().toList();
         List<Host> hosts = new ArrayList<>();
         Set<String> names = new HashSet<>();
         for (int i = 0; i < lines.size(); i++) {
@@ -91,7 +98,8 @@ public record Deployment(ClusterDirectory directory, int basePort, int shardCoun
                 if (!line.isEmpty()) {
                     hosts.add(parseHost(line));
                     if (!names.add(hosts.getLast().name())) {
-                        throw new IllegalArgumentException("host " + hosts.getLast().name() + " is listed twice");
+                        throw new IllegalArgumentException(
+                                "host " + hosts.getLast().name() + " is listed twice");
                     }
                 }
             } catch (IllegalArgumentException exception) {
@@ -111,7 +119,8 @@ public record Deployment(ClusterDirectory directory, int basePort, int shardCoun
             throw new IllegalArgumentException("node count is " + nodeCount + ", expected 1 to " + MAX_NODES_PER_HOST);
         }
         try {
-            return new Host(HostAndPort.parse(new HostAndPort(fields[0], 1).toString()).host(), fields[1], nodeCount);
+            return new Host(
+                    HostAndPort.parse(new HostAndPort(fields[0], 1).toString()).host(), fields[1], nodeCount);
         } catch (IllegalArgumentException exception) {
             throw new IllegalArgumentException("\"" + fields[0] + "\" is not a host name or IP address", exception);
         }

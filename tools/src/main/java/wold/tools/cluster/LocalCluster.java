@@ -47,8 +47,10 @@ public final class LocalCluster implements AutoCloseable {
     public static LocalCluster create(Path path, LocalClusterOptions options) {
         ClusterDirectory directory = new ClusterDirectory(path);
         LocalCluster cluster = new LocalCluster(directory);
-        String caFile = directory.getPath().resolve(CertificateAuthority.CA_FILE).toString();
-        ClusterFile file = ClusterDirectory.createClusterFile(options.tls() ? caFile : null, options.profile().name().toLowerCase(Locale.ROOT));
+        String caFile =
+                directory.getPath().resolve(CertificateAuthority.CA_FILE).toString();
+        ClusterFile file = ClusterDirectory.createClusterFile(
+                options.tls() ? caFile : null, options.profile().name().toLowerCase(Locale.ROOT));
         for (String site : SITES) {
             for (int i = 0; i < options.computeNodesPerSite(); i++) {
                 file = file.withNode(cluster.createNode(file, site, options.basePort()));
@@ -251,15 +253,24 @@ public final class LocalCluster implements AutoCloseable {
         String name = file.computeNextNodeName(site);
         String endpoint = ClusterDirectory.formatEndpoint(file, HOST, basePort + 2 * (id - 1));
         return new ClusterFile.Node(
-                id, name, site, endpoint, null, getConfigFile(name).resolveSibling("data").toString());
+                id,
+                name,
+                site,
+                endpoint,
+                null,
+                getConfigFile(name).resolveSibling("data").toString());
     }
 
     private void writeNodeFiles(ClusterFile.Node node, Resources resources, List<Member> seeds, boolean tls) {
         Map<String, Object> settings = Map.of(
-                "cluster_file", "../" + ClusterDirectory.CONFIG_FILE,
-                "data_directory", "data",
-                "loops", resources.loopCount(),
-                "memory_mib", resources.memoryMib());
+                "cluster_file",
+                "../" + ClusterDirectory.CONFIG_FILE,
+                "data_directory",
+                "data",
+                "loops",
+                resources.loopCount(),
+                "memory_mib",
+                resources.memoryMib());
         PrivateFiles.writeText(
                 getConfigFile(node.name()),
                 ConfigFiles.formatNode(ClusterDirectory.createMember(node), settings, seeds, tls));
@@ -280,10 +291,13 @@ public final class LocalCluster implements AutoCloseable {
 
     private void checkRunning(ClusterFile.Node node) {
         if (!getProcess(node).isRunning()) {
-            List<String> lines = PrivateFiles.readText(getLogFile(node.name())).lines().toList();
+            List<String> lines =
+                    PrivateFiles.readText(getLogFile(node.name())).lines().toList();
             throw new CommandException("node " + node.name() + " is not running; the end of "
                     + getLogFile(node.name()) + ":\n"
-                    + lines.stream().skip(Math.max(0, lines.size() - LOG_TAIL_LINES)).collect(Collectors.joining("\n")));
+                    + lines.stream()
+                            .skip(Math.max(0, lines.size() - LOG_TAIL_LINES))
+                            .collect(Collectors.joining("\n")));
         }
     }
 

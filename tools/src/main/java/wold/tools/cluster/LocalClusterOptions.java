@@ -8,47 +8,70 @@ import wold.node.config.Resources;
  *
  * @param nodesPerSite {@link #AUTOMATIC} or positive, like {@code loopCount} and {@code memoryMib}, which are per node
  */
-public record LocalClusterOptions(int nodesPerSite, NetworkProfile profile, int basePort, int loopCount, int memoryMib, int shardCount, int replicaCount, boolean tls) {
+public record LocalClusterOptions(
+        int nodesPerSite,
+        NetworkProfile profile,
+        int basePort,
+        int loopCount,
+        int memoryMib,
+        int shardCount,
+        int replicaCount,
+        boolean tls) {
     /** Derives the value from the cores and the memory that this process may use. */
     public static final int AUTOMATIC = 0;
 
-    public static final LocalClusterOptions DEFAULT = new LocalClusterOptions(AUTOMATIC, NetworkProfile.STANDARD, 8000, AUTOMATIC, AUTOMATIC,
-            NodeIdentity.DEFAULT_SHARD_COUNT, NodeIdentity.DEFAULT_REPLICA_COUNT, false);
+    public static final LocalClusterOptions DEFAULT = new LocalClusterOptions(
+            AUTOMATIC,
+            NetworkProfile.STANDARD,
+            8000,
+            AUTOMATIC,
+            AUTOMATIC,
+            NodeIdentity.DEFAULT_SHARD_COUNT,
+            NodeIdentity.DEFAULT_REPLICA_COUNT,
+            false);
 
     private static final int MIN_CORES_FOR_TWO_NODES = 8;
     private static final int MAX_AUTOMATIC_LOOP_COUNT = 4;
     private static final int MAX_AUTOMATIC_SITE_MEMORY_MIB = 16 << 10;
 
     public LocalClusterOptions withNodesPerSite(int newNodesPerSite) {
-        return new LocalClusterOptions(newNodesPerSite, profile, basePort, loopCount, memoryMib, shardCount, replicaCount, tls);
+        return new LocalClusterOptions(
+                newNodesPerSite, profile, basePort, loopCount, memoryMib, shardCount, replicaCount, tls);
     }
 
     public LocalClusterOptions withProfile(NetworkProfile newProfile) {
-        return new LocalClusterOptions(nodesPerSite, newProfile, basePort, loopCount, memoryMib, shardCount, replicaCount, tls);
+        return new LocalClusterOptions(
+                nodesPerSite, newProfile, basePort, loopCount, memoryMib, shardCount, replicaCount, tls);
     }
 
     public LocalClusterOptions withBasePort(int newBasePort) {
-        return new LocalClusterOptions(nodesPerSite, profile, newBasePort, loopCount, memoryMib, shardCount, replicaCount, tls);
+        return new LocalClusterOptions(
+                nodesPerSite, profile, newBasePort, loopCount, memoryMib, shardCount, replicaCount, tls);
     }
 
     public LocalClusterOptions withLoopCount(int newLoopCount) {
-        return new LocalClusterOptions(nodesPerSite, profile, basePort, newLoopCount, memoryMib, shardCount, replicaCount, tls);
+        return new LocalClusterOptions(
+                nodesPerSite, profile, basePort, newLoopCount, memoryMib, shardCount, replicaCount, tls);
     }
 
     public LocalClusterOptions withMemoryMib(int newMemoryMib) {
-        return new LocalClusterOptions(nodesPerSite, profile, basePort, loopCount, newMemoryMib, shardCount, replicaCount, tls);
+        return new LocalClusterOptions(
+                nodesPerSite, profile, basePort, loopCount, newMemoryMib, shardCount, replicaCount, tls);
     }
 
     public LocalClusterOptions withShardCount(int newShardCount) {
-        return new LocalClusterOptions(nodesPerSite, profile, basePort, loopCount, memoryMib, newShardCount, replicaCount, tls);
+        return new LocalClusterOptions(
+                nodesPerSite, profile, basePort, loopCount, memoryMib, newShardCount, replicaCount, tls);
     }
 
     public LocalClusterOptions withReplicaCount(int newReplicaCount) {
-        return new LocalClusterOptions(nodesPerSite, profile, basePort, loopCount, memoryMib, shardCount, newReplicaCount, tls);
+        return new LocalClusterOptions(
+                nodesPerSite, profile, basePort, loopCount, memoryMib, shardCount, newReplicaCount, tls);
     }
 
     public LocalClusterOptions withTls(boolean newTls) {
-        return new LocalClusterOptions(nodesPerSite, profile, basePort, loopCount, memoryMib, shardCount, replicaCount, newTls);
+        return new LocalClusterOptions(
+                nodesPerSite, profile, basePort, loopCount, memoryMib, shardCount, replicaCount, newTls);
     }
 
     int computeNodesPerSite() {
@@ -64,7 +87,12 @@ public record LocalClusterOptions(int nodesPerSite, NetworkProfile profile, int 
         int siteCoreCount = Runtime.getRuntime().availableProcessors() / 2;
         long siteMemoryMib = Math.min(Resources.getMachineMemoryMib() / 6, MAX_AUTOMATIC_SITE_MEMORY_MIB);
         return new Resources(
-                loopCount != AUTOMATIC ? loopCount : Math.clamp(siteCoreCount / siteNodeCount, 1, MAX_AUTOMATIC_LOOP_COUNT),
-                memoryMib != AUTOMATIC ? memoryMib : Math.clamp(siteMemoryMib / siteNodeCount, Resources.MIN_MEMORY_MIB, Resources.MAX_MEMORY_MIB));
+                loopCount != AUTOMATIC
+                        ? loopCount
+                        : Math.clamp(siteCoreCount / siteNodeCount, 1, MAX_AUTOMATIC_LOOP_COUNT),
+                memoryMib != AUTOMATIC
+                        ? memoryMib
+                        : Math.clamp(
+                                siteMemoryMib / siteNodeCount, Resources.MIN_MEMORY_MIB, Resources.MAX_MEMORY_MIB));
     }
 }

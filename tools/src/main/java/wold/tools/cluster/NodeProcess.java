@@ -44,7 +44,8 @@ record NodeProcess(long pid, Path configFile) {
     boolean isRunning() {
         Path processDirectory = Path.of("/proc", Long.toString(pid));
         try {
-            String arguments = new String(Files.readAllBytes(processDirectory.resolve("cmdline")), StandardCharsets.UTF_8);
+            String arguments =
+                    new String(Files.readAllBytes(processDirectory.resolve("cmdline")), StandardCharsets.UTF_8);
             if (!arguments.isEmpty()) {
                 return arguments.contains("\0--config\0" + configFile + "\0");
             }

@@ -33,7 +33,10 @@ final class ClusterStartCommand implements Runnable {
             description = "Round trips between sites: 40, 60 and 80 ms (default), twice those, or none.")
     NetworkProfile profile = LocalClusterOptions.DEFAULT.profile();
 
-    @Option(names = "--base-port", paramLabel = "PORT", description = "Each node takes two ports from here on. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description = "Each node takes two ports from here on. Default: ${DEFAULT-VALUE}.")
     int basePort = LocalClusterOptions.DEFAULT.basePort();
 
     @Option(names = "--loops", paramLabel = "N", description = "Event loops per node. Default: from the cores.")

@@ -1,7 +1,6 @@
 package wold.tools.command;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -19,7 +18,10 @@ public final class DemoCommand implements Callable<Integer> {
     private static final int RATE_PER_CORE = 250;
     private static final int MAX_RATE = 2000;
 
-    @Option(names = "--base-port", paramLabel = "PORT", description = "The first of six ports. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description = "The first of six ports. Default: ${DEFAULT-VALUE}.")
     int basePort = 7900;
 
     @Override
@@ -27,7 +29,10 @@ public final class DemoCommand implements Callable<Integer> {
         Path directory = Files.createTempDirectory("wold-demo");
         LocalCluster cluster = LocalCluster.create(
                 directory,
-                LocalClusterOptions.DEFAULT.withBasePort(basePort).withNodesPerSite(1).withMemoryMib(NODE_MEMORY_MIB));
+                LocalClusterOptions.DEFAULT
+                        .withBasePort(basePort)
+                        .withNodesPerSite(1)
+                        .withMemoryMib(NODE_MEMORY_MIB));
         // A hook also covers Ctrl-C, which does not reach the nodes.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             cluster.close();

@@ -18,10 +18,16 @@ public final class DeployCommand implements Runnable {
     @Option(names = "--hosts", required = true, paramLabel = "FILE", description = "Lines of HOST SITE [NODE_COUNT].")
     Path hostsFile = Path.of("");
 
-    @Option(names = "--base-port", paramLabel = "PORT", description = "On each host, each node takes two ports from here on. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description = "On each host, each node takes two ports from here on. Default: ${DEFAULT-VALUE}.")
     int basePort = 8000;
 
-    @Option(names = "--data-directory", paramLabel = "PATH", description = "Where each host keeps its nodes' data. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--data-directory",
+            paramLabel = "PATH",
+            description = "Where each host keeps its nodes' data. Default: ${DEFAULT-VALUE}.")
     String dataDirectory = "/var/lib/wold";
 
     @Mixin
