@@ -127,6 +127,7 @@ final class EngineLayout {
                 }
             }
         }
+        engine.sync();
         return liveGenerations;
     }
 

@@ -1,0 +1,381 @@
+package wold.storage;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import wold.runtime.DecodingException;
+import wold.runtime.KeyRange;
+import wold.runtime.KeyValueEngine;
+import wold.runtime.LoopStorage.Pressure;
+import wold.runtime.Row;
+import wold.runtime.ShardStore;
+import wold.runtime.StorageException;
+import wold.storage.file.FileDisk;
+
+class DiskFaultTest {
+    private static final byte[] KEY = {0, 0, 0, 2, 7};
+    private static final String LARGE_RECORD = "x".repeat(900);
+
+    @TempDir
+    Path root;
+
+    private int startCount;
+    private long diskIdentity;
+
+    @Test
+    void keepsIdentityAndRecordsAfterProcessCrash() {
+        runNode(node -> node.commitRecords("first", LARGE_RECORD, LARGE_RECORD, "last"));
+        assertIdentityKept("first", LARGE_RECORD, LARGE_RECORD, "last");
+    }
+
+    @Test
+    void replacesIdentityButKeepsDataWithoutMarker() throws IOException {
+        runNode(node -> node.commitRecords("first"));
+        Files.delete(root.resolve("marker"));
+        assertIdentityReplaced("first");
+        assertIdentityKept("first");
+    }
+
+    @Test
+    void trustsDiskOnlyIfNoMarkerProvesItOld() throws IOException {
+        runNode(node -> node.commitRecords("first"));
+        saveCopy("data");
+        runNode(node -> node.commitRecords("second"));
+        StorageSettings settings = TestNode.SETTINGS.withTrustDisk(true);
+        Files.delete(root.resolve("marker"));
+        try (TestNode node = new TestNode(root, settings, "cluster", 1, 100)) {
+            assertThat(node.getDiskIdentity()).isEqualTo(diskIdentity);
+        }
+        restoreCopy("data");
+        try (TestNode node = new TestNode(root, settings, "cluster", 1, 101)) {
+            assertThat(node.getDiskIdentity()).isNotEqualTo(diskIdentity);
+        }
+    }
+
+    @Test
+    void replacesIdentityOfOldCopy() throws IOException {
+        runNode(node -> node.commitRecords("first"));
+        saveCopy("data");
+        runNode(node -> node.commitRecords("second"));
+        restoreCopy("data");
+        assertIdentityReplaced("first");
+    }
+
+    @Test
+    void replacesIdentityOfEmptiedDisk() throws IOException {
+        runNode(node -> node.commitRecords("first"));
+        Files.move(root.resolve("data"), root.resolve("removed"));
+        assertIdentityReplaced();
+    }
+
+    @Test
+    void dropsTornFrameThatWasNeverAcknowledged() throws IOException {
+        runNode(node -> {
+            node.commitRecords("first");
+            node.crashPoint = "storage.frameWritten";
+            assertThatThrownBy(() -> node.commitRecords("torn-frame")).isInstanceOf(TestNode.Crash.class);
+        });
+        flipBit("torn-frame", 0);
+        assertIdentityKept("first");
+        runNode(node -> node.commitRecords("second"));
+        assertIdentityKept("first", "second");
+    }
+
+    @Test
+    void replacesIdentityIfLastAcknowledgedFrameIsDamaged() throws IOException {
+        runNode(node -> node.commitRecords("first", "damaged-frame"));
+        flipBit("damaged-frame", 0);
+        assertIdentityReplaced("first");
+    }
+
+    /** The offset selects the body or the header, and the padding whether the frame starts the last segment. */
+    @ParameterizedTest
+    @CsvSource({"0,0", "-20,0", "0,1000", "-20,1000"})
+    void quarantinesLogThatIsDamagedBeforeItsEnd(int offset, int paddingBytes) throws IOException {
+        runNode(node -> {
+            node.runSteps(100);
+            node.commitRecords("first", "middle" + "x".repeat(paddingBytes), "last");
+        });
+        flipBit("middle", offset);
+        Files.delete(root.resolve("marker"));
+        assertQuarantined();
+    }
+
+    @Test
+    void quarantinesLogWithMissingSegment() throws IOException {
+        runNode(node -> {
+            for (int i = 0; i < 8; i++) {
+                node.runSteps(100);
+                node.commitRecords(LARGE_RECORD);
+            }
+        });
+        Files.delete(root.resolve("data/state/log-000001"));
+        assertQuarantined();
+    }
+
+    @Test
+    void quarantinesMissingStore() throws IOException {
+        runNode(node -> node.commitRecords("first"));
+        Files.move(root.resolve("data/state/store"), root.resolve("removed"));
+        assertQuarantined();
+    }
+
+    @Test
+    void quarantinesStoreOlderThanRecycledLog() throws IOException {
+        runNode(node -> node.commitRecords("first"));
+        saveCopy("data/state/store");
+        runNode(node -> {
+            for (int i = 0; i < 30; i++) {
+                node.commitRecords(LARGE_RECORD, LARGE_RECORD);
+                node.completeCheckpoint();
+            }
+            assertThat(node.disk.listFiles()).as("segments are recycled").hasSizeLessThan(7);
+        });
+        restoreCopy("data/state/store");
+        assertQuarantined();
+    }
+
+    @Test
+    void quarantinesStoreThatLacksInstall() throws IOException {
+        runNode(node -> node.commitRecords("first"));
+        saveCopy("data/state/store");
+        runNode(node -> installSnapshot(node, 0, 1));
+        restoreCopy("data/state/store");
+        assertQuarantined();
+    }
+
+    @Test
+    void stopsOnDamagedRowAndQuarantinesAtNextStart() throws IOException {
+        runNode(node -> {
+            node.getStore(0).put(KEY, "x".repeat(100_000).getBytes(ISO_8859_1));
+            node.getStore(1).put(KEY, "stored-value".getBytes(ISO_8859_1));
+            node.completeCheckpoint();
+        });
+        flipBit("stored-value", 0);
+        runNode(node -> {
+            assertThat(node.getStore(1).get(KEY)).isSameAs(ShardStore.NOT_CACHED);
+            assertThatThrownBy(() -> node.readRows(1))
+                    .isInstanceOf(StorageException.class)
+                    .hasMessageContaining("checksum");
+        });
+        assertQuarantined();
+    }
+
+    @Test
+    void stopsOnFailedSyncAndReplacesIdentity() {
+        runNode(node -> {
+            node.runSteps(100);
+            node.disk.isSyncFailing = true;
+            assertThatThrownBy(() -> node.commitRecords("first")).hasMessageContaining("cannot sync log frame");
+            node.runSteps(100);
+            assertThat(node.isSynced()).isFalse();
+        });
+        assertIdentityReplaced("first");
+    }
+
+    @Test
+    void refusesWritesWhileReserveIsInUse() {
+        runNode(node -> {
+            node.disk.freeBytes = TestNode.SETTINGS.reserveBytes() - 1;
+            node.runUntil(() -> node.getLoop(0).getPressure() == Pressure.DISK_FULL);
+            node.commitRecords("accepted");
+            node.disk.freeBytes = Long.MAX_VALUE;
+            node.runUntil(() -> node.getLoop(0).getPressure() == Pressure.NONE);
+        });
+        assertIdentityKept("accepted");
+    }
+
+    @Test
+    void resumesLogWhenSpaceReturns() {
+        runNode(node -> {
+            node.disk.areFilesFull = true;
+            node.writeRecord(0, LARGE_RECORD.getBytes(ISO_8859_1));
+            node.runSteps(500);
+            assertThat(node.isSynced()).isFalse();
+            assertThat(node.getLoop(0).getPressure()).isEqualTo(Pressure.DISK_FULL);
+            node.disk.areFilesFull = false;
+            node.runUntil(() -> node.getLoop(0).getPressure() == Pressure.NONE);
+            node.commitRecords("second");
+        });
+        assertIdentityKept(LARGE_RECORD, "second");
+    }
+
+    @Test
+    void boundsMemoryAndResumesCheckpointWhenSpaceReturns() {
+        runNode(node -> {
+            node.disk.isEngineFull = true;
+            node.getStore(0).put(KEY, new byte[(int) TestNode.SETTINGS.getWriteBufferBytes()]);
+            node.runUntil(() -> node.getLoop(0).getPressure() == Pressure.DISK_FULL);
+            node.writeRecord(0, new byte[1]);
+            node.runSteps(500);
+            assertThat(node.isSynced()).as("the log is paused").isFalse();
+            node.disk.isEngineFull = false;
+            node.runUntil(() -> node.isSynced() && node.getLoop(0).getPressure() == Pressure.NONE);
+        });
+        runNode(node -> assertThat(node.readRows(0)).hasSize(1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"storage.chunkWritten,1", "storage.installWritten,1", "storage.installSynced,2"})
+    void installsAtomicallyAcrossCrash(String crashPoint, byte expectedValue) {
+        runNode(node -> {
+            node.getStore(1).put(KEY, new byte[] {1});
+            node.completeCheckpoint();
+            node.getStore(0).put(KEY, new byte[] {2});
+            node.crashPoint = crashPoint;
+            assertThatThrownBy(() -> installSnapshot(node, 0, 1)).isInstanceOf(TestNode.Crash.class);
+        });
+        runNode(node ->
+                assertThat(node.readRows(1)).extracting(Row::value).containsExactly(new byte[] {expectedValue}));
+        assertThat(countShardRows()).isEqualTo(1);
+    }
+
+    @Test
+    void reclaimsReplacedGenerationAndDiscardedTable() {
+        runNode(node -> {
+            node.getStore(0).put(KEY, new byte[1]);
+            node.getStore(0).put(new byte[] {0, 0, 0, 3}, new byte[1]);
+            node.getStore(1).put(KEY, new byte[1]);
+            installSnapshot(node, 2, 1);
+            node.getStore(0).discardTable(2);
+            node.completeCheckpoint();
+            assertThat(node.readRows(0)).extracting(Row::key).containsExactly(new byte[] {0, 0, 0, 3});
+        });
+        assertThat(countShardRows()).isEqualTo(1);
+    }
+
+    @Test
+    void refusesDamagedSnapshotChunk() {
+        runNode(node -> {
+            node.getStore(0).put(KEY, new byte[1]);
+            byte[] chunk = readChunk(node, 0);
+            chunk[3] ^= 1;
+            assertThatThrownBy(() -> node.getStore(1).beginInstall().writeChunk(chunk, () -> {}))
+                    .isInstanceOf(DecodingException.class);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"storage.checkpointFrozen", "storage.checkpointCommitted"})
+    void keepsLogUntilCheckpointIsDurable(String crashPoint) {
+        runNode(node -> {
+            node.commitRecords("first", "second");
+            node.getStore(0).put(KEY, new byte[1]);
+            node.crashPoint = crashPoint;
+            assertThatThrownBy(node::completeCheckpoint).isInstanceOf(TestNode.Crash.class);
+        });
+        boolean isCommitted = crashPoint.endsWith("Committed");
+        runNode(node -> {
+            assertThat(node.readRows(0)).hasSize(isCommitted ? 1 : 0);
+            assertThat(node.getReplayedTexts().contains("first")).isNotEqualTo(isCommitted);
+        });
+    }
+
+    @Test
+    void refusesLockedOrForeignDirectory() {
+        runNode(_ ->
+                assertThatThrownBy(() -> new TestNode(root, 0)).hasMessageContaining("locked by another running node"));
+        assertThatThrownBy(() -> new TestNode(root, TestNode.SETTINGS, "other", 1, 0))
+                .hasMessageContaining("belongs to nodeId=1 of cluster=cluster");
+        assertIdentityKept();
+    }
+
+    private void runNode(Consumer<TestNode> action) {
+        try (TestNode node = new TestNode(root, ++startCount)) {
+            diskIdentity = node.getDiskIdentity();
+            action.accept(node);
+        }
+    }
+
+    private void assertIdentityKept(String... expectedRecords) {
+        long oldIdentity = diskIdentity;
+        runNode(node -> assertThat(node.getReplayedTexts()).containsExactly(expectedRecords));
+        assertThat(diskIdentity).isEqualTo(oldIdentity);
+    }
+
+    private void assertIdentityReplaced(String... expectedRecords) {
+        long oldIdentity = diskIdentity;
+        runNode(node -> assertThat(node.getReplayedTexts()).containsExactly(expectedRecords));
+        assertThat(diskIdentity).isNotEqualTo(oldIdentity);
+    }
+
+    private void assertQuarantined() {
+        assertIdentityReplaced();
+        assertThat(root.resolve("data/damaged/log-000000")).exists();
+        assertThat(countShardRows()).isZero();
+    }
+
+    private int countShardRows() {
+        try (FileDisk disk = FileDisk.open(root.resolve("data"), 0);
+                KeyValueEngine engine = disk.openEngine();
+                KeyValueEngine.Cursor cursor =
+                        engine.openCursor(new KeyRange(new byte[] {0, 1}, new byte[] {1}), false)) {
+            return (int) Stream.generate(cursor::readRow)
+                    .takeWhile(row -> row != null)
+                    .count();
+        }
+    }
+
+    private static byte[] readChunk(TestNode node, int shard) {
+        List<byte[]> chunks = new ArrayList<>();
+        ShardStore.SnapshotReader reader = node.getStore(shard).openSnapshot();
+        reader.readChunk(Integer.MAX_VALUE, chunks::add);
+        node.runUntil(() -> !chunks.isEmpty());
+        reader.close();
+        return chunks.getFirst();
+    }
+
+    private static void installSnapshot(TestNode node, int sourceShard, int targetShard) {
+        AtomicBoolean isInstalled = new AtomicBoolean();
+        ShardStore.SnapshotWriter writer = node.getStore(targetShard).beginInstall();
+        writer.writeChunk(readChunk(node, sourceShard), () -> writer.commit(() -> isInstalled.set(true)));
+        node.runUntil(isInstalled::get);
+    }
+
+    /** Flips one bit at {@code offset} from the only occurrence of {@code text} in the data directory. */
+    private void flipBit(String text, int offset) throws IOException {
+        int matchCount = 0;
+        for (Path file : listTree(root.resolve("data"))) {
+            byte[] content = Files.isRegularFile(file) ? Files.readAllBytes(file) : new byte[0];
+            int index = new String(content, ISO_8859_1).indexOf(text);
+            if (index >= 0) {
+                content[index + offset] ^= 1;
+                Files.write(file, content);
+                matchCount++;
+            }
+        }
+        assertThat(matchCount).isEqualTo(1);
+    }
+
+    private void saveCopy(String directory) throws IOException {
+        Path source = root.resolve(directory);
+        for (Path path : listTree(source)) {
+            Files.copy(path, root.resolve("copy").resolve(source.relativize(path)));
+        }
+    }
+
+    private void restoreCopy(String directory) throws IOException {
+        Files.move(root.resolve(directory), root.resolve("removed"));
+        Files.move(root.resolve("copy"), root.resolve(directory));
+    }
+
+    private static List<Path> listTree(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            return paths.toList();
+        }
+    }
+}
