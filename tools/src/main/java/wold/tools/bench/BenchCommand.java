@@ -1,13 +1,131 @@
 package wold.tools.bench;
 
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.json.JsonMapper;
+import wold.tools.bench.driver.LoadPlan;
+import wold.tools.bench.report.Figures;
+import wold.tools.bench.report.Report;
+import wold.tools.bench.report.RunResult;
 
 /** The {@code bench} command: loads the tables, runs the purchase workload, audits it and prints the figures. */
-@Command(name = "bench", description = "Run the purchase workload against a cluster and audit the result.")
+@Command(
+        name = "bench",
+        description = "Run the purchase workload against a cluster and audit the result.",
+        showDefaultValues = true,
+        sortOptions = false)
+@SuppressWarnings("NullAway.Init") // picocli assigns the fields.
 public final class BenchCommand implements Callable<Integer> {
+    @Option(names = "--cluster", required = true, paramLabel = "FILE", description = "The cluster.json file.")
+    private Path clusterFile;
+
+    @Mixin
+    private WorkloadOptions workload = new WorkloadOptions();
+
+    @Mixin
+    private GeneratorOptions generator = new GeneratorOptions();
+
+    @Option(names = "--timeline", paramLabel = "FILE", description = "Write a CSV row for every 100 ms.")
+    private @Nullable Path timelineFile;
+
+    @Option(names = "--label", paramLabel = "TEXT", description = "Conditions to print with the figures.")
+    private @Nullable String label;
+
+    @Option(names = "--json", description = "Print the report as one JSON object.")
+    private boolean json;
+
+    @Spec
+    private CommandSpec spec;
+
     @Override
-    public Integer call() {
-        throw new UnsupportedOperationException("bench is not implemented yet");
+    public Integer call() throws IOException {
+        PrintWriter output = spec.commandLine().getOut();
+        var progress = new Progress(spec.commandLine().getErr());
+        try {
+            return runBenchmark(output, progress);
+        } catch (BenchException e) {
+            progress.printLine("bench: " + e.getMessage() + (e.getCause() == null ? "" : ": " + e.getCause()));
+            return 1;
+        } finally {
+            output.flush();
+        }
+    }
+
+    private int runBenchmark(PrintWriter output, Progress progress) throws IOException {
+        LoadPlan plan = workload.createPlan();
+        generator.checkOptions();
+        if (workload.variant == Variant.OPERATIONS && generator.getGenerator().count() > 1) {
+            throw new BenchException("--variant operations runs on one generator");
+        }
+        if (timelineFile != null
+                && !Files.isWritable(timelineFile.toAbsolutePath().resolveSibling(""))) {
+            throw new BenchException("the directory of --timeline " + timelineFile + " is missing or not writable");
+        }
+        var report = new Report();
+        try (var target = new Target(clusterFile, generator, plan.schedule().getPeakRate())) {
+            addConditions(report, plan, target);
+            var run = new BenchRun(target, plan, generator, progress);
+            RunResult result = workload.variant == Variant.OPERATIONS
+                    ? run.runWithOperations(report, workload.clientCount, workload.operationSeconds)
+                    : run.runPurchases();
+            if (generator.getGenerator().index() > 0) {
+                progress.printLine("bench: finished; generator 0 prints the audit and the figures");
+                return 0;
+            }
+            List<String> failures = result.audit().listFailures(plan.dataset());
+            if (!failures.isEmpty()) {
+                output.println(formatFailures(failures));
+                return 1;
+            }
+            target.addDiskUsage(report.addLine("conditions"));
+            Figures.addFigures(report, result, plan.schedule(), target.listSites());
+            output.println(json ? report.formatJson() : report.formatText());
+            if (timelineFile != null) {
+                Files.writeString(
+                        timelineFile,
+                        result.measurements()
+                                .timeline()
+                                .formatCsv(
+                                        run.getStartWallMillis(),
+                                        plan.schedule().warmupMillis()));
+            }
+            return 0;
+        }
+    }
+
+    private String formatFailures(List<String> failures) {
+        return json
+                ? JsonMapper.shared()
+                        .writeValueAsString(Map.of("audit", Map.of("status", "failed", "failures", failures)))
+                : "violation: " + String.join("\nviolation: ", failures) + "\naudit: status=failed";
+    }
+
+    private void addConditions(Report report, LoadPlan plan, Target target) {
+        Report.Line line = report.addLine("conditions")
+                .add("variant", workload.variant.toString())
+                .add("seconds", workload.seconds)
+                .add("members", plan.dataset().memberCount())
+                .add("merchants", plan.dataset().merchantCount())
+                .add("hot_merchants", plan.mix().hotMerchantCount())
+                .add("key_type", workload.keyType.toString())
+                .add("items", workload.fixedItemCount == 0 ? "mix" : workload.fixedItemCount)
+                .add("item_bytes", workload.itemBytes == 0 ? "standard" : workload.itemBytes)
+                .add("http", generator.httpVersion)
+                .add("generators", generator.getGenerator().count());
+        target.addConditions(line);
+        if (label != null) {
+            line.add("label", label);
+        }
     }
 }

@@ -1,0 +1,154 @@
+package wold.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.URI;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import software.amazon.awssdk.services.dynamodb.model.AttributeValue;
+import software.amazon.awssdk.services.dynamodb.model.CancellationReason;
+import software.amazon.awssdk.services.dynamodb.model.DynamoDbException;
+import software.amazon.awssdk.services.dynamodb.model.TransactWriteItem;
+import wold.client.FakeStore.Fault;
+
+class WoldClientTest {
+    private static final Outcome COMMITTED = new Outcome.Committed();
+    private static final List<TransactWriteItem> DEBIT = createItems(Map.of("id", AttributeValue.fromS("member-7")));
+
+    private final FakeStore store = new FakeStore();
+
+    private static List<TransactWriteItem> createItems(Map<String, AttributeValue> item) {
+        return List.of(TransactWriteItem.builder()
+                .put(put -> put.tableName("accounts").item(item))
+                .build());
+    }
+
+    /** A new client is a restarted caller: it shares nothing with earlier ones. */
+    private WoldClient startClient() {
+        List<List<URI>> sites =
+                List.of(List.of(URI.create("fake://a0"), URI.create("fake://a1")), List.of(URI.create("fake://b0")));
+        return new WoldClient(
+                new WoldClient.Settings(sites, "payments", new RetryPolicy(1000, 60_000, true)), store::connectClient);
+    }
+
+    private void injectFaults(Fault... faults) {
+        Collections.addAll(store.faults, faults);
+    }
+
+    @Test
+    void keepsTheTokenUntilItHasAnOutcome() {
+        injectFaults(Fault.THROTTLE, Fault.IN_PROGRESS, Fault.LOSE_REPLY);
+        assertThat(startClient().writeTransaction("order-1", DEBIT)).isEqualTo(COMMITTED);
+        assertThat(store.receivedTokens).hasSize(4).containsOnly(store.receivedTokens.getFirst());
+        assertThat(store.balance).isEqualTo(9);
+    }
+
+    @Test
+    void walksTheSameChainAfterARestart() {
+        injectFaults(Fault.CONFLICT, Fault.CONFLICT);
+        assertThat(startClient().writeTransaction("order-1", DEBIT)).isEqualTo(COMMITTED);
+        List<String> chain = List.copyOf(store.receivedTokens);
+        store.receivedTokens.clear();
+        assertThat(startClient().writeTransaction("order-1", DEBIT)).isEqualTo(COMMITTED);
+        assertThat(store.receivedTokens).hasSize(3).doesNotHaveDuplicates().isEqualTo(chain);
+        assertThat(store.balance).isEqualTo(9);
+    }
+
+    @Test
+    void paysOnceAfterTheLedgerHasForgottenTheToken() {
+        startClient().writeTransaction("order-1", DEBIT);
+        store.expireTokens();
+        assertThat(startClient().writeTransaction("order-1", DEBIT)).isEqualTo(COMMITTED);
+        assertThat(store.balance).isEqualTo(9);
+    }
+
+    @Test
+    void reportsAForgottenCommitThatEmptiedTheBalanceAsCommitted() {
+        store.balance = 1;
+        startClient().writeTransaction("order-1", DEBIT);
+        store.expireTokens();
+        injectFaults(Fault.KEY_CONFLICT);
+        assertThat(startClient().writeTransaction("order-1", DEBIT)).isEqualTo(COMMITTED);
+        assertThat(store.balance).isZero();
+    }
+
+    @Test
+    void refusesAKeyWithOtherItemsBeforeAndAfterTheLedgerForgets() {
+        List<TransactWriteItem> otherItems = createItems(Map.of("id", AttributeValue.fromS("member-8")));
+        startClient().writeTransaction("order-1", DEBIT);
+        assertThat(startClient().writeTransaction("order-1", otherItems)).isEqualTo(new Outcome.KeyReused());
+        store.expireTokens();
+        assertThat(startClient().writeTransaction("order-1", otherItems)).isEqualTo(new Outcome.KeyReused());
+        assertThat(store.balance).isEqualTo(9);
+    }
+
+    @Test
+    void repeatsADeclineUntilTheLedgerForgets() {
+        store.balance = 0;
+        var declined = new Outcome.Declined(List.of(
+                CancellationReason.builder().code("ConditionalCheckFailed").build()));
+        assertThat(startClient().writeTransaction("order-1", DEBIT)).isEqualTo(declined);
+        store.balance = 5;
+        assertThat(startClient().writeTransaction("order-1", DEBIT)).isEqualTo(declined);
+        store.expireTokens();
+        assertThat(startClient().writeTransaction("order-1", DEBIT)).isEqualTo(COMMITTED);
+    }
+
+    @Test
+    void advancesThroughReplayedConflictsThatEachExhaustTheDeadline() {
+        injectFaults(Fault.CONFLICT_WITH_LATE_SLOT, Fault.CONFLICT_WITH_LATE_SLOT);
+        for (WoldClient client : List.of(startClient(), startClient())) {
+            assertThat(client.writeTransaction("order-1", DEBIT)).isInstanceOf(Outcome.Unresolved.class);
+            assertThat(client.writeTransaction("order-1", DEBIT)).isInstanceOf(Outcome.Unresolved.class);
+            assertThat(client.writeTransaction("order-1", DEBIT)).isEqualTo(COMMITTED);
+        }
+        assertThat(Set.copyOf(store.receivedTokens)).hasSize(3);
+        assertThat(store.balance).isEqualTo(9);
+    }
+
+    @Test
+    void failsOverToAnotherSiteAndThenAvoidsTheSilentNode() {
+        store.silentHosts.add("a0");
+        WoldClient client = startClient();
+        for (String key : List.of("order-1", "order-2", "order-3")) {
+            assertThat(client.writeTransaction(key, DEBIT)).isEqualTo(COMMITTED);
+        }
+        assertThat(store.contactedHosts).containsExactly("a0", "b0", "a1", "a1");
+    }
+
+    @Test
+    void throwsAPermanentErrorWithoutARetry() {
+        injectFaults(Fault.INVALID);
+        assertThatThrownBy(() -> startClient().writeTransaction("order-1", DEBIT))
+                .isInstanceOf(DynamoDbException.class);
+        assertThat(store.receivedTokens).hasSize(1);
+    }
+
+    @Test
+    void writesTheExpiryIntoTheIdempotencyItem() {
+        startClient().writeTransaction("order-1", DEBIT, Instant.ofEpochSecond(2_000_000_000));
+        assertThat(store.idempotencyItems
+                        .get("order-1")
+                        .get(WoldClient.EXPIRY_ATTRIBUTE)
+                        .n())
+                .isEqualTo("2000000000");
+    }
+
+    @Test
+    void digestsMapsAndSetsInAnyOrderButListsInOrder() {
+        var item = new LinkedHashMap<String, AttributeValue>();
+        item.put("tags", AttributeValue.fromSs(List.of("x", "y")));
+        item.put("path", AttributeValue.fromL(List.of(AttributeValue.fromS("x"), AttributeValue.fromS("y"))));
+        String digest = Digests.digestItems(createItems(item));
+        item.put("tags", AttributeValue.fromSs(List.of("y", "x")));
+        assertThat(Digests.digestItems(createItems(item.reversed()))).isEqualTo(digest);
+        item.put("path", AttributeValue.fromL(item.get("path").l().reversed()));
+        assertThat(Digests.digestItems(createItems(item))).isNotEqualTo(digest);
+    }
+}

@@ -1,0 +1,72 @@
+// Pays 30 points for an order, at most once. Usage: java -cp 'dist/lib/*' Purchase.java CLUSTER_JSON ORDER_ID
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.dynamodb.DynamoDbClient;
+import software.amazon.awssdk.services.dynamodb.DynamoDbClientBuilder;
+import software.amazon.awssdk.services.dynamodb.model.*;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import wold.client.Outcome;
+import wold.client.RetryPolicy;
+import wold.client.WoldClient;
+
+static final AttributeValue MEMBER_ID = AttributeValue.fromS("java-member");
+
+void main(String[] arguments) {
+    if (arguments.length != 2) {
+        System.err.println("usage: Purchase.java CLUSTER_JSON ORDER_ID");
+        System.exit(2);
+    }
+    JsonNode cluster = JsonMapper.shared().readTree(Path.of(arguments[0]));
+    String orderId = arguments[1];
+    var urisBySite = new TreeMap<String, List<URI>>();
+    for (JsonNode node : cluster.get("nodes")) {
+        urisBySite.computeIfAbsent(node.get("site").asString(), _ -> new ArrayList<>())
+                .add(URI.create(node.get("endpoint").asString()));
+    }
+    List<List<URI>> sites = List.copyOf(urisBySite.values());
+    Supplier<DynamoDbClientBuilder> builderFactory = () -> DynamoDbClient.builder()
+            .region(Region.of(cluster.get("region").asString()))
+            .credentialsProvider(StaticCredentialsProvider.create(AwsBasicCredentials.create(
+                    cluster.get("access_key_id").asString(), cluster.get("secret_access_key").asString())));
+
+    try (var sdk = builderFactory.get().endpointOverride(sites.getFirst().getFirst()).build()) {
+        createTable(sdk, "example_accounts", "member_id");
+        createTable(sdk, "example_payments", WoldClient.KEY_ATTRIBUTE);
+        sdk.updateItem(request -> request.tableName("example_accounts")
+                .key(Map.of("member_id", MEMBER_ID))
+                .updateExpression("SET balance = if_not_exists(balance, :opening)")
+                .expressionAttributeValues(Map.of(":opening", AttributeValue.fromN("100"))));
+    }
+
+    var settings = new WoldClient.Settings(sites, "example_payments", RetryPolicy.DEFAULT);
+    try (var client = WoldClient.create(settings, builderFactory)) {
+        var debit = TransactWriteItem.builder()
+                .update(update -> update.tableName("example_accounts")
+                        .key(Map.of("member_id", MEMBER_ID))
+                        .updateExpression("SET balance = balance - :amount")
+                        .conditionExpression("balance >= :amount")
+                        .expressionAttributeValues(Map.of(":amount", AttributeValue.fromN("30"))))
+                .build();
+        String outcome = switch (client.writeTransaction(orderId, List.of(debit))) {
+            case Outcome.Committed _ -> "committed";
+            case Outcome.Declined _ -> "declined";
+            case Outcome.KeyReused _ -> "refused, because another purchase has this order id";
+            case Outcome.Unresolved _ -> "unresolved; run again with the same order id";
+        };
+        var read = GetItemRequest.builder().tableName("example_accounts").key(Map.of("member_id", MEMBER_ID)).build();
+        IO.println(orderId + ": " + outcome + ", balance " + client.getItem(read).item().get("balance").n());
+    }
+}
+
+void createTable(DynamoDbClient sdk, String tableName, String keyName) {
+    try {
+        sdk.createTable(request -> request.tableName(tableName)
+                .billingMode(BillingMode.PAY_PER_REQUEST)
+                .attributeDefinitions(AttributeDefinition.builder().attributeName(keyName).attributeType("S").build())
+                .keySchema(KeySchemaElement.builder().attributeName(keyName).keyType(KeyType.HASH).build()));
+    } catch (ResourceInUseException _) {
+        // An earlier run created it.
+    }
+}

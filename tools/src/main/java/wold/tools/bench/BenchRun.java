@@ -1,0 +1,149 @@
+package wold.tools.bench;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import wold.tools.bench.audit.Audit;
+import wold.tools.bench.audit.AuditScanner;
+import wold.tools.bench.driver.LoadPlan;
+import wold.tools.bench.driver.LoadRun;
+import wold.tools.bench.http.BlockingClient;
+import wold.tools.bench.operations.HotReaders;
+import wold.tools.bench.operations.OperationsRun;
+import wold.tools.bench.report.Measurements;
+import wold.tools.bench.report.Report;
+import wold.tools.bench.report.ResourceUsage;
+import wold.tools.bench.report.RunResult;
+import wold.tools.bench.workload.Schedule;
+
+/** The phases of one generator's run: load, common start, purchases, audit scan, exchange of results. */
+final class BenchRun {
+    private static final int SAMPLE_INTERVAL_MILLIS = 1000;
+    private static final int PROGRESS_LINE_COUNT = 20;
+
+    private final Target target;
+    private final LoadPlan plan;
+    private final GeneratorOptions options;
+    private final Generator generator;
+    private final Progress progress;
+    private final ControlTable controlTable;
+    private final Rendezvous rendezvous;
+    private long startWallMillis;
+
+    BenchRun(Target target, LoadPlan plan, GeneratorOptions options, Progress progress) {
+        this.target = target;
+        this.plan = plan;
+        this.options = options;
+        this.progress = progress;
+        generator = options.getGenerator();
+        controlTable = new ControlTable(target.getClient(), plan.dataset().tablePrefix());
+        rendezvous = new Rendezvous(
+                controlTable, Objects.requireNonNullElse(options.runId, ""), generator, options.barrierSeconds);
+    }
+
+    /** Returns the result of all generators on generator 0, and this generator's part on the others. */
+    RunResult runPurchases() {
+        return runPhases(() -> () -> {});
+    }
+
+    /** Measures each API operation alone, then runs the purchases beside readers of the hot items. */
+    RunResult runWithOperations(Report report, int clientCount, int secondsPerOperation) {
+        try (var operations = new OperationsRun(target, plan.dataset().tablePrefix(), progress)) {
+            operations.measureOperations(report, clientCount, secondsPerOperation);
+        }
+        return runPhases(() -> {
+            var readers = new HotReaders(target.getClient(), plan);
+            return () -> readers.stopReaders(report);
+        });
+    }
+
+    long getStartWallMillis() {
+        return startWallMillis;
+    }
+
+    /** {@code sideLoad} starts further load for the measured period, and returns the action that stops it. */
+    private RunResult runPhases(Supplier<Runnable> sideLoad) {
+        rendezvous.joinRun(plan.toString());
+        try {
+            new Loader(target.getClient(), controlTable, plan.dataset())
+                    .loadDataset(rendezvous, generator, options.loadConcurrency, progress);
+            int runTag = agreeOnStart();
+            RunResult result = generateLoad(runTag, sideLoad);
+            rendezvous.awaitAll("drained");
+            try (Progress.Step step = progress.startStep("scan")) {
+                int concurrency = Math.ceilDiv(options.loadConcurrency, 8);
+                result.audit()
+                        .merge(AuditScanner.scanTables(
+                                target.getClient(), plan.dataset(), runTag, generator, concurrency, step::addItems));
+            }
+            return rendezvous.gatherResults(result);
+        } catch (BenchException e) {
+            rendezvous.reportFailure(e);
+            throw e;
+        }
+    }
+
+    /** Sets the start time to the latest that any generator proposes, and returns the run tag of generator 0. */
+    private int agreeOnStart() {
+        long leadMillis = generator.count() > 1 ? 3000 : 100;
+        long proposedMillis = Math.max(System.currentTimeMillis() + leadMillis, 1000 * options.startAtSeconds);
+        List<String[]> proposals =
+                rendezvous.exchangeValues("ready", proposedMillis + " " + new SecureRandom().nextInt(1 << 24)).stream()
+                        .map(proposal -> proposal.split(" ", -1))
+                        .toList();
+        startWallMillis = proposals.stream()
+                .mapToLong(proposal -> Long.parseLong(proposal[0]))
+                .max()
+                .orElseThrow();
+        return Integer.parseInt(proposals.getFirst()[1]);
+    }
+
+    private RunResult generateLoad(int runTag, Supplier<Runnable> sideLoad) {
+        Schedule schedule = plan.schedule();
+        long startNanos = System.nanoTime() + MILLISECONDS.toNanos(startWallMillis - System.currentTimeMillis());
+        progress.printLine("run: warm-up from unix_ms=%d, measurement from unix_ms=%d"
+                .formatted(startWallMillis, startWallMillis + schedule.warmupMillis()));
+        Measurements measurements = Measurements.createEmpty(target.listSites().size());
+        Audit audit = Audit.createEmpty();
+        try (var load = new LoadRun(target.getLoadSource(), plan, runTag, startNanos)) {
+            ResourceMonitor monitor = target.createMonitor();
+            // The first sample opens connections and loads classes, so it is taken early and discarded.
+            monitor.takeSample();
+            followLoad(load, startNanos, 0, schedule.warmupMillis(), () -> {});
+            monitor.startPeriod();
+            Runnable stopSideLoad = sideLoad.get();
+            followLoad(load, startNanos, schedule.warmupMillis(), schedule.getEndMillis(), monitor::takeSample);
+            ResourceUsage usage = monitor.getUsage();
+            stopSideLoad.run();
+            load.collectResults(options.waitSeconds, measurements, audit);
+            return new RunResult(measurements, audit, usage);
+        }
+    }
+
+    /** Prints progress, and calls {@code sampler} at the end of each second, until {@code endMillis}. */
+    private void followLoad(LoadRun load, long startNanos, long startMillis, long endMillis, Runnable sampler) {
+        long lineMillis = 1000 * Math.max(2, plan.schedule().getEndMillis() / 1000 / PROGRESS_LINE_COUNT);
+        sleepUntil(startNanos, startMillis);
+        for (long timeMillis = startMillis + SAMPLE_INTERVAL_MILLIS;
+                timeMillis <= endMillis;
+                timeMillis += SAMPLE_INTERVAL_MILLIS) {
+            sleepUntil(startNanos, timeMillis);
+            sampler.run();
+            if ((timeMillis - startMillis) % lineMillis == 0) {
+                progress.printLine("%s %d s: %s"
+                        .formatted(
+                                endMillis == plan.schedule().getEndMillis() ? "run" : "warm-up",
+                                (timeMillis - startMillis) / 1000,
+                                load.describeProgress(timeMillis - lineMillis, timeMillis)));
+            }
+        }
+    }
+
+    private static void sleepUntil(long startNanos, long timeMillis) {
+        BlockingClient.sleepMillis(Math.max(0, timeMillis - NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
+    }
+}

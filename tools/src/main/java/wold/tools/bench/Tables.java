@@ -1,0 +1,61 @@
+package wold.tools.bench;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+import wold.tools.bench.http.BlockingClient;
+import wold.tools.bench.http.Reply;
+
+/** Creates and fills tables through the API. */
+public final class Tables {
+    private Tables() {}
+
+    public static boolean hasTable(BlockingClient client, String name) {
+        Reply reply = client.sendWithRetries("DescribeTable", BlockingClient.encodeRequest(Map.of("TableName", name)));
+        return !reply.isError("ResourceNotFoundException")
+                && BlockingClient.requireSuccess("DescribeTable", reply).isSuccess();
+    }
+
+    /** Returns a CreateTable request for a table whose key attributes all have {@code attributeType}. */
+    private static Map<String, Object> describeSchema(String name, List<String> keyNames, String attributeType) {
+        return Map.of(
+                "TableName",
+                name,
+                "BillingMode",
+                "PAY_PER_REQUEST",
+                "AttributeDefinitions",
+                keyNames.stream()
+                        .map(key -> Map.of("AttributeName", key, "AttributeType", attributeType))
+                        .toList(),
+                "KeySchema",
+                IntStream.range(0, keyNames.size())
+                        .mapToObj(index ->
+                                Map.of("AttributeName", keyNames.get(index), "KeyType", index == 0 ? "HASH" : "RANGE"))
+                        .toList());
+    }
+
+    /** Does nothing if the table exists. */
+    public static void createTable(BlockingClient client, String name, List<String> keyNames, String attributeType) {
+        Reply reply = client.sendWithRetries(
+                "CreateTable", BlockingClient.encodeRequest(describeSchema(name, keyNames, attributeType)));
+        if (!reply.isError("ResourceInUseException")) {
+            BlockingClient.requireSuccess("CreateTable", reply);
+        }
+    }
+
+    /** Sends a BatchWriteItem body, and then its unprocessed items, until all are written. */
+    public static void writeBatch(BlockingClient client, byte[] body) {
+        long startNanos = System.nanoTime();
+        byte[] remainingBody = body;
+        for (int retryCount = 0; ; retryCount++) {
+            Reply reply = client.callRaw("BatchWriteItem", remainingBody);
+            JsonNode unprocessed = BlockingClient.parseBody(reply).path("UnprocessedItems");
+            if (unprocessed.isEmpty()) {
+                return;
+            }
+            client.waitBeforeRetry("BatchWriteItem", reply, retryCount, startNanos);
+            remainingBody = BlockingClient.encodeRequest(Map.of("RequestItems", unprocessed));
+        }
+    }
+}

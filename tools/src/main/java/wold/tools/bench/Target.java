@@ -1,0 +1,156 @@
+package wold.tools.bench;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.ResourceLeakDetector;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.File;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import wold.client.RetryPolicy;
+import wold.gateway.signature.RequestSigner;
+import wold.tools.bench.driver.LoadRun;
+import wold.tools.bench.http.BlockingClient;
+import wold.tools.bench.http.ClientSettings;
+import wold.tools.bench.report.Report;
+import wold.tools.cluster.ClusterFile;
+
+/** The cluster under test, and this generator's event loops and connections to it. */
+public final class Target implements AutoCloseable {
+    /** Longer than a node's own deadline, so that a loader's write cannot apply after its retry has. */
+    private static final int UNMEASURED_TIMEOUT_MILLIS = 15_000;
+
+    private final Path clusterPath;
+    private final ClusterFile cluster;
+    private final EventLoopGroup group;
+    private final LoadRun.Source loadSource;
+    private final BlockingClient client;
+    private final NodeSampler sampler;
+
+    Target(Path clusterPath, GeneratorOptions options, double peakRatePerSecond) throws IOException {
+        this.clusterPath = clusterPath;
+        cluster = ClusterFile.read(clusterPath);
+        if (cluster.nodes().isEmpty()) {
+            throw new BenchException(clusterPath + " lists no nodes");
+        }
+        int threadCount = options.getThreadCount(peakRatePerSecond);
+        List<ClientSettings.Endpoint> endpoints = cluster.nodes().stream()
+                .map(node -> new ClientSettings.Endpoint(node.site(), URI.create(node.endpoint())))
+                .toList();
+        boolean secure = "https".equals(endpoints.getFirst().uri().getScheme());
+        var settings = new ClientSettings(
+                endpoints,
+                () -> new RequestSigner(cluster.accessKeyId(), cluster.secretAccessKey(), cluster.region()),
+                secure ? createSslContext(cluster.caFile(), options.isHttp2()) : null,
+                options.isHttp2(),
+                options.getConnectionCount(threadCount, endpoints.size()));
+        int[] sites = selectSites(settings.listSites(), options.site);
+        sampler = new NodeSampler(secure ? createSslContext(cluster.caFile(), false) : null);
+        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+        // Loading and scanning need more threads than a low rate does.
+        int groupSize = Math.max(threadCount, Math.min(4, Runtime.getRuntime().availableProcessors()));
+        group = new MultiThreadIoEventLoopGroup(
+                groupSize, new DefaultThreadFactory("bench", true), EpollIoHandler.newFactory());
+        List<EventLoop> loops = Stream.generate(group::next).limit(groupSize).toList();
+        loadSource = new LoadRun.Source(loops.subList(0, threadCount), settings, sites, options.getGenerator());
+        client = new BlockingClient(
+                loops, settings, sites, new RetryPolicy(UNMEASURED_TIMEOUT_MILLIS, 1000 * options.waitSeconds, true));
+    }
+
+    private static int[] selectSites(List<String> siteNames, @Nullable String site) {
+        if (site == null) {
+            return IntStream.range(0, siteNames.size()).toArray();
+        }
+        if (!siteNames.contains(site)) {
+            throw new BenchException("--site must be one of " + siteNames + ", got '" + site + "'");
+        }
+        return new int[] {siteNames.indexOf(site)};
+    }
+
+    private static SslContext createSslContext(@Nullable String caFile, boolean http2) throws SSLException {
+        SslContextBuilder builder = SslContextBuilder.forClient()
+                .applicationProtocolConfig(new ApplicationProtocolConfig(
+                        ApplicationProtocolConfig.Protocol.ALPN,
+                        ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                        ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                        http2 ? ApplicationProtocolNames.HTTP_2 : ApplicationProtocolNames.HTTP_1_1));
+        if (caFile != null) {
+            builder.trustManager(new File(caFile));
+        }
+        return builder.build();
+    }
+
+    public BlockingClient getClient() {
+        return client;
+    }
+
+    LoadRun.Source getLoadSource() {
+        return loadSource;
+    }
+
+    List<String> listSites() {
+        return loadSource.settings().listSites();
+    }
+
+    /** Returns a monitor of this generator's share of the nodes. */
+    public ResourceMonitor createMonitor() {
+        return new ResourceMonitor(clusterPath, loadSource.generator(), sampler);
+    }
+
+    void addConditions(Report.Line line) {
+        var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        long hostCount = loadSource.settings().endpoints().stream()
+                .map(endpoint -> endpoint.uri().getHost())
+                .distinct()
+                .count();
+        line.add("tls", loadSource.settings().sslContext() != null)
+                .add("nodes", cluster.nodes().size())
+                .add("hosts", hostCount)
+                .add("generator_threads", loadSource.loops().size())
+                .add("generator_host_cores", system.getAvailableProcessors())
+                .add("generator_host_gib", system.getTotalMemorySize() >> 30);
+    }
+
+    /** Adds the size of the data directories, if the nodes run on this machine. */
+    void addDiskUsage(Report.Line line) {
+        long byteCount = 0;
+        for (ClusterFile.Node node : cluster.nodes()) {
+            if (node.dataDirectory() != null && NodeSampler.isLocal(node)) {
+                byteCount += sumFileSizes(new File(node.dataDirectory()));
+            }
+        }
+        if (byteCount > 0) {
+            line.add("disk_mib", byteCount >> 20);
+        }
+    }
+
+    /** Unlike {@code Files.walk}, tolerates the files that a running node deletes meanwhile. */
+    private static long sumFileSizes(File file) {
+        File[] children = file.listFiles();
+        return children == null
+                ? file.length()
+                : Stream.of(children).mapToLong(Target::sumFileSizes).sum();
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        sampler.close();
+        group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}

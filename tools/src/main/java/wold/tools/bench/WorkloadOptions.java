@@ -1,0 +1,131 @@
+package wold.tools.bench;
+
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import wold.client.RetryPolicy;
+import wold.tools.bench.driver.LoadPlan;
+import wold.tools.bench.workload.Dataset;
+import wold.tools.bench.workload.KeyType;
+import wold.tools.bench.workload.Schedule;
+import wold.tools.bench.workload.TransactionFactory;
+
+/** The options that define the load. All generators of a run must agree on them. */
+final class WorkloadOptions {
+    private static final int TRANSACTIONS_PER_HOT_MERCHANT = 500;
+
+    @Option(names = "--rate", paramLabel = "N", description = "Transactions per second, over all generators.")
+    int ratePerSecond = 10_000;
+
+    @Option(names = "--seconds", paramLabel = "N", description = "Length of the measured period.")
+    int seconds = 60;
+
+    @Option(names = "--warmup-seconds", paramLabel = "N", description = "Length of the ramp before it.")
+    int warmupSeconds = 20;
+
+    @Option(names = "--members", paramLabel = "N", description = "Number of accounts.")
+    int memberCount = 6_000_000;
+
+    @Option(
+            names = "--merchants",
+            paramLabel = "N",
+            description = "Number of merchants. Default: 1000000, or --members if that is less.")
+    @Nullable
+    Integer merchantCount;
+
+    @Option(names = "--variant", paramLabel = "NAME", description = "One of: ${COMPLETION-CANDIDATES}.")
+    Variant variant = Variant.STANDARD;
+
+    @Option(names = "--burst-factor", paramLabel = "X", description = "burst: the multiple of --rate.")
+    double burstFactor = 1.3;
+
+    @Option(names = "--burst-seconds", paramLabel = "N", description = "burst: its length.")
+    int burstSeconds = 30;
+
+    @Option(names = "--clients", paramLabel = "N", description = "hammer, operations: closed-loop clients.")
+    int clientCount = 1000;
+
+    @Option(names = "--operation-seconds", paramLabel = "N", description = "operations: measured time for each.")
+    int operationSeconds = 2;
+
+    @Option(names = "--items", paramLabel = "N", description = "Items in every transaction; 0 is the standard mix.")
+    int fixedItemCount;
+
+    @Option(names = "--item-bytes", paramLabel = "N", description = "Size of accounts and events; 0 is standard.")
+    int itemBytes;
+
+    @Option(names = "--key-type", paramLabel = "TYPE", description = "One of: string, number, binary.")
+    KeyType keyType = KeyType.STRING;
+
+    @Option(names = "--table-prefix", paramLabel = "TEXT", description = "Prefix of every table name.")
+    String tablePrefix = "";
+
+    @Option(names = "--deadline-ms", paramLabel = "N", description = "Time after which a client stops retrying.")
+    int deadlineMillis = RetryPolicy.DEFAULT.deadlineMillis();
+
+    @Option(names = "--tick-micros", paramLabel = "N", description = "Period at which due arrivals are sent.")
+    int tickMicros = 1000;
+
+    /** Throws a {@link BenchException} that names the option if one is out of range. */
+    LoadPlan createPlan() {
+        checkOptions();
+        int hotMerchantCount =
+                variant == Variant.HAMMER ? 1 : Math.max(1, ratePerSecond / TRANSACTIONS_PER_HOT_MERCHANT);
+        int merchants = merchantCount != null ? merchantCount : Math.min(memberCount, 1_000_000);
+        checkRange(
+                "--merchants", merchants, TransactionFactory.getFirstOrdinaryMerchant(hotMerchantCount) + 1, 1 << 30);
+        boolean hammer = variant == Variant.HAMMER;
+        return new LoadPlan(
+                new Dataset(tablePrefix, memberCount, merchants, variant == Variant.SINGLE_TABLE, keyType, itemBytes),
+                new TransactionFactory.Mix(
+                        hotMerchantCount,
+                        variant == Variant.SKEWED_HOT,
+                        hammer && fixedItemCount == 0 ? 4 : fixedItemCount,
+                        hammer),
+                new Schedule(
+                        ratePerSecond,
+                        1000L * warmupSeconds,
+                        1000L * seconds,
+                        variant == Variant.BURST ? 1000L * burstSeconds : 0,
+                        burstFactor),
+                new RetryPolicy(
+                        RetryPolicy.DEFAULT.requestTimeoutMillis(),
+                        deadlineMillis,
+                        !hammer && variant != Variant.NO_JITTER),
+                hammer ? clientCount : 0,
+                tickMicros);
+    }
+
+    private void checkOptions() {
+        checkRange("--rate", ratePerSecond, 1, 100_000_000);
+        checkRange("--seconds", seconds, 1, 86_400);
+        checkRange("--warmup-seconds", warmupSeconds, 0, 86_400);
+        checkRange("--members", memberCount, 500, Integer.MAX_VALUE - 100);
+        checkRange("--clients", clientCount, 1, 100_000);
+        checkRange("--operation-seconds", operationSeconds, 1, 3600);
+        checkRange("--item-bytes", itemBytes, 0, 32_768);
+        checkRange("--deadline-ms", deadlineMillis, 1000, 60_000);
+        checkRange("--tick-micros", tickMicros, 50, 100_000);
+        if (fixedItemCount != 0 && fixedItemCount != 2) {
+            checkRange("--items, unless it is 2,", fixedItemCount, 4, 100);
+        }
+        if (variant == Variant.BURST) {
+            checkRange("--burst-seconds, which --seconds includes,", burstSeconds, 1, seconds - 1);
+            if (!(burstFactor >= 1 && burstFactor <= 100)) {
+                throw new BenchException("--burst-factor must be from 1 to 100, got " + burstFactor);
+            }
+        }
+        if (variant == Variant.SINGLE_TABLE && keyType != KeyType.STRING) {
+            throw new BenchException("--variant single-table has string keys, so it cannot have another --key-type");
+        }
+        if (!tablePrefix.matches("[A-Za-z0-9_.-]{0,200}")) {
+            throw new BenchException(
+                    "--table-prefix must be at most 200 of A-Z a-z 0-9 _ . -, got '" + tablePrefix + "'");
+        }
+    }
+
+    static void checkRange(String option, long value, long min, long max) {
+        if (value < min || value > max) {
+            throw new BenchException("%s must be from %d to %d, got %d".formatted(option, min, max, value));
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package wold.tools.bench.driver;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import wold.client.RetryPolicy;
+import wold.client.RetryPolicy.Failure;
+import wold.tools.bench.http.Reply;
+import wold.tools.bench.report.Measurements.Counter;
+import wold.tools.bench.report.Measurements.Kind;
+import wold.tools.bench.report.Series;
+
+/** One arrival, from its scheduled time through its retries to its final outcome. Runs on its driver's loop. */
+abstract sealed class Call permits TransactionCall, ReadCall {
+    /** An outcome counts as goodput only within this time of the arrival. */
+    static final long GOODPUT_LIMIT_NANOS = MILLISECONDS.toNanos(1000);
+
+    final LoopDriver driver;
+    final int site;
+    final long arrivalNanos;
+    private final boolean measured;
+    private int retryCount;
+
+    Call(LoopDriver driver, int site, long arrivalNanos) {
+        this.driver = driver;
+        this.site = site;
+        this.arrivalNanos = arrivalNanos;
+        measured = driver.isMeasured(arrivalNanos);
+    }
+
+    /** Sends a request. The first one is sent with {@code newToken}. */
+    abstract void sendRequest(boolean newToken);
+
+    /** Ends the call without a final outcome. */
+    abstract void giveUp();
+
+    abstract Kind getKind();
+
+    /** Handles a reply that carries no outcome. */
+    final void handleError(Reply reply) {
+        if (reply.isIndeterminate()) {
+            recordError(reply.status() == 0 ? Counter.NO_REPLY : Counter.SERVER_ERRORS, reply);
+            retry(Failure.UNAVAILABLE, reply);
+        } else if (reply.isThrottled()) {
+            recordError(Counter.REFUSALS, reply);
+            retry(Failure.THROTTLED, reply);
+        } else if (Token.isInProgress(reply)) {
+            count(Counter.IN_PROGRESS);
+            retry(Failure.IN_PROGRESS, reply);
+        } else {
+            recordError(Counter.OTHER_ERRORS, reply);
+            giveUp();
+        }
+    }
+
+    final void retry(Failure failure, Reply reply) {
+        long elapsedNanos = System.nanoTime() - arrivalNanos;
+        RetryPolicy.Decision decision = driver.policy.decideRetry(
+                failure, retryCount++, reply.retryAfterMillis(), NANOSECONDS.toMillis(elapsedNanos), driver.random);
+        switch (decision) {
+            case RetryPolicy.GiveUp _ -> giveUp();
+            case RetryPolicy.Retry(int delayMillis, boolean newToken) -> {
+                // A refused request started nothing, so a client whose own timeout has passed can drop it.
+                if (failure == Failure.THROTTLED
+                        && elapsedNanos + MILLISECONDS.toNanos(delayMillis) >= GOODPUT_LIMIT_NANOS) {
+                    giveUp();
+                } else {
+                    driver.runLater(delayMillis, () -> sendRequest(newToken));
+                }
+            }
+        }
+    }
+
+    /** Records the latency of an arrival that ends now, and returns it in nanoseconds. */
+    @CanIgnoreReturnValue
+    final long recordEnd(boolean hasOutcome) {
+        long latencyNanos = System.nanoTime() - arrivalNanos;
+        Series series = getSeries();
+        if (!hasOutcome) {
+            latencyNanos = Math.max(latencyNanos, MILLISECONDS.toNanos(driver.policy.deadlineMillis()));
+            series.failureCount++;
+        } else if (latencyNanos <= GOODPUT_LIMIT_NANOS) {
+            series.goodCount++;
+        }
+        series.latencyMicros.recordValue(NANOSECONDS.toMicros(latencyNanos));
+        return latencyNanos;
+    }
+
+    final Series getSeries() {
+        return driver.getMeasurements(measured).getSeries(site, getKind());
+    }
+
+    final void count(Counter counter) {
+        driver.getMeasurements(measured).counts()[counter.ordinal()]++;
+    }
+
+    private void recordError(Counter counter, Reply reply) {
+        count(counter);
+        driver.recordError(reply);
+    }
+}

@@ -1,0 +1,181 @@
+package wold.tools.bench.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.AsciiString;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import wold.client.RetryPolicy;
+
+/** A pool of keep-alive connections with one request in flight on each, as in a stock SDK. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught through the void promise.
+final class Http1NodeClient extends NodeClient {
+    /** Keeps the process below the common limit of 20,000 open files. Further requests wait for a connection. */
+    private static final int MAX_PROCESS_CONNECTIONS = 16_000;
+
+    private static final AtomicInteger PROCESS_CONNECTION_COUNT = new AtomicInteger();
+    private static final HttpHeadersFactory HEADERS_FACTORY =
+            DefaultHttpHeadersFactory.headersFactory().withValidation(false);
+
+    private final Set<Link> links = new LinkedHashSet<>();
+    private final ArrayDeque<Link> idleLinks = new ArrayDeque<>();
+    private final ArrayDeque<Exchange> queuedExchanges = new ArrayDeque<>();
+
+    Http1NodeClient(EventLoop loop, URI uri, ClientSettings settings, RequestHeaders headers) {
+        super(loop, uri, settings, headers);
+    }
+
+    @Override
+    void send(Exchange exchange) {
+        Link link = idleLinks.pollLast();
+        if (link != null) {
+            link.writeRequest(exchange);
+        } else if (PROCESS_CONNECTION_COUNT.get() < MAX_PROCESS_CONNECTIONS || links.isEmpty()) {
+            new Link(exchange).open();
+        } else {
+            while (!queuedExchanges.isEmpty() && queuedExchanges.element().isComplete()) {
+                queuedExchanges.remove();
+            }
+            queuedExchanges.add(exchange);
+        }
+    }
+
+    @Override
+    void closeConnections() {
+        List.copyOf(links).forEach(link -> link.close("the node is not responding"));
+        queuedExchanges.forEach(exchange -> failExchange(exchange, "the node is not responding"));
+        queuedExchanges.clear();
+    }
+
+    private final class Link extends SimpleChannelInboundHandler<HttpObject> {
+        private @Nullable Channel channel;
+        private @Nullable Exchange exchange;
+        private boolean keepAlive;
+
+        Link(Exchange firstExchange) {
+            exchange = firstExchange;
+        }
+
+        void open() {
+            links.add(this);
+            PROCESS_CONNECTION_COUNT.incrementAndGet();
+            ChannelFuture connecting = connect(new HttpClientCodec(), this);
+            channel = connecting.channel();
+            connecting.addListener(result -> {
+                if (!result.isSuccess()) {
+                    close(result.cause().toString());
+                } else if (exchange != null) {
+                    writeRequest(exchange);
+                }
+            });
+        }
+
+        void writeRequest(Exchange nextExchange) {
+            exchange = nextExchange;
+            byte[] body = nextExchange.takeRequestBody();
+            HttpHeaders httpHeaders = HEADERS_FACTORY.newHeaders().add(HttpHeaderNames.HOST, host);
+            AsciiString[] fields = headers.createHeaders(host, nextExchange, body);
+            for (int index = 0; index < fields.length; index += 2) {
+                httpHeaders.add(fields[index], fields[index + 1]);
+            }
+            Channel openChannel = Objects.requireNonNull(channel);
+            openChannel.writeAndFlush(
+                    new DefaultFullHttpRequest(
+                            HttpVersion.HTTP_1_1,
+                            HttpMethod.POST,
+                            "/",
+                            Unpooled.wrappedBuffer(body),
+                            httpHeaders,
+                            EmptyHttpHeaders.INSTANCE),
+                    openChannel.voidPromise());
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+            Exchange current = exchange;
+            if (current == null || message.decoderResult().isFailure()) {
+                close("the node sent an unexpected response: " + message.decoderResult());
+                return;
+            }
+            if (message instanceof HttpResponse response) {
+                keepAlive = HttpUtil.isKeepAlive(response);
+                current.acceptHeaders(
+                        response.status().code(),
+                        response.headers().getInt(RequestHeaders.RETRY_AFTER, RetryPolicy.NO_HINT));
+            }
+            if (message instanceof HttpContent content) {
+                current.acceptData(content.content());
+            }
+            if (message instanceof LastHttpContent) {
+                exchange = null;
+                releaseConnection();
+                current.finishResponse();
+            }
+        }
+
+        private void releaseConnection() {
+            if (!keepAlive) {
+                close("the node closed the connection");
+                return;
+            }
+            while (!queuedExchanges.isEmpty()) {
+                Exchange next = queuedExchanges.remove();
+                if (!next.isComplete()) {
+                    writeRequest(next);
+                    return;
+                }
+            }
+            idleLinks.addLast(this);
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            close("the connection was closed");
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            close(cause.toString());
+        }
+
+        void close(String cause) {
+            if (!links.remove(this)) {
+                return;
+            }
+            PROCESS_CONNECTION_COUNT.decrementAndGet();
+            if (exchange != null) {
+                failExchange(exchange, cause);
+                exchange = null;
+            } else {
+                idleLinks.remove(this);
+            }
+            if (channel != null && channel.isRegistered()) {
+                channel.close();
+            }
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package wold.tools.bench.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.util.AsciiString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wold.gateway.signature.SignatureHeaders;
+
+/**
+ * Sends signed requests from one event loop, which alone may call it. A request goes to the next available node of its
+ * site, else to another site. A node that failed receives only probes until one of them succeeds.
+ */
+public final class LoopClient implements AutoCloseable {
+    /** Bounds the connections of one loop in a large cluster; each loop draws its own subset of a site's nodes. */
+    private static final int MAX_NODES_PER_SITE = 48;
+
+    private static final int TIMEOUT_CHECK_MILLIS = 10;
+    private static final int PROBE_INTERVAL_MILLIS = 100;
+
+    /** Needs no table, but a quorum, so a node that is cut off from its peers fails it. */
+    private static final AsciiString PROBE_TARGET = createTarget("DescribeTransaction");
+
+    private static final byte[] PROBE_BODY = "{\"ClientRequestToken\":\"availability-probe\"}".getBytes(UTF_8);
+
+    private final EventLoop loop;
+    private final long timeoutNanos;
+    private final List<List<NodeClient>> nodesBySite = new ArrayList<>();
+    private final int[] cursorBySite;
+    private final List<Future<?>> timers;
+
+    /** In deadline order, because all requests have the same timeout. */
+    private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
+
+    public LoopClient(EventLoop loop, ClientSettings settings, int timeoutMillis) {
+        this.loop = loop;
+        timeoutNanos = MILLISECONDS.toNanos(timeoutMillis);
+        var headers = new RequestHeaders(settings.signerFactory().get());
+        for (String site : settings.listSites()) {
+            List<ClientSettings.Endpoint> endpoints = new ArrayList<>(settings.endpoints());
+            Collections.shuffle(endpoints);
+            nodesBySite.add(endpoints.stream()
+                    .filter(endpoint -> endpoint.site().equals(site))
+                    .limit(MAX_NODES_PER_SITE)
+                    .<NodeClient>map(endpoint -> settings.http2()
+                            ? new Http2NodeClient(loop, endpoint.uri(), settings, headers)
+                            : new Http1NodeClient(loop, endpoint.uri(), settings, headers))
+                    .toList());
+        }
+        cursorBySite = new int[nodesBySite.size()];
+        timers = List.of(
+                loop.scheduleWithFixedDelay(
+                        this::expireRequests, TIMEOUT_CHECK_MILLIS, TIMEOUT_CHECK_MILLIS, MILLISECONDS),
+                loop.scheduleWithFixedDelay(
+                        this::probeNodes, PROBE_INTERVAL_MILLIS, PROBE_INTERVAL_MILLIS, MILLISECONDS));
+    }
+
+    public static AsciiString createTarget(String operation) {
+        return AsciiString.cached(SignatureHeaders.TARGET_PREFIX + operation);
+    }
+
+    public EventLoop getLoop() {
+        return loop;
+    }
+
+    public int getSiteCount() {
+        return nodesBySite.size();
+    }
+
+    /** Sends one request, without retries. {@code callback} runs once, in a later task of the loop. */
+    public void send(int site, AsciiString target, byte[] body, boolean hasInvocationId, Consumer<Reply> callback) {
+        sendToNode(selectNode(site), target, body, hasInvocationId, callback);
+    }
+
+    private void sendToNode(
+            NodeClient node, AsciiString target, byte[] body, boolean hasInvocationId, Consumer<Reply> callback) {
+        var exchange = new Exchange(target, body, hasInvocationId, System.nanoTime() + timeoutNanos, node, callback);
+        exchanges.add(exchange);
+        node.send(exchange);
+    }
+
+    private NodeClient selectNode(int site) {
+        NodeClient node = findAvailableNode(site);
+        if (node != null) {
+            return node;
+        }
+        // The random offset splits a failed site's clients evenly between the other sites.
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        int siteCount = nodesBySite.size();
+        int offset = random.nextInt(Math.max(siteCount - 1, 1));
+        for (int step = 0; step < siteCount - 1; step++) {
+            node = findAvailableNode((site + 1 + (offset + step) % (siteCount - 1)) % siteCount);
+            if (node != null) {
+                return node;
+            }
+        }
+        List<NodeClient> nodes = nodesBySite.get(random.nextInt(siteCount));
+        return nodes.get(random.nextInt(nodes.size()));
+    }
+
+    private @Nullable NodeClient findAvailableNode(int site) {
+        List<NodeClient> nodes = nodesBySite.get(site);
+        for (int step = 0; step < nodes.size(); step++) {
+            cursorBySite[site] = (cursorBySite[site] + 1) % nodes.size();
+            NodeClient node = nodes.get(cursorBySite[site]);
+            if (node.isAvailable()) {
+                return node;
+            }
+        }
+        return null;
+    }
+
+    private void expireRequests() {
+        long nowNanos = System.nanoTime();
+        while (!exchanges.isEmpty()
+                && (exchanges.element().isComplete() || nowNanos - exchanges.element().deadlineNanos >= 0)) {
+            Exchange exchange = exchanges.remove();
+            if (!exchange.isComplete()) {
+                exchange.node.recordTimeout(nowNanos);
+                exchange.complete(Reply.TIMEOUT);
+            }
+        }
+    }
+
+    private void probeNodes() {
+        for (List<NodeClient> nodes : nodesBySite) {
+            for (NodeClient node : nodes) {
+                if (!node.isAvailable() && !node.probing) {
+                    node.probing = true;
+                    sendToNode(node, PROBE_TARGET, PROBE_BODY, true, _ -> node.probing = false);
+                }
+            }
+        }
+    }
+
+    /** May be called from any thread. Requests in flight fail. */
+    @Override
+    public void close() {
+        timers.forEach(timer -> timer.cancel(false));
+        loop.execute(() -> nodesBySite.forEach(nodes -> nodes.forEach(NodeClient::closeConnections)));
+    }
+}

@@ -1,0 +1,107 @@
+package wold.tools.bench.http;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.AsciiString;
+import java.net.URI;
+import java.util.concurrent.TimeUnit;
+
+/** One loop's connections to one node, and whether that node is considered available. */
+abstract sealed class NodeClient permits Http1NodeClient, Http2NodeClient {
+    private static final int CONNECT_TIMEOUT_MILLIS = 5000;
+
+    /** A timeout counts against the node only if no other response arrived for this long. */
+    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    final AsciiString host;
+    final RequestHeaders headers;
+    final EventLoop loop;
+    private final URI uri;
+    private final ClientSettings settings;
+    private boolean available = true;
+    private long lastResponseNanos = System.nanoTime() - SILENCE_NANOS;
+
+    /** Whether a probe is in flight. Owned by {@link LoopClient}. */
+    boolean probing;
+
+    NodeClient(EventLoop loop, URI uri, ClientSettings settings, RequestHeaders headers) {
+        this.loop = loop;
+        this.uri = uri;
+        this.settings = settings;
+        this.headers = headers;
+        host = new AsciiString(uri.getRawAuthority());
+    }
+
+    /** Starts {@code exchange}. Never completes it before returning. */
+    abstract void send(Exchange exchange);
+
+    /** Closes every connection and fails the requests on them. */
+    abstract void closeConnections();
+
+    final boolean isAvailable() {
+        return available;
+    }
+
+    final boolean isSecure() {
+        return settings.sslContext() != null;
+    }
+
+    final void recordResponse(int status) {
+        lastResponseNanos = System.nanoTime();
+        if (status == 503) {
+            available = false;
+        } else if (status < 500) {
+            available = true;
+        }
+    }
+
+    /** Handles a request that timed out. Requests queued behind a silent node fail over with it. */
+    final void recordTimeout(long nowNanos) {
+        if (nowNanos - lastResponseNanos >= SILENCE_NANOS) {
+            available = false;
+            lastResponseNanos = nowNanos;
+            closeConnections();
+        }
+    }
+
+    final void failExchange(Exchange exchange, String cause) {
+        if (!exchange.isComplete()) {
+            available = false;
+            failLater(exchange, cause);
+        }
+    }
+
+    /** Completes in a later task, because the callback may send another request. */
+    final void failLater(Exchange exchange, String cause) {
+        if (!loop.isShuttingDown()) {
+            loop.execute(() -> exchange.complete(Reply.createFailure(uri + ": " + cause)));
+        }
+    }
+
+    final ChannelFuture connect(ChannelHandler... handlers) {
+        return new Bootstrap()
+                .group(loop)
+                .channel(EpollSocketChannel.class)
+                .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        SslContext sslContext = settings.sslContext();
+                        if (sslContext != null) {
+                            channel.pipeline()
+                                    .addLast(sslContext.newHandler(channel.alloc(), uri.getHost(), uri.getPort()));
+                        }
+                        channel.pipeline().addLast(handlers);
+                    }
+                })
+                .connect(uri.getHost(), uri.getPort());
+    }
+}

@@ -1,0 +1,43 @@
+package wold.tools.bench.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import wold.client.RetryPolicy;
+
+/**
+ * An HTTP response, or the absence of one.
+ *
+ * @param status 0 after a timeout or a connection failure, whose description is then the body
+ */
+public record Reply(int status, byte[] body, int retryAfterMillis) {
+    static final Reply TIMEOUT = createFailure("the request timed out");
+
+    static Reply createFailure(String description) {
+        return new Reply(0, description.getBytes(UTF_8), RetryPolicy.NO_HINT);
+    }
+
+    public boolean isSuccess() {
+        return status == 200;
+    }
+
+    /** Returns whether a write that received this reply may or may not apply. */
+    public boolean isIndeterminate() {
+        return status == 0 || status >= 500;
+    }
+
+    public boolean isError(String errorName) {
+        return status == 400 && getText().contains("#" + errorName + '"');
+    }
+
+    public boolean isThrottled() {
+        return isError("ThrottlingException");
+    }
+
+    public String getText() {
+        return new String(body, UTF_8);
+    }
+
+    public String describe() {
+        return status == 0 ? getText() : "HTTP " + status + " " + getText();
+    }
+}

@@ -1,0 +1,170 @@
+package wold.tools.bench.operations;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import tools.jackson.databind.JsonNode;
+import wold.tools.bench.BenchException;
+import wold.tools.bench.Parallel;
+import wold.tools.bench.Tables;
+import wold.tools.bench.http.BlockingClient;
+import wold.tools.bench.operations.ClosedLoop.Operation;
+
+/**
+ * A table of equally sized items, and every item operation on it.
+ *
+ * @param batchSize the items in each batch, transaction, Query page or Scan page; at most 25
+ */
+record SampleTable(String name, String size, int itemCount, int itemBytes, int batchSize) {
+    private static final int PARTITION_ITEMS = 25;
+    private static final int SEGMENT_COUNT = 64;
+
+    void fillTable(BlockingClient client, int concurrency) {
+        Tables.createTable(client, name, List.of("pk", "sk"), "S");
+        Parallel.runTasks(itemCount / PARTITION_ITEMS, concurrency, partition -> {
+            List<?> puts = LongStream.range(0, PARTITION_ITEMS)
+                    .mapToObj(row -> createPutRequest(partition + row * (itemCount / PARTITION_ITEMS)))
+                    .toList();
+            Tables.writeBatch(client, BlockingClient.encodeRequest(Map.of("RequestItems", Map.of(name, puts))));
+        });
+    }
+
+    /** DeleteItem comes last, because the reads expect every item to exist. */
+    List<Operation> listOperations() {
+        return List.of(
+                new Operation("GetItem", size, this::createKeyRequest, response -> countPresent(List.of(response))),
+                new Operation(
+                        "BatchGetItem",
+                        size,
+                        number -> Map.of(
+                                "RequestItems", Map.of(name, Map.of("Keys", createBatch(number, this::createKey)))),
+                        response -> requireCount(
+                                response.path("Responses").path(name).size(),
+                                batchSize
+                                        - response.path("UnprocessedKeys")
+                                                .path(name)
+                                                .path("Keys")
+                                                .size())),
+                new Operation(
+                        "TransactGetItems",
+                        size,
+                        number -> Map.of(
+                                "TransactItems", createBatch(number, index -> Map.of("Get", createKeyRequest(index)))),
+                        response -> requireCount(
+                                countPresent(
+                                        List.copyOf(response.path("Responses").values())),
+                                batchSize)),
+                new Operation(
+                        "Query",
+                        size,
+                        this::createQuery,
+                        response -> requireCount(response.path("Items").size(), batchSize)),
+                new Operation(
+                        "Scan",
+                        size,
+                        number -> Map.of(
+                                "TableName",
+                                name,
+                                "Limit",
+                                batchSize,
+                                "Segment",
+                                number % SEGMENT_COUNT,
+                                "TotalSegments",
+                                SEGMENT_COUNT),
+                        response -> requireCount(
+                                response.path("Items").size(),
+                                response.path("Count").asInt())),
+                new Operation("PutItem", size, this::createItemRequest, _ -> 1),
+                new Operation("UpdateItem", size, this::createUpdate, _ -> 1),
+                new Operation(
+                        "BatchWriteItem",
+                        size,
+                        number -> Map.of("RequestItems", Map.of(name, createBatch(number, this::createPutRequest))),
+                        response -> batchSize
+                                - response.path("UnprocessedItems").path(name).size()),
+                new Operation(
+                        "TransactWriteItems",
+                        size,
+                        number -> Map.of(
+                                "ClientRequestToken", UUID.randomUUID().toString(),
+                                "TransactItems", createBatch(number, index -> Map.of("Put", createItemRequest(index)))),
+                        _ -> batchSize),
+                new Operation("DeleteItem", size, this::createKeyRequest, _ -> 1));
+    }
+
+    /** Consecutive requests use different items, so that they do not conflict. */
+    private List<Object> createBatch(long number, LongFunction<Object> element) {
+        return LongStream.range(number * batchSize, (number + 1) * batchSize)
+                .mapToObj(element)
+                .toList();
+    }
+
+    /** Consecutive indexes are in different partitions. */
+    private Map<String, Object> createKey(long index) {
+        int partitionCount = itemCount / PARTITION_ITEMS;
+        return Map.of(
+                "pk", Map.of("S", "partition-" + index % partitionCount),
+                "sk", Map.of("S", "row-" + index % itemCount / partitionCount));
+    }
+
+    private Map<String, Object> createItem(long index) {
+        byte[] payload = new byte[itemBytes];
+        ThreadLocalRandom.current().nextBytes(payload);
+        Map<String, Object> item = new HashMap<>(createKey(index));
+        item.put("payload", Map.of("B", payload));
+        return item;
+    }
+
+    private Object createKeyRequest(long index) {
+        return Map.of("TableName", name, "Key", createKey(index));
+    }
+
+    private Object createItemRequest(long index) {
+        return Map.of("TableName", name, "Item", createItem(index));
+    }
+
+    private Object createPutRequest(long index) {
+        return Map.of("PutRequest", Map.of("Item", createItem(index)));
+    }
+
+    private Object createUpdate(long index) {
+        return Map.of(
+                "TableName",
+                name,
+                "Key",
+                createKey(index),
+                "UpdateExpression",
+                "ADD update_count :one",
+                "ExpressionAttributeValues",
+                Map.of(":one", Map.of("N", "1")));
+    }
+
+    private Object createQuery(long index) {
+        return Map.of(
+                "TableName",
+                name,
+                "Limit",
+                batchSize,
+                "KeyConditionExpression",
+                "pk = :pk",
+                "ExpressionAttributeValues",
+                Map.of(":pk", Map.of("S", "partition-" + index % (itemCount / PARTITION_ITEMS))));
+    }
+
+    /** Returns the size of {@code holders}, each of which must have an {@code Item}. */
+    static int countPresent(List<JsonNode> holders) {
+        return requireCount(
+                (int) holders.stream().filter(holder -> holder.has("Item")).count(), holders.size());
+    }
+
+    static int requireCount(int count, int expectedCount) {
+        if (count != expectedCount) {
+            throw new BenchException("a response has %d items, expected %d".formatted(count, expectedCount));
+        }
+        return count;
+    }
+}

@@ -1,0 +1,87 @@
+package wold.tools.bench.report;
+
+import java.util.List;
+import java.util.Locale;
+
+/** A run in intervals of 100 ms, by completion time. All times are from the start of the warm-up. */
+public record Timeline(List<Interval> intervals) {
+    public static final int INTERVAL_MILLIS = 100;
+
+    private static final int INTERVALS_PER_SECOND = 1000 / INTERVAL_MILLIS;
+
+    public Interval getInterval(long timeMillis) {
+        int index = (int) (timeMillis / INTERVAL_MILLIS);
+        while (intervals.size() <= index) {
+            intervals.add(new Interval());
+        }
+        return intervals.get(index);
+    }
+
+    public Interval sumIntervals(long startMillis, long endMillis) {
+        var sum = new Interval();
+        for (long timeMillis = startMillis; timeMillis < endMillis; timeMillis += INTERVAL_MILLIS) {
+            sum.merge(getInterval(timeMillis));
+        }
+        return sum;
+    }
+
+    void merge(Timeline other) {
+        for (int index = 0; index < other.intervals.size(); index++) {
+            getInterval((long) index * INTERVAL_MILLIS).merge(other.intervals.get(index));
+        }
+    }
+
+    /** Returns the longest time without a commit on any shard. A gap inside one interval is not seen. */
+    long findLongestCommitGap(long startMillis, long endMillis) {
+        long longestMillis = 0;
+        long previousMillis = startMillis;
+        for (long timeMillis = startMillis; timeMillis < endMillis; timeMillis += INTERVAL_MILLIS) {
+            Interval interval = getInterval(timeMillis);
+            if (interval.commitCount > 0) {
+                longestMillis = Math.max(longestMillis, interval.firstCommitMillis - previousMillis);
+                previousMillis = interval.lastCommitMillis;
+            }
+        }
+        return Math.max(longestMillis, endMillis - previousMillis);
+    }
+
+    /**
+     * Returns how long after {@code startMillis} the last abnormal interval ends: one whose 90th percentile exceeds 1.5
+     * times that of the final second, or in which nothing committed.
+     */
+    long findRecoveryMillis(long startMillis, long endMillis) {
+        double limitMillis =
+                1.5 * sumIntervals(endMillis - 1000, endMillis).latencyMillis.getValueAtPercentile(90);
+        long recoveredMillis = startMillis;
+        for (long timeMillis = startMillis; timeMillis < endMillis; timeMillis += INTERVAL_MILLIS) {
+            Interval interval = getInterval(timeMillis);
+            if (interval.commitCount == 0 || interval.latencyMillis.getValueAtPercentile(90) > limitMillis) {
+                recoveredMillis = timeMillis + INTERVAL_MILLIS;
+            }
+        }
+        return recoveredMillis - startMillis;
+    }
+
+    /** The column {@code seconds} is negative during the warm-up. */
+    public String formatCsv(long startWallMillis, long warmupMillis) {
+        var csv =
+                new StringBuilder("unix_ms,seconds,goodput_per_s,commits_per_s,p50_ms,p99_ms,max_ms,failures,errors\n");
+        for (int index = 0; index < intervals.size(); index++) {
+            Interval interval = intervals.get(index);
+            long timeMillis = (long) index * INTERVAL_MILLIS;
+            csv.append(String.format(
+                    Locale.ROOT,
+                    "%d,%.1f,%d,%d,%d,%d,%d,%d,%d\n",
+                    startWallMillis + timeMillis,
+                    (timeMillis - warmupMillis) / 1000.0,
+                    interval.goodCount * INTERVALS_PER_SECOND,
+                    interval.commitCount * INTERVALS_PER_SECOND,
+                    interval.latencyMillis.getValueAtPercentile(50),
+                    interval.latencyMillis.getValueAtPercentile(99),
+                    interval.latencyMillis.getMaxValue(),
+                    interval.failureCount,
+                    interval.errorCount));
+        }
+        return csv.toString();
+    }
+}

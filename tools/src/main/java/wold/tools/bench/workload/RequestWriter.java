@@ -1,0 +1,199 @@
+package wold.tools.bench.workload;
+
+import static wold.tools.bench.workload.JsonBuffer.createFragment;
+
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import wold.tools.bench.workload.Dataset.Entity;
+
+/** Writes the workload's request bodies as an SDK would serialize them. One thread may use an instance. */
+public final class RequestWriter {
+    private static final byte[] MEMBER_PREFIX = createFragment("member-");
+    private static final byte[] MERCHANT_PREFIX = createFragment("merchant-");
+    private static final byte[] END_VALUE = createFragment("'}");
+    private static final byte[] START_TRANSACTION = createFragment("{'TransactItems':[");
+    private static final byte[] TOKEN = createFragment("],'ClientRequestToken':'");
+    private static final byte[] DEBIT =
+            createFragment("},'UpdateExpression':'SET #balance = #balance - :amount, #updated_at = :now',"
+                    + "'ConditionExpression':'#balance >= :amount',"
+                    + "'ExpressionAttributeNames':{'#balance':'balance','#updated_at':'updated_at'},"
+                    + "'ExpressionAttributeValues':{':amount':{'N':'");
+    private static final byte[] CREDIT =
+            createFragment("},'UpdateExpression':'SET #balance = #balance + :amount, #updated_at = :now',"
+                    + "'ExpressionAttributeNames':{'#balance':'balance','#updated_at':'updated_at'},"
+                    + "'ExpressionAttributeValues':{':amount':{'N':'");
+    private static final byte[] NOW = createFragment("'},':now':{'N':'");
+    private static final byte[] END_UPDATE = createFragment("'}}}}");
+    private static final byte[] AMOUNT = createFragment(",'amount':{'N':'");
+    private static final byte[] CREATED_AT = createFragment(",'created_at':{'N':'");
+    private static final byte[] DETAIL = createFragment("'},'detail':{'B':'");
+    private static final byte[] IF_ABSENT =
+            createFragment("'}},'ConditionExpression':'attribute_not_exists(#event_id)',"
+                    + "'ExpressionAttributeNames':{'#event_id':'event_id'}}}");
+    private static final byte[] ADD_TO_COUNTER =
+            createFragment("},'UpdateExpression':'ADD #count :one, #total :points',"
+                    + "'ExpressionAttributeNames':{'#count':'purchase_count','#total':'points_total'},"
+                    + "'ExpressionAttributeValues':{':one':{'N':'1'},':points':{'N':'");
+    private static final byte[] IF_ACTIVE = createFragment("},'ConditionExpression':'#status = :active',"
+            + "'ExpressionAttributeNames':{'#status':'status'},"
+            + "'ExpressionAttributeValues':{':active':{'S':'active'}}}}");
+    private static final byte[] END_READ = createFragment("},'ConsistentRead':true,"
+            + "'ProjectionExpression':'#balance','ExpressionAttributeNames':{'#balance':'balance'}}");
+    private static final byte[] START_PUT_REQUEST = createFragment("{'PutRequest':{'Item':{");
+    private static final byte[] BALANCE = createFragment(",'balance':{'N':'");
+    private static final byte[] TIER = createFragment("'},'tier':{'S':'standard'},'updated_at':{'N':'");
+    private static final byte[] PROFILE = createFragment("'},'profile':{'B':'");
+    private static final byte[] ACTIVE = createFragment(",'status':{'S':'active'},'name':{'S':'Merchant ");
+    private static final byte[] SUSPENDED = createFragment(",'status':{'S':'suspended'},'name':{'S':'Merchant ");
+    private static final byte[] ZERO_COUNTER = createFragment(",'purchase_count':{'N':'0'},'points_total':{'N':'0");
+    private static final byte[] END_BATCH = createFragment("]}}");
+
+    private final Dataset dataset;
+    private final KeyType keyType;
+    private final JsonBuffer buffer = new JsonBuffer();
+    private final byte[] memberId;
+    private final byte[] merchantId;
+    private final byte[] eventId;
+    private final byte[] startAccountUpdate;
+    private final byte[] startEventPut;
+    private final byte[] startCounterUpdate;
+    private final byte[] startStatusCheck;
+    private final byte[] startRead;
+
+    /** By entity, the start of the {@code pk} attribute of the single table. */
+    private final byte[][] startPartitionKey = new byte[Entity.values().length][];
+
+    public RequestWriter(Dataset dataset) {
+        this.dataset = dataset;
+        keyType = dataset.keyType();
+        memberId = createFragment("'member_id':{'%s':'".formatted(keyType.getAttributeType()));
+        merchantId = createFragment("'merchant_id':{'%s':'".formatted(keyType.getAttributeType()));
+        eventId = createFragment(",'event_id':{'%s':'".formatted(keyType.getAttributeType()));
+        startAccountUpdate = createFragment("{'Update':{'TableName':'" + getName(Entity.ACCOUNT) + "','Key':{");
+        startEventPut = createFragment(",{'Put':{'TableName':'" + getName(Entity.EVENT) + "','Item':{");
+        startCounterUpdate = createFragment(",{'Update':{'TableName':'" + getName(Entity.COUNTER) + "','Key':{");
+        startStatusCheck = createFragment(",{'ConditionCheck':{'TableName':'" + getName(Entity.MERCHANT) + "','Key':{");
+        startRead = createFragment("{'TableName':'" + getName(Entity.ACCOUNT) + "','Key':{");
+        for (Entity entity : Entity.values()) {
+            startPartitionKey[entity.ordinal()] = createFragment("'pk':{'S':'" + entity.name() + "#");
+        }
+    }
+
+    private String getName(Entity entity) {
+        return dataset.getTable(entity).name();
+    }
+
+    /** Returns a TransactWriteItems body. Equal arguments give equal bytes, as a resend requires. */
+    public byte[] writeTransaction(Transaction transaction, UUID token) {
+        var detailRandom = new SplittableRandom(transaction.eventIdHigh());
+        buffer.append(START_TRANSACTION);
+        for (int row = 0; row < transaction.members().length; row++) {
+            int amount = transaction.amounts()[row];
+            if (amount != 0) {
+                if (row > 0) {
+                    buffer.append(',');
+                }
+                buffer.append(startAccountUpdate);
+                appendKey(Entity.ACCOUNT, transaction.members()[row]);
+                buffer.append(amount < 0 ? DEBIT : CREDIT).appendNumber(Math.abs(amount));
+                buffer.append(NOW).appendNumber(transaction.createdAtMillis()).append(END_UPDATE);
+            }
+            appendEventPut(transaction, row, detailRandom);
+            if (row == 0 && transaction.isPurchase()) {
+                buffer.append(startCounterUpdate);
+                appendKey(Entity.COUNTER, transaction.merchant());
+                buffer.append(ADD_TO_COUNTER)
+                        .appendNumber(transaction.sumDebits())
+                        .append(END_UPDATE);
+                buffer.append(startStatusCheck);
+                appendKey(Entity.MERCHANT, transaction.merchant());
+                buffer.append(IF_ACTIVE);
+            }
+        }
+        buffer.append(TOKEN).appendUuid(token.getMostSignificantBits(), token.getLeastSignificantBits());
+        return buffer.append(END_VALUE).takeBytes();
+    }
+
+    private void appendEventPut(Transaction transaction, int row, RandomGenerator random) {
+        long high = transaction.eventIdHigh();
+        long low = transaction.eventIdLow() | row;
+        buffer.append(startEventPut);
+        if (dataset.singleTable()) {
+            buffer.append(startPartitionKey[Entity.EVENT.ordinal()]);
+            buffer.appendUuid(high, low).append(END_VALUE).append(',');
+        }
+        appendIdAttribute(Entity.ACCOUNT, transaction.members()[row]);
+        keyType.appendEventId(buffer.append(eventId), high, low).append(END_VALUE);
+        buffer.append(AMOUNT)
+                .appendNumber(transaction.amounts()[row])
+                .append(END_VALUE)
+                .append(',');
+        appendIdAttribute(Entity.MERCHANT, transaction.merchant());
+        buffer.append(CREATED_AT).appendNumber(transaction.createdAtMillis());
+        buffer.append(DETAIL)
+                .appendRandomBase64(dataset.getDetailBytes(), random)
+                .append(IF_ABSENT);
+    }
+
+    /** Returns a GetItem body for the balance of {@code member}. */
+    public byte[] writeBalanceRead(int member) {
+        buffer.append(startRead);
+        appendKey(Entity.ACCOUNT, member);
+        return buffer.append(END_READ).takeBytes();
+    }
+
+    /** Returns the key of an account, merchant or counter as a JSON object. */
+    public byte[] writeKey(Entity entity, int index) {
+        buffer.append('{');
+        appendKey(entity, index);
+        return buffer.append('}').takeBytes();
+    }
+
+    /** Returns a BatchWriteItem body that puts the opening state of the items from {@code start} until {@code end}. */
+    public byte[] writeOpeningState(Entity entity, int start, int end, RandomGenerator random) {
+        buffer.append(createFragment("{'RequestItems':{'" + getName(entity) + "':["));
+        for (int index = start; index < end; index++) {
+            if (index > start) {
+                buffer.append(',');
+            }
+            buffer.append(START_PUT_REQUEST);
+            appendKey(entity, index);
+            if (dataset.singleTable()) {
+                buffer.append(',');
+                appendIdAttribute(entity, index);
+            }
+            switch (entity) {
+                case ACCOUNT -> {
+                    buffer.append(BALANCE).appendNumber(Dataset.getOpeningBalance(index));
+                    buffer.append(TIER).appendNumber(System.currentTimeMillis());
+                    buffer.append(PROFILE).appendRandomBase64(dataset.getProfileBytes(), random);
+                }
+                case MERCHANT ->
+                    buffer.append(Dataset.isSuspended(index) ? SUSPENDED : ACTIVE)
+                            .appendNumber(index);
+                case COUNTER -> buffer.append(ZERO_COUNTER);
+                case EVENT -> throw new IllegalArgumentException("entity=EVENT has no opening state");
+            }
+            buffer.append(END_UPDATE);
+        }
+        return buffer.append(END_BATCH).takeBytes();
+    }
+
+    private void appendKey(Entity entity, int index) {
+        if (dataset.singleTable()) {
+            buffer.append(startPartitionKey[entity.ordinal()])
+                    .appendNumber(index)
+                    .append(END_VALUE);
+        } else {
+            appendIdAttribute(entity, index);
+        }
+    }
+
+    private void appendIdAttribute(Entity entity, int index) {
+        boolean member = entity == Entity.ACCOUNT;
+        buffer.append(member ? memberId : merchantId);
+        keyType.appendId(buffer, member ? MEMBER_PREFIX : MERCHANT_PREFIX, index)
+                .append(END_VALUE);
+    }
+}

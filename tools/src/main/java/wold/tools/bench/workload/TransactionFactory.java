@@ -1,0 +1,95 @@
+package wold.tools.bench.workload;
+
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+
+/** Draws transactions with the workload's mix of sizes, members and merchants. Immutable. */
+public final class TransactionFactory {
+    private static final double EARN_SHARE = 0.15;
+    private static final double HOT_SHARE = 0.02;
+    private static final int MAX_AMOUNT = 100;
+
+    private final Dataset dataset;
+    private final Mix mix;
+    private final int runTag;
+    private final double hotShareOfPurchases;
+    private final double[] cumulativeHotWeights;
+
+    /**
+     * The parameters that variants change.
+     *
+     * @param fixedItemCount the size of every transaction, or 0 for the standard distribution
+     * @param onlyHot whether every transaction is a purchase at a hot merchant
+     */
+    public record Mix(int hotMerchantCount, boolean zipf, int fixedItemCount, boolean onlyHot) {}
+
+    /** {@code runTag} has 24 bits, and tells this run's event rows from those of earlier runs. */
+    public TransactionFactory(Dataset dataset, Mix mix, int runTag) {
+        this.dataset = dataset;
+        this.mix = mix;
+        this.runTag = runTag;
+        hotShareOfPurchases = mix.onlyHot() ? 1 : HOT_SHARE / (mix.fixedItemCount() == 0 ? 1 - EARN_SHARE : 1);
+        cumulativeHotWeights = new double[mix.hotMerchantCount()];
+        Arrays.setAll(cumulativeHotWeights, rank -> mix.zipf() ? 1.0 / (rank + 1) : 1.0);
+        Arrays.parallelPrefix(cumulativeHotWeights, Double::sum);
+    }
+
+    /** Returns the index of the first merchant after the hot ones. */
+    public static int getFirstOrdinaryMerchant(int hotMerchantCount) {
+        return Dataset.getActiveMerchant(hotMerchantCount);
+    }
+
+    public Transaction createTransaction(RandomGenerator random, long wallMillis) {
+        int itemCount = mix.fixedItemCount() > 0 ? mix.fixedItemCount() : drawItemCount(random);
+        boolean purchase = itemCount > 2;
+        int extraCount = Math.max(itemCount - 4, 0);
+        int balanceCount = 1 + extraCount / 2;
+        int[] members = new int[balanceCount + extraCount % 2];
+        int[] amounts = new int[members.length];
+        for (int row = 0; row < balanceCount; row++) {
+            members[row] = drawDistinctMember(random, members, row);
+            amounts[row] = (purchase ? -1 : 1) * random.nextInt(1, MAX_AMOUNT + 1);
+        }
+        if (members.length > balanceCount) {
+            members[balanceCount] = members[0];
+        }
+        boolean hot = purchase && random.nextDouble() < hotShareOfPurchases;
+        int merchant = hot
+                ? drawHotMerchant(random)
+                : random.nextInt(getFirstOrdinaryMerchant(mix.hotMerchantCount()), dataset.merchantCount());
+        // A version 8 UUID: 90 random bits first, so that ids have no order, then the run tag and the row index.
+        long high = (random.nextLong() & ~0xf000L) | 0x8000L;
+        long low = Long.MIN_VALUE | (random.nextLong(1L << 30) << 32) | ((long) runTag << 8);
+        return new Transaction(members, amounts, merchant, hot, high, low, wallMillis);
+    }
+
+    /** The first 20% of the members receive 80% of the draws. */
+    public int drawMember(RandomGenerator random) {
+        int activeCount = dataset.memberCount() / 5;
+        return random.nextInt(5) < 4 ? random.nextInt(activeCount) : random.nextInt(activeCount, dataset.memberCount());
+    }
+
+    public int drawHotMerchant(RandomGenerator random) {
+        double weight = random.nextDouble(cumulativeHotWeights[cumulativeHotWeights.length - 1]);
+        int index = Arrays.binarySearch(cumulativeHotWeights, weight);
+        return Dataset.getActiveMerchant(index >= 0 ? index : -index - 1);
+    }
+
+    private static int drawItemCount(RandomGenerator random) {
+        int percentile = random.nextInt(100);
+        if (percentile < 15) {
+            return 2;
+        }
+        return percentile < 85 ? 4 : percentile < 97 ? random.nextInt(5, 11) : random.nextInt(11, 26);
+    }
+
+    private int drawDistinctMember(RandomGenerator random, int[] members, int count) {
+        int member = drawMember(random);
+        for (int index = 0; index < count; index++) {
+            if (members[index] == member) {
+                return drawDistinctMember(random, members, count);
+            }
+        }
+        return member;
+    }
+}

@@ -1,0 +1,44 @@
+package wold.tools.bench.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import wold.tools.bench.audit.Audit;
+import wold.tools.bench.report.Measurements.Kind;
+import wold.tools.bench.workload.Schedule;
+
+class RunResultTest {
+    /** Returns a generator's result with one commit at {@code timeMillis}, which cost 50 microseconds of CPU. */
+    private static RunResult createResult(int site, long timeMillis, long latencyMillis) {
+        Measurements measurements = Measurements.createEmpty(2);
+        Series series = measurements.getSeries(site, Kind.ORDINARY);
+        series.latencyMicros.recordValue(1000 * latencyMillis);
+        series.goodCount = latencyMillis <= 1000 ? 1 : 0;
+        series.commitCount = 1;
+        series.committedTokenCount = 1L + site;
+        Interval interval = measurements.timeline().getInterval(timeMillis);
+        interval.recordCommit(timeMillis);
+        interval.latencyMillis.recordValue(latencyMillis);
+        return new RunResult(measurements, Audit.createEmpty(), new ResourceUsage(Map.of("a", 50e-6), 0, 1, 0));
+    }
+
+    @Test
+    void derivesFiguresFromTheEncodedResultsOfTwoGenerators() {
+        RunResult other = createResult(1, 1850, 1500);
+        other.audit().recordViolation("seen by generator 1");
+        RunResult sum = createResult(0, 250, 40).merge(RunResult.decode(other.encode()));
+        var report = new Report();
+        Figures.addFigures(report, sum, new Schedule(1, 0, 2000, 0, 1), List.of("a", "b"));
+        assertThat(sum.audit().violations()).containsExactly("seen by generator 1");
+        assertThat(report.formatText())
+                .contains(
+                        "site_a: count=1 within_1s_pct=100.000 p50_ms=40.0",
+                        "site_b: count=1 within_1s_pct=0.000",
+                        "longest_commit_gap_ms=1600",
+                        "sustained=false count=2 within_1s_pct=50.000",
+                        "attempts_per_commit=1.500 cpu_us_per_transaction=100.0");
+        assertThat(sum.measurements().timeline().formatCsv(5000, 1000)).contains("\n5200,-0.8,0,10,40,40,40,0,0\n");
+    }
+}
