@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
 import wold.placement.ClusterMap;
 import wold.placement.MapCache;
@@ -35,8 +36,9 @@ public final class Node implements AutoCloseable {
         MapFiles files =
                 new MapFiles(environment.storage().disk(), environment.storage().maintenanceExecutor());
         cache = new MapCache(foundingMap, identity.seeds(), files, environment.network());
+        AtomicIntegerArray leaderIdByShard = new AtomicIntegerArray(identity.shardCount() + 1);
         for (LoopContext context : environment.loops()) {
-            loops.add(new NodeLoop(identity, settings, context, transport, storage, cache));
+            loops.add(new NodeLoop(identity, settings, context, transport, storage, cache, leaderIdByShard));
         }
     }
 

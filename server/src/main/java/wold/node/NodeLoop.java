@@ -1,6 +1,7 @@
 package wold.node;
 
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
 import wold.placement.Catalog;
 import wold.placement.MapCache;
@@ -32,6 +33,10 @@ public final class NodeLoop {
 
     private final LocalReplicas localReplicas = new RaftReplicas();
     private final LoopContext context;
+
+    /** Shared by the node's loops. Each publishes what its own replicas know, once per tick. */
+    private final AtomicIntegerArray leaderIdByShard;
+
     private final LoopTransport transport;
     private final NodeStorage nodeStorage;
     private final LoopStorage storage;
@@ -46,8 +51,10 @@ public final class NodeLoop {
             LoopContext context,
             Transport nodeTransport,
             NodeStorage nodeStorage,
-            MapCache cache) {
+            MapCache cache,
+            AtomicIntegerArray leaderIdByShard) {
         this.context = context;
+        this.leaderIdByShard = leaderIdByShard;
         this.nodeStorage = nodeStorage;
         transport = nodeTransport.getLoop(context.loopIndex());
         storage = nodeStorage.getLoopStorage(context.loopIndex());
@@ -81,6 +88,7 @@ public final class NodeLoop {
         nodeStorage.tick(context.loopIndex());
         placement.tick();
         raft.tick();
+        publishLeaders();
         transactions.tick();
     }
 
@@ -141,23 +149,33 @@ public final class NodeLoop {
     }
 
     private @Nullable ReplicaStatus getLeaderStatus(int shard) {
-        ReplicaStatus status = localReplicas.getLeaderId(shard) == context.nodeId() ? raft.getStatus(shard) : null;
+        ReplicaStatus status =
+                ownsShard(shard) && raft.getLeaderId(shard) == context.nodeId() ? raft.getStatus(shard) : null;
         return status != null && status.isServing() ? status : null;
+    }
+
+    private boolean ownsShard(int shard) {
+        return shard % context.loopCount() == context.loopIndex();
+    }
+
+    private void publishLeaders() {
+        for (int shard = context.loopIndex(); shard < leaderIdByShard.length(); shard += context.loopCount()) {
+            int leaderId = raft.getLeaderId(shard);
+            if (leaderIdByShard.get(shard) != leaderId) {
+                leaderIdByShard.set(shard, leaderId);
+            }
+        }
     }
 
     private final class RaftReplicas implements LocalReplicas {
         @Override
         public int getLeaderId(int shard) {
-            return ownsShard(shard) ? raft.getLeaderId(shard) : PeerStatus.NO_NODE;
+            return ownsShard(shard) ? raft.getLeaderId(shard) : leaderIdByShard.get(shard);
         }
 
         @Override
         public boolean hasReplica(int shard) {
             return ownsShard(shard) && raft.getStatus(shard) != null;
-        }
-
-        private boolean ownsShard(int shard) {
-            return shard % context.loopCount() == context.loopIndex();
         }
     }
 }

@@ -1,9 +1,10 @@
 package wold.routing;
 
-/** What the replicas of one loop know about their leaders. */
+/** What the replicas of this node know about their leaders. */
 public interface LocalReplicas {
-    /** Returns the leader that this loop's replica of {@code shard} follows or is, else {@code PeerStatus.NO_NODE}. */
+    /** Returns the leader that the node's replica of {@code shard} follows or is, else {@code PeerStatus.NO_NODE}. */
     int getLeaderId(int shard);
 
+    /** Returns whether the calling loop owns a replica of {@code shard}. */
     boolean hasReplica(int shard);
 }

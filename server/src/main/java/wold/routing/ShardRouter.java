@@ -3,6 +3,9 @@ package wold.routing;
 import static wold.runtime.PeerStatus.NO_NODE;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntHashSet;
 import wold.runtime.Clock;
@@ -10,7 +13,10 @@ import wold.runtime.PeerStatus;
 
 /** Routes by the local replica's knowledge, then by hints from replies, then by the topology. One per loop. */
 public final class ShardRouter implements Router {
-    /** For how long a redirect outweighs the local replica, or marks a shard as leaderless. */
+    /** For how long a shard counts as leaderless when no local replica can tell. */
+    private static final long ELECTION_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    /** For how long a redirect outweighs the local replica. */
     private static final long REDIRECT_VALIDITY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final int PROBES_PER_SITE = 3;
@@ -28,6 +34,11 @@ public final class ShardRouter implements Router {
     private final long[] refutedUntilNanosByShard;
     private final long[] leaderlessUntilNanosByShard;
     private final IntHashSet ownSiteIds = new IntHashSet();
+
+    /** The shards that the topology lists this node for. A replica of any other shard is a leftover. */
+    private final BitSet assignedShards = new BitSet();
+
+    private final Map<Integer, Long> suspectedSinceNanosByNodeId = new TreeMap<>();
     private Topology topology;
     private int[] probeIds = {};
     private boolean majorityReachable = true;
@@ -61,6 +72,7 @@ public final class ShardRouter implements Router {
             if (topology.getCandidateRank(shard, hintByShard[shard]) == candidates.length) {
                 hintByShard[shard] = candidates[0];
             }
+            assignedShards.set(shard, topology.getCandidateRank(shard, self.id()) < candidates.length);
             siteReplicaByShard[shard] = NO_NODE;
             for (int nodeId : candidates) {
                 if (isInOwnSite(nodeId) && (siteReplicaByShard[shard] == NO_NODE || nodeId == self.id())) {
@@ -92,6 +104,9 @@ public final class ShardRouter implements Router {
             reachable |= !peers.isSuspected(nodeId);
         }
         majorityReachable = reachable;
+        suspectedSinceNanosByNodeId
+                .keySet()
+                .removeIf(nodeId -> topology.hasState(nodeId, NodeEntry.State.REMOVED) || !peers.isSuspected(nodeId));
     }
 
     @Override
@@ -106,20 +121,34 @@ public final class ShardRouter implements Router {
             return leaderId;
         }
         int hint = hintByShard[shard];
-        return peers.isSuspected(hint) ? findUnsuspected(shard, 0) : hint;
+        if (!peers.isSuspected(hint)) {
+            return hint;
+        }
+        // The hint moves on for good: once the node returns, it needs time before it can serve or even redirect.
+        int successorId = findUnsuspected(shard, 0);
+        if (successorId != NO_NODE) {
+            hintByShard[shard] = successorId;
+            leaderlessUntilNanosByShard[shard] =
+                    suspectedSinceNanosByNodeId.computeIfAbsent(hint, _ -> clock.getNanos()) + ELECTION_NANOS;
+        }
+        return successorId;
     }
 
+    /** Without a local replica the answer must expire, because callers send nothing while it is true. */
     @Override
     public boolean isLeaderless(int shard) {
         int leaderId = localReplicas.getLeaderId(shard);
-        if (leaderId != NO_NODE) {
-            return peers.isSuspected(leaderId);
+        if (leaderId != NO_NODE && !peers.isSuspected(leaderId)) {
+            return false;
         }
-        if (localReplicas.hasReplica(shard)) {
+        if (assignedShards.get(shard) && (leaderId != NO_NODE || localReplicas.hasReplica(shard))) {
+            return true;
+        }
+        if (getTarget(shard) == NO_NODE) {
             return true;
         }
         long untilNanos = leaderlessUntilNanosByShard[shard];
-        return peers.isSuspected(hintByShard[shard]) || (untilNanos != 0 && clock.getNanos() < untilNanos);
+        return untilNanos != 0 && clock.getNanos() < untilNanos;
     }
 
     @Override
@@ -150,7 +179,7 @@ public final class ShardRouter implements Router {
     @Override
     public void recordRedirect(int shard, int senderId, int leaderId) {
         if (leaderId == NO_NODE) {
-            leaderlessUntilNanosByShard[shard] = clock.getNanos() + REDIRECT_VALIDITY_NANOS;
+            leaderlessUntilNanosByShard[shard] = clock.getNanos() + ELECTION_NANOS;
             recordTimeout(shard, senderId);
         } else {
             refuteLocalLeader(shard, senderId);

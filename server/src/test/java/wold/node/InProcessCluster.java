@@ -59,14 +59,17 @@ final class InProcessCluster implements Clock, AutoCloseable {
     }
 
     NodeStatus getStatus(int nodeId) {
-        return awaitAnswer(nodeId, (_, callback) -> runningNodes.get(nodeId).node.collectStatus(callback));
+        return awaitAnswer(
+                nodeId, (_, callback) -> runningNodes.get(nodeId).node.collectStatus(callback));
     }
 
     <T> T awaitAnswer(int nodeId, BiConsumer<NodeLoop, Consumer<T>> call) {
         NodeLoop loop = runningNodes.get(nodeId).node.getLoop(0);
         CompletableFuture<T> answer = new CompletableFuture<>();
         loop.getContext().executor().execute(() -> call.accept(loop, answer::complete));
-        CompletableFuture.anyOf(failure, answer).orTimeout(TIMEOUT_SECONDS, SECONDS).join();
+        CompletableFuture.anyOf(failure, answer)
+                .orTimeout(TIMEOUT_SECONDS, SECONDS)
+                .join();
         return answer.join();
     }
 

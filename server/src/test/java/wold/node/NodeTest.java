@@ -37,7 +37,8 @@ class NodeTest {
         waitUntilLeading(1, SHARD_COUNT + 1);
         var partitionKey = new TableDefinition.KeyAttribute("id", TableDefinition.KeyType.N);
         var table = new TableDefinition(0, "counters", partitionKey, null, 0, false, "expires", false);
-        Status status = cluster.awaitAnswer(2, (loop, callback) -> loop.getCatalog().createTable(table, callback));
+        Status status =
+                cluster.awaitAnswer(2, (loop, callback) -> loop.getCatalog().createTable(table, callback));
         assertThat(status).isEqualTo(Status.OK);
         schema = new KeySchema(cluster.getStatus(2).map().tables().get("counters"));
     }
@@ -64,7 +65,8 @@ class NodeTest {
         incrementCounters(3, 1);
         cluster.startNode(createMember("a", 1));
         waitUntilLeading(4, (SHARD_COUNT + 1) / 2);
-        Status status = cluster.awaitAnswer(3, (loop, callback) -> loop.getMembership().removeNode("a0", callback));
+        Status status =
+                cluster.awaitAnswer(3, (loop, callback) -> loop.getMembership().removeNode("a0", callback));
         assertThat(status).isEqualTo(Status.OK);
         cluster.waitUntil(() -> cluster.getStatus(1).getState() == NodeEntry.State.REMOVED);
         cluster.waitUntil(() -> cluster.getStatus(1).replicas().isEmpty());
@@ -100,7 +102,8 @@ class NodeTest {
         cluster.waitUntil(() -> {
             result.set(cluster.awaitAnswer(
                     nodeId,
-                    (loop, callback) -> loop.getDatabase().writeTransaction(new Digest(token, 0), operations, callback)));
+                    (loop, callback) ->
+                            loop.getDatabase().writeTransaction(new Digest(token, 0), operations, callback)));
             return !(result.get() instanceof Result.InProgress || result.get() instanceof Result.Refused);
         });
         assertThat(result.get()).isInstanceOf(Result.Committed.class);

@@ -42,6 +42,24 @@ class ShardRouterTest implements Clock, PeerStatus, LocalReplicas {
     }
 
     @Test
+    void remoteShardStopsBeingLeaderlessWithoutAnyReply() {
+        suspectedIds.add(4);
+        assertThat(router.isLeaderless(3)).isTrue();
+        nowNanos += Duration.ofSeconds(1).toNanos();
+        assertThat(router.isLeaderless(3)).isFalse();
+        assertThat(router.isLeaderless(4)).isFalse();
+        suspectedIds.clear();
+        assertThat(router.getTarget(3)).isEqualTo(5);
+    }
+
+    @Test
+    void onlyAssignedReplicaMakesShardLeaderless() {
+        localLeaderByShard.putAll(Map.of(0, NO_NODE, 3, NO_NODE));
+        assertThat(router.isLeaderless(0)).isTrue();
+        assertThat(router.isLeaderless(3)).isFalse();
+    }
+
+    @Test
     void advancesOnceForManyTimeoutsOfOneNode() {
         router.recordTimeout(3, 4);
         router.recordTimeout(3, 4);
