@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -57,13 +58,15 @@ final class Lane {
         }
     }
 
-    void acceptConnection(Channel channel) {
+    /** Takes a channel that this loop has registered, and the bytes that were read with its lane. */
+    void acceptConnection(Channel channel, ByteBuf firstBytes) {
         TcpSettings.Tls tls = network.settings.tls();
         if (tls != null) {
             channel.pipeline().addLast(tls.server().newHandler(channel.alloc()));
         }
         Connection.attachAccepted(this, channel);
-        configureChannel(channel);
+        channel.pipeline().fireChannelRead(firstBytes).fireChannelReadComplete();
+        channel.config().setAutoRead(true);
     }
 
     /**
@@ -144,14 +147,13 @@ final class Lane {
     }
 
     /** Leaves the socket buffers alone: setting a size turns off autotuning and is capped far below its limit. */
-    private static void configureChannel(Channel channel) {
+    static void configureChannel(Channel channel) {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MILLIS);
         channel.config()
                 .setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS)
                 .setWriteBufferWaterMark(SEND_QUEUE_BYTES)
                 .setRecvByteBufAllocator(
-                        new AdaptiveRecvByteBufAllocator(32 << 10, 32 << 10, 256 << 10).maxMessagesPerRead(16))
-                .setAutoRead(true);
+                        new AdaptiveRecvByteBufAllocator(32 << 10, 32 << 10, 256 << 10).maxMessagesPerRead(16));
     }
 }

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.util.ArrayList;
@@ -57,7 +56,8 @@ public final class TcpNetwork implements Network {
     /** Takes a connection that the peer port has accepted and that is not registered with a loop yet. */
     public void acceptConnection(Channel channel) {
         // The first byte, which precedes TLS, names the lane and so the loop that owns the connection.
-        channel.config().setAutoRead(false).setRecvByteBufAllocator(new FixedRecvByteBufAllocator(1));
+        Lane.configureChannel(channel);
+        channel.config().setAutoRead(false);
         channel.pipeline().addLast(new ReadTimeoutHandler(Connection.HANDSHAKE_TIMEOUT_SECONDS), new LaneSelector());
         probeLane.eventLoop.register(channel).addListener(_ -> channel.read());
     }
@@ -110,13 +110,15 @@ public final class TcpNetwork implements Network {
 
     private final class LaneSelector extends SimpleChannelInboundHandler<ByteBuf> {
         @Override
-        protected void channelRead0(ChannelHandlerContext context, ByteBuf firstByte) {
-            Lane lane = getLane(firstByte.readByte());
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+            Lane lane = getLane(input.readByte());
+            ByteBuf remainder = input.retain();
             Channel channel = context.channel();
             channel.pipeline().remove(this).remove(ReadTimeoutHandler.class);
             channel.deregister()
-                    .addListener(
-                            _ -> lane.eventLoop.register(channel).addListener(_ -> lane.acceptConnection(channel)));
+                    .addListener(_ -> lane.eventLoop
+                            .register(channel)
+                            .addListener(_ -> lane.acceptConnection(channel, remainder)));
         }
 
         @Override
