@@ -209,7 +209,7 @@ public final class ItemWriter {
         return this;
     }
 
-    private ItemWriter writeScalar(ValueType type, byte[] source, int offset, int count) {
+    ItemWriter writeScalar(ValueType type, byte[] source, int offset, int count) {
         length = beginScalar(type, count);
         return writeEncoded(source, offset, offset + count);
     }

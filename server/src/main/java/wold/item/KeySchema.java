@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.KeyRange;
 
@@ -66,6 +67,21 @@ public final class KeySchema {
     public byte[] encodeKeyOfItem(byte[] item) {
         Value map = Value.wrap(item);
         return encodeKey(getItemKeyValue(map, partitionKey), sortKey == null ? null : getItemKeyValue(map, sortKey));
+    }
+
+    /** Returns the map of key attributes that {@code key} of this table was encoded from. */
+    public byte[] decodeKey(byte[] key) {
+        ByteReader reader = new ByteReader(key);
+        reader.skip(KeyLayout.PREFIX_BYTES);
+        int partitionLength = reader.readVarint();
+        ItemWriter writer = new ItemWriter(128).beginContainer(ValueType.M);
+        writer.writeValue(partitionKey.name())
+                .writeScalar(partitionKey.type(), key, reader.skip(partitionLength), partitionLength);
+        if (sortKey != null) {
+            writer.writeValue(sortKey.name())
+                    .writeScalar(sortKey.type(), key, reader.getPosition(), reader.getRemaining());
+        }
+        return writer.endContainer().toByteArray();
     }
 
     /** Returns a map of the key attributes of {@code item}. */

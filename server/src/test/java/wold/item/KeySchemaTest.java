@@ -56,6 +56,13 @@ class KeySchemaTest {
         assertThat(schema.encodeKeyOfItem(item)).isEqualTo(encodeKey(schema, "x", "y"));
     }
 
+    @Property(seed = "3")
+    void decodesKeyToItsAttributes(@ForAll @Size(min = 1, max = 200) byte[] partition, @ForAll long sortValue) {
+        KeySchema mixedSchema = createSchema(2, KeyType.B, KeyType.N);
+        byte[] attributes = Items.encode(Map.of("p", partition, "s", sortValue));
+        assertThat(mixedSchema.decodeKey(mixedSchema.encodeKey(attributes))).isEqualTo(attributes);
+    }
+
     @Test
     void rejectsKeysThatDoNotMatchTheSchema() {
         assertThatThrownBy(() -> encodeKey(schema, 1, "y")).isInstanceOf(KeySchemaException.class);
