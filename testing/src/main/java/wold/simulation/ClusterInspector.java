@@ -1,0 +1,201 @@
+package wold.simulation;
+
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.SimulatedCluster.ANY_MACHINE;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import wold.placement.ClusterMap;
+import wold.raft.ReplicaStatus;
+import wold.routing.NodeEntry;
+import wold.transaction.TransactionStatistics;
+
+/** Looks into the running nodes, without changing them: to check invariants, to aim faults and to detect the end. */
+final class ClusterInspector {
+    private static final long CHECK_INTERVAL_NANOS = 50 * MILLISECOND;
+
+    /** A replica and the loop that owns it. */
+    record Replica(SimulatedLoop loop, ReplicaStatus status) {
+        SimulatedMachine getMachine() {
+            return loop.process.machine;
+        }
+    }
+
+    private record ShardTerm(int shard, long term) {}
+
+    private final SimulatedCluster cluster;
+    private final Map<ShardTerm, Integer> leaderIdByTerm = new HashMap<>();
+
+    ClusterInspector(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Checks, from now on, that a term has one leader and that no site holds the majority of a configuration. */
+    void scheduleInvariantChecks() {
+        for (SimulatedLoop loop : cluster.listLoops()) {
+            for (ReplicaStatus status : loop.getNodeLoop().getRaft().listStatuses()) {
+                if (status.role() == ReplicaStatus.Role.LEADER) {
+                    checkLeader(loop.process.machine, status);
+                }
+            }
+        }
+        cluster.scheduler.scheduleTask(CHECK_INTERVAL_NANOS, this::scheduleInvariantChecks);
+    }
+
+    List<Replica> listReplicas(int shard) {
+        var replicas = new ArrayList<Replica>();
+        for (SimulatedLoop loop : cluster.listLoops()) {
+            if (loop.ownsShard(shard)) {
+                ReplicaStatus status = loop.getNodeLoop().getRaft().getStatus(shard);
+                if (status != null) {
+                    replicas.add(new Replica(loop, status));
+                }
+            }
+        }
+        return replicas;
+    }
+
+    @Nullable
+    SimulatedMachine findLeader(int shard) {
+        return findLeader(listReplicas(shard)).map(Replica::getMachine).orElse(null);
+    }
+
+    boolean hasJoined(SimulatedMachine machine) {
+        return findNewestMap()
+                .map(map -> map.topology().getNode(machine.getId()) != null)
+                .orElse(false);
+    }
+
+    /** Returns whether every machine runs on a sound disk and every replica has proven its state. */
+    boolean isEveryReplicaCurrent() {
+        return cluster.listMachines(machine -> !machine.isRunning() || machine.disk.isDamaged())
+                        .isEmpty()
+                && findUnsettledShard(false).isEmpty();
+    }
+
+    /** Describes a shard that does not serve with all its members, or with {@code applied}, whose members lag. */
+    Optional<String> findUnsettledShard(boolean applied) {
+        for (int shard = 0; shard <= cluster.settings.shardCount(); shard++) {
+            List<Replica> replicas = listReplicas(shard);
+            if (findLeader(replicas)
+                    .filter(leader -> isSettled(leader.status(), replicas, applied))
+                    .isEmpty()) {
+                return Optional.of("shard=" + shard + " has not settled");
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Describes any work that the cluster has left: an election, a move, a mark, a vote, an attempt or a call. */
+    Optional<String> findUnfinishedWork() {
+        long remainingCount = sumStatistic(TransactionStatistics::markCount)
+                + sumStatistic(TransactionStatistics::voteCount)
+                + sumStatistic(TransactionStatistics::attemptCount);
+        if (remainingCount > 0) {
+            return Optional.of("marks, votes or attempts remain");
+        }
+        if (cluster.listLoops().stream().anyMatch(loop -> !loop.process.openCalls.isEmpty())) {
+            return Optional.of("a call has no answer");
+        }
+        ClusterMap map = findNewestMap().orElse(null);
+        if (map == null || !map.topology().getMoves().isEmpty()) {
+            return Optional.of("moves remain");
+        }
+        for (SimulatedMachine machine : cluster.listMachines(ANY_MACHINE)) {
+            SimulatedProcess process = machine.getProcess();
+            if (process == null
+                    || process.getNode().getMap().version() != map.version()
+                    || !map.topology().hasState(machine.getId(), NodeEntry.State.ACTIVE)) {
+                return Optional.of("node=" + machine + " is not running and active with the newest map");
+            }
+        }
+        return findUnsettledShard(true);
+    }
+
+    long sumStatistic(ToLongFunction<TransactionStatistics> statistic) {
+        return cluster.listLoops().stream()
+                .map(loop -> loop.getNodeLoop().getTransactions().getStatistics())
+                .mapToLong(statistic)
+                .sum();
+    }
+
+    /** Returns the state of every replica and loop, for the report of a failed seed. */
+    String describeCluster() {
+        var text = new StringBuilder();
+        for (int shard = 0; shard <= cluster.settings.shardCount(); shard++) {
+            listReplicas(shard).forEach(replica -> text.append("\n  %s %s".formatted(replica.loop(), replica.status())));
+        }
+        for (SimulatedLoop loop : cluster.listLoops()) {
+            TransactionStatistics statistics =
+                    loop.getNodeLoop().getTransactions().getStatistics();
+            text.append("\n  %s mapVersion=%d pressure=%s markCount=%d voteCount=%d attemptCount=%d"
+                    .formatted(
+                            loop,
+                            loop.process.getNode().getMap().version(),
+                            loop.getNodeLoop().getStorage().getPressure(),
+                            statistics.markCount(),
+                            statistics.voteCount(),
+                            statistics.attemptCount()));
+        }
+        findNewestMap().ifPresent(map -> {
+            map.topology().getNodes().forEach(node -> text.append(" %s=%s".formatted(node.member().name(), node.state())));
+            text.append(" moves=").append(map.topology().getMoves());
+        });
+        return text.append(" destroyed=")
+                .append(cluster.machines.stream()
+                        .filter(SimulatedMachine::isDestroyed)
+                        .toList())
+                .toString();
+    }
+
+    private void checkLeader(SimulatedMachine machine, ReplicaStatus status) {
+        Integer rivalId = leaderIdByTerm.put(new ShardTerm(status.shard(), status.term()), machine.getId());
+        if (rivalId != null && rivalId != machine.getId()) {
+            throw new SimulationFailure("node=" + machine + " leads in the term of node id=" + rivalId + ": " + status);
+        }
+        List<Integer> voters = status.configuration().voters();
+        int[] voterCountBySite = new int[cluster.settings.nodeCountBySite().size()];
+        for (int voterId : voters) {
+            if (2 * ++voterCountBySite[cluster.machines.get(voterId - 1).site] > voters.size()) {
+                throw new SimulationFailure("one site holds the majority of " + status);
+            }
+        }
+    }
+
+    /** The members of a destroyed site stay in the configuration; every other member must be a current voter. */
+    private boolean isSettled(ReplicaStatus leader, List<Replica> replicas, boolean applied) {
+        long liveVoterCount = leader.configuration().voters().stream()
+                .filter(voterId ->
+                        !cluster.listSite(cluster.machines.get(voterId - 1).site).isEmpty())
+                .count();
+        return leader.isConfigurationCommitted()
+                && leader.configuration().learners().isEmpty()
+                && leader.configuration().voters().size() == cluster.settings.replicaCount()
+                && replicas.size() == liveVoterCount
+                && replicas.stream()
+                        .allMatch(replica -> leader.configuration()
+                                        .isVoter(replica.getMachine().getId())
+                                && !replica.status().isRecovering()
+                                && replica.status().term() == leader.term()
+                                && replica.status().waitReason() == ReplicaStatus.WaitReason.NONE
+                                && (!applied || replica.status().appliedIndex() == leader.lastIndex()));
+    }
+
+    private static Optional<Replica> findLeader(List<Replica> replicas) {
+        return replicas.stream()
+                .filter(replica -> replica.status().isServing())
+                .max(Comparator.comparingLong(replica -> replica.status().term()));
+    }
+
+    private Optional<ClusterMap> findNewestMap() {
+        return cluster.listLoops().stream()
+                .map(loop -> loop.process.getNode().getMap())
+                .max(Comparator.comparingLong(ClusterMap::version));
+    }
+}

@@ -1,0 +1,211 @@
+package wold.simulation;
+
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.SimulatedCluster.ANY_MACHINE;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import wold.routing.Topology;
+import wold.simulation.FaultPlan.Fault;
+
+/**
+ * Injects the faults of a {@link FaultPlan} at random times and at named fault points, and ends them.
+ *
+ * <p>The protocol survives any number of crashes and reboots, but the loss of acknowledged data in one site at a time
+ * only. So disks are damaged in one site, which changes only while every replica is known to be current.
+ */
+final class FaultDriver {
+    private static final long MIN_DURATION_NANOS = 10 * MILLISECOND;
+    private static final long MAX_CLOCK_JUMP_MILLIS = 3_600_000;
+
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final FaultPlan plan;
+    private final ClusterInspector inspector;
+    private final NetworkFaults networkFaults;
+    private final MembershipChanges membershipChanges;
+    private final Map<Integer, SimulatedDisk.Image> imageByNodeId = new HashMap<>();
+    private final List<Runnable> pendingRepairs = new ArrayList<>();
+    private int damagedSite;
+    private boolean active = true;
+
+    FaultDriver(SimulatedCluster cluster, FaultPlan plan, ClusterInspector inspector, MembershipChanges changes) {
+        this.cluster = cluster;
+        this.scheduler = cluster.scheduler;
+        this.plan = plan;
+        this.inspector = inspector;
+        this.networkFaults = new NetworkFaults(cluster, plan.hasDuplicates());
+        this.membershipChanges = changes;
+        this.damagedSite = scheduler.random.nextInt(Topology.SITE_COUNT);
+    }
+
+    /** Injects faults until {@link #stopFaults}. */
+    void scheduleNextFault() {
+        scheduler.scheduleTask(scheduler.random.nextLong(2 * plan.meanGapNanos()), () -> {
+            if (!active || plan.faults().isEmpty()) {
+                return;
+            }
+            Fault fault = scheduler.drawElement(plan.faults());
+            if (scheduler.drawChance(plan.faultPointProbability()) && !cluster.faultPoints.isArmed()) {
+                // The chance falls with the hits, so that frequent points do not take all faults.
+                cluster.faultPoints.armFault(
+                        (_, _, hitCount) -> scheduler.random.nextLong(2 * hitCount) == 0,
+                        machine -> injectFault(fault, machine));
+            } else {
+                injectFault(fault, drawMachine());
+            }
+            scheduleNextFault();
+        });
+    }
+
+    /** Ends every fault and starts every machine that is not destroyed. */
+    void stopFaults() {
+        active = false;
+        cluster.faultPoints.disarmFault();
+        if (plan.losesSite()) {
+            scheduler.recordEvent("fault.DESTROY_SITE", damagedSite);
+            cluster.listSite(damagedSite).forEach(SimulatedMachine::destroyMachine);
+        }
+        pendingRepairs.forEach(Runnable::run);
+        pendingRepairs.clear();
+        for (SimulatedMachine machine : cluster.listMachines(ANY_MACHINE)) {
+            machine.disk.failNextSync = false;
+            machine.startProcess();
+        }
+    }
+
+    private void injectFault(Fault fault, SimulatedMachine machine) {
+        long durationNanos = scheduler.drawLogUniform(MIN_DURATION_NANOS, plan.maxDurationNanos());
+        if (scheduler.random.nextBoolean()) {
+            durationNanos = scheduler.random.nextLong(MIN_DURATION_NANOS, plan.maxDurationNanos());
+        }
+        scheduler.recordEvent("fault." + fault, machine + " for " + durationNanos / MILLISECOND + " ms");
+        injectFault(fault, machine, durationNanos);
+    }
+
+    private void injectFault(Fault fault, SimulatedMachine machine, long durationNanos) {
+        switch (fault) {
+            case KILL -> drawGroup(machine).forEach(target -> target.killProcess(drawDowntime(durationNanos)));
+            case POWER_LOSS ->
+                drawGroup(machine).stream()
+                        .filter(this::mayLoseMarker)
+                        .forEach(target -> target.cutPower(drawDowntime(durationNanos)));
+            case PAUSE -> drawGroup(machine).forEach(target -> pauseProcess(target, durationNanos));
+            case ISOLATE_SITE -> scheduleRepair(durationNanos, cluster.isolateSite(machine.site));
+            case PARTITION -> scheduleRepair(durationNanos, networkFaults.cutOff(drawGroup(machine)));
+            case ONE_WAY_PARTITION -> scheduleRepair(durationNanos, networkFaults.cutOneWay(drawGroup(machine)));
+            case LINK_FAILURES -> scheduleRepair(durationNanos, networkFaults.cutRandomLinks());
+            case NETWORK_NOISE -> scheduleRepair(2 * durationNanos, networkFaults.addNoise());
+            case MESSAGE_TYPE_FILTER -> scheduleRepair(2 * durationNanos, networkFaults.filterMessageTypes());
+            case SHARD_FILTER -> filterShard(machine, durationNanos);
+            case SLOW_DISK -> drawGroup(machine).forEach(target -> slowDownDisk(target, durationNanos));
+            case FULL_DISK -> drawGroup(machine).forEach(target -> fillDisk(target, durationNanos));
+            case FAILED_SYNC -> machine.disk.failNextSync = mayLoseMarker(machine);
+            case OLD_DISK -> copyOrRestoreDisk(machine, durationNanos);
+            case EMPTY_DISK -> damageDisk(machine, durationNanos, SimulatedDisk::eraseContents);
+            case CORRUPT_DISK -> damageDisk(machine, durationNanos, SimulatedDisk::corruptContents);
+            case CLOCK_JUMP ->
+                machine.wallOffsetMillis += scheduler.random.nextLong(-MAX_CLOCK_JUMP_MILLIS, MAX_CLOCK_JUMP_MILLIS);
+            case ADD_NODE -> membershipChanges.addNode(machine.site);
+            case REMOVE_NODE -> membershipChanges.removeNode(machine);
+            case REPLACE_NODE -> membershipChanges.replaceNode(scheduler.drawElement(cluster.listSite(damagedSite)));
+        }
+    }
+
+    /** A power loss deletes the marker, and so does the node after a failed sync. */
+    private boolean mayLoseMarker(SimulatedMachine machine) {
+        return !plan.losesMachines() || (plan.losesSite() && machine.site == damagedSite);
+    }
+
+    /** With a short token window, some outages outlast it, so that entries would expire in flight. */
+    private void filterShard(SimulatedMachine machine, long durationNanos) {
+        boolean outlastsWindow = cluster.settings.hasShortTokenWindow() && scheduler.random.nextBoolean();
+        scheduleRepair(
+                durationNanos + (outlastsWindow ? cluster.settings.getTokenWindowNanos() : 0),
+                networkFaults.filterShard(machine));
+    }
+
+    private void pauseProcess(SimulatedMachine machine, long durationNanos) {
+        SimulatedProcess process = machine.getProcess();
+        if (process != null && process.getRemainingPauseNanos() == 0) {
+            process.pauseFor(Math.min(durationNanos, SimulatedNetwork.MAX_FRAME_AGE_NANOS));
+        }
+    }
+
+    private void slowDownDisk(SimulatedMachine machine, long durationNanos) {
+        machine.maxDiskLatencyNanos = scheduler.drawLogUniform(5 * MILLISECOND, 800 * MILLISECOND);
+        scheduleRepair(2 * durationNanos, () -> machine.maxDiskLatencyNanos = SimulatedMachine.NORMAL_DISK_NANOS);
+    }
+
+    private void fillDisk(SimulatedMachine machine, long durationNanos) {
+        machine.disk.space = scheduler.random.nextBoolean() ? SimulatedDisk.Space.LOW : SimulatedDisk.Space.EXHAUSTED;
+        scheduleRepair(durationNanos, () -> machine.disk.space = SimulatedDisk.Space.AMPLE);
+    }
+
+    private void copyOrRestoreDisk(SimulatedMachine machine, long durationNanos) {
+        SimulatedDisk.Image image = imageByNodeId.get(machine.getId());
+        if (image != null) {
+            damageDisk(machine, durationNanos, disk -> disk.restoreImage(image));
+        }
+        for (SimulatedMachine other : cluster.listMachines(ANY_MACHINE)) {
+            if (!other.disk.isDamaged() && (!imageByNodeId.containsKey(other.getId()) || scheduler.drawChance(0.3))) {
+                imageByNodeId.put(other.getId(), other.disk.createImage());
+            }
+        }
+    }
+
+    private void damageDisk(SimulatedMachine machine, long downtimeNanos, Consumer<SimulatedDisk> damage) {
+        if (plan.losesMachines() && !plan.losesSite()) {
+            return;
+        }
+        if (machine.site != damagedSite) {
+            if (plan.losesSite() || !inspector.isEveryReplicaCurrent()) {
+                return;
+            }
+            damagedSite = machine.site;
+        }
+        scheduler.recordEvent("disk.damage", machine);
+        machine.killProcess(downtimeNanos);
+        if (scheduler.random.nextBoolean()) {
+            machine.cutPower(downtimeNanos);
+        }
+        damage.accept(machine.disk);
+    }
+
+    /** Prefers leaders, whose failures matter most. */
+    private SimulatedMachine drawMachine() {
+        SimulatedMachine leader = inspector.findLeader(scheduler.random.nextInt(cluster.settings.shardCount() + 1));
+        return leader != null && scheduler.random.nextBoolean()
+                ? leader
+                : scheduler.drawElement(cluster.listMachines(ANY_MACHINE));
+    }
+
+    /** Returns the machine alone, its site, two sites, a random subset, or all machines. */
+    private List<SimulatedMachine> drawGroup(SimulatedMachine machine) {
+        int otherSite = scheduler.random.nextInt(Topology.SITE_COUNT);
+        return switch (scheduler.random.nextInt(10)) {
+            case 0, 1 -> cluster.listSite(machine.site);
+            case 2 -> cluster.listMachines(other -> other.site == machine.site || other.site == otherSite);
+            case 3 -> cluster.listMachines(other -> other.equals(machine) || scheduler.random.nextBoolean());
+            case 4 -> cluster.listMachines(ANY_MACHINE);
+            default -> List.of(machine);
+        };
+    }
+
+    private long drawDowntime(long durationNanos) {
+        return scheduler.random.nextLong(durationNanos / 2, durationNanos);
+    }
+
+    private void scheduleRepair(long delayNanos, Runnable repair) {
+        pendingRepairs.add(repair);
+        scheduler.scheduleTask(delayNanos, () -> {
+            if (pendingRepairs.remove(repair)) {
+                scheduler.printTrace(() -> "== repair of the fault from " + delayNanos / MILLISECOND + " ms ago");
+                repair.run();
+            }
+        });
+    }
+}

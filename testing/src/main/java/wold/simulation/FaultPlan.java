@@ -1,0 +1,75 @@
+package wold.simulation;
+
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Which faults one seed injects, and how often. Each seed enables a random subset, because a few kinds of fault repeated
+ * many times reach deeper states than all kinds at once.
+ *
+ * @param faultPointProbability the chance that a fault waits for a named protocol step and hits the node that takes it
+ * @param hasDuplicates whether the network may deliver a frame twice
+ * @param losesMachines whether machines are destroyed for good. A replica that cannot trust its disk then waits for
+ *     them forever, by design, so such a seed keeps the other sites' markers and disks intact
+ * @param losesSite whether a whole site is destroyed at the end of the safety phase
+ */
+record FaultPlan(
+        List<Fault> faults,
+        long safetyPhaseNanos,
+        long meanGapNanos,
+        long maxDurationNanos,
+        double faultPointProbability,
+        boolean hasDuplicates,
+        boolean losesMachines,
+        boolean losesSite,
+        boolean changesMembers) {
+    /** The kinds of fault. */
+    enum Fault {
+        KILL,
+        POWER_LOSS,
+        PAUSE,
+        ISOLATE_SITE,
+        PARTITION,
+        ONE_WAY_PARTITION,
+        LINK_FAILURES,
+        NETWORK_NOISE,
+        MESSAGE_TYPE_FILTER,
+        SHARD_FILTER,
+        SLOW_DISK,
+        FULL_DISK,
+        FAILED_SYNC,
+        OLD_DISK,
+        EMPTY_DISK,
+        CORRUPT_DISK,
+        CLOCK_JUMP,
+        ADD_NODE,
+        REMOVE_NODE,
+        REPLACE_NODE
+    }
+
+    static FaultPlan drawPlan(Scheduler scheduler) {
+        boolean changesMembers = scheduler.drawChance(0.25);
+        boolean losesMachines = scheduler.drawChance(changesMembers ? 0.3 : 0.15);
+        double enabledShare = scheduler.drawElement(List.of(0.15, 0.3, 0.6, 1.0));
+        List<Fault> faults = Arrays.stream(Fault.values())
+                .filter(fault -> switch (fault) {
+                    case ADD_NODE, REMOVE_NODE -> changesMembers;
+                    case REPLACE_NODE -> changesMembers && losesMachines;
+                    default -> scheduler.drawChance(enabledShare);
+                })
+                .toList();
+        return new FaultPlan(
+                faults,
+                scheduler.drawLogUniform(3 * SECOND, 10 * SECOND),
+                scheduler.drawLogUniform(80 * MILLISECOND, SECOND),
+                scheduler.drawLogUniform(300 * MILLISECOND, 4 * SECOND),
+                scheduler.drawElement(List.of(0.0, 0.5, 0.9)),
+                scheduler.drawChance(0.6),
+                losesMachines,
+                losesMachines && !changesMembers,
+                changesMembers);
+    }
+}

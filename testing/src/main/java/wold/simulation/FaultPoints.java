@@ -1,0 +1,51 @@
+package wold.simulation;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the named steps that processes reach, and injects a fault at one of them on request. */
+final class FaultPoints {
+    /** Decides whether to inject the armed fault at this hit. */
+    interface Trigger {
+        boolean isTriggered(SimulatedMachine machine, String faultPoint, long hitCount);
+    }
+
+    private record ArmedFault(Trigger trigger, Consumer<SimulatedMachine> fault) {}
+
+    private final Scheduler scheduler;
+    private final Map<String, long[]> hitCountByName = new HashMap<>();
+    private @Nullable ArmedFault armedFault;
+
+    FaultPoints(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Injects {@code fault} once, into the machine that sets off {@code trigger}. Replaces any earlier request. */
+    void armFault(Trigger trigger, Consumer<SimulatedMachine> fault) {
+        armedFault = new ArmedFault(trigger, fault);
+    }
+
+    void disarmFault() {
+        armedFault = null;
+    }
+
+    boolean isArmed() {
+        return armedFault != null;
+    }
+
+    void reachPoint(SimulatedMachine machine, String faultPoint) {
+        long hitCount = ++hitCountByName.computeIfAbsent(faultPoint, _ -> new long[1])[0];
+        ArmedFault armed = armedFault;
+        if (armed != null && armed.trigger().isTriggered(machine, faultPoint, hitCount)) {
+            armedFault = null;
+            scheduler.recordEvent("point.injected." + faultPoint, machine);
+            armed.fault().accept(machine);
+        }
+    }
+
+    void reportCoverage() {
+        hitCountByName.forEach((name, count) -> scheduler.addCoverage("point.reached." + name, count[0]));
+    }
+}

@@ -1,0 +1,90 @@
+package wold.simulation;
+
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.SimulatedCluster.ANY_MACHINE;
+
+import java.util.ArrayList;
+import java.util.List;
+import wold.placement.Catalog;
+import wold.routing.NodeEntry;
+
+/** An operator who adds, removes and replaces nodes, and switches a machine off once the map lists it as removed. */
+final class MembershipChanges {
+    private static final int MAX_ADDED_COUNT = 3;
+    private static final long POLL_NANOS = 100 * MILLISECOND;
+
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final ClusterInspector inspector;
+    private final List<SimulatedMachine> leavingMachines = new ArrayList<>();
+    private int addedCount;
+
+    MembershipChanges(SimulatedCluster cluster, ClusterInspector inspector) {
+        this.cluster = cluster;
+        this.scheduler = cluster.scheduler;
+        this.inspector = inspector;
+    }
+
+    /** Returns the machines whose removal has not completed. */
+    List<SimulatedMachine> getLeavingMachines() {
+        return leavingMachines;
+    }
+
+    void addNode(int site) {
+        if (addedCount < MAX_ADDED_COUNT) {
+            addedCount++;
+            scheduler.scheduleTask(0, cluster.addMachine(site)::startProcess);
+        }
+    }
+
+    void removeNode(SimulatedMachine machine) {
+        int slotCount = cluster.settings.replicaCount() == 5 && machine.site < 2 ? 2 : 1;
+        long remainingCount = cluster.listSite(machine.site).stream()
+                .filter(other -> !other.equals(machine) && !leavingMachines.contains(other))
+                .count();
+        if (remainingCount >= slotCount && !leavingMachines.contains(machine)) {
+            leavingMachines.add(machine);
+            requestRemoval(machine);
+        }
+    }
+
+    /** Destroys the machine first, so that its replicas are rebuilt from the other sites. */
+    void replaceNode(SimulatedMachine machine) {
+        if (addedCount < MAX_ADDED_COUNT && !leavingMachines.contains(machine) && inspector.hasJoined(machine)) {
+            scheduler.recordEvent("node.replace", machine);
+            machine.destroyMachine();
+            addNode(machine.site);
+            removeNode(machine);
+        }
+    }
+
+    /** NOT_FOUND and PROTECTED last only until this node, or the one that takes its replicas, has joined. */
+    private void requestRemoval(SimulatedMachine machine) {
+        cluster.connectClient(
+                POLL_NANOS,
+                ANY_MACHINE,
+                loop -> loop.startCall(
+                        answer -> loop.getNodeLoop().getMembership().removeNode(machine.member.name(), answer),
+                        Catalog.Status.UNAVAILABLE,
+                        status -> {
+                            scheduler.recordEvent("result.removeNode." + status, machine);
+                            if (status == Catalog.Status.OK) {
+                                pollRemoval(machine);
+                            } else {
+                                requestRemoval(machine);
+                            }
+                        }));
+    }
+
+    private void pollRemoval(SimulatedMachine machine) {
+        cluster.connectClient(POLL_NANOS, ANY_MACHINE, loop -> {
+            if (loop.process.getNode().getMap().topology().hasState(machine.getId(), NodeEntry.State.REMOVED)) {
+                scheduler.recordEvent("node.removed", machine);
+                leavingMachines.remove(machine);
+                machine.destroyMachine();
+            } else {
+                pollRemoval(machine);
+            }
+        });
+    }
+}

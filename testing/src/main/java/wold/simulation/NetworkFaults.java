@@ -1,0 +1,99 @@
+package wold.simulation;
+
+import java.util.BitSet;
+import java.util.List;
+import wold.raft.RaftHost;
+import wold.simulation.SimulatedNetwork.MessageFilter;
+import wold.simulation.SimulatedNetwork.Noise;
+
+/** Draws network faults. Each method starts one and returns the action that ends it. */
+final class NetworkFaults {
+    private static final int TYPE_COUNT = 112;
+
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final SimulatedNetwork network;
+    private final boolean hasDuplicates;
+
+    NetworkFaults(SimulatedCluster cluster, boolean hasDuplicates) {
+        this.cluster = cluster;
+        this.scheduler = cluster.scheduler;
+        this.network = cluster.network;
+        this.hasDuplicates = hasDuplicates;
+    }
+
+    Runnable cutOff(List<SimulatedMachine> group) {
+        scheduler.printTrace(() -> "cut off " + group);
+        return cluster.addPartition((sender, receiver) -> group.contains(sender) != group.contains(receiver));
+    }
+
+    Runnable cutOneWay(List<SimulatedMachine> group) {
+        boolean outbound = scheduler.random.nextBoolean();
+        scheduler.printTrace(() -> "cut " + (outbound ? "from " : "to ") + group);
+        return cluster.addPartition(
+                (sender, receiver) -> group.contains(sender) == outbound && group.contains(receiver) != outbound);
+    }
+
+    /** Cuts pairs of machines, so that reachability is not transitive. */
+    Runnable cutRandomLinks() {
+        int stride = SimulatedNetwork.MAX_NODE_COUNT + 1;
+        BitSet links = drawSubset(stride * stride, 0.3);
+        return cluster.addPartition((sender, receiver) ->
+                links.get(Math.min(sender.getId(), receiver.getId()) * stride + Math.max(sender.getId(), receiver.getId())));
+    }
+
+    Runnable addNoise() {
+        network.noise = new Noise(drawRate(), hasDuplicates ? drawRate() : 0, drawRate());
+        scheduler.printTrace(network.noise::toString);
+        return () -> network.noise = Noise.NONE;
+    }
+
+    /** Loses or delays some kinds of message, while pings and the other kinds pass. */
+    Runnable filterMessageTypes() {
+        BitSet types = drawSubset(TYPE_COUNT, scheduler.drawElement(List.of(0.1, 0.3, 1.0)));
+        types.clear(0, scheduler.random.nextBoolean() ? RaftHost.FIRST_MESSAGE_TYPE : RaftHost.LAST_MESSAGE_TYPE + 1);
+        scheduler.printTrace(() -> "filter types=" + types);
+        return addFilter((_, _, type, _) -> types.get(type));
+    }
+
+    /** Loses or delays one shard's replication, or its commit protocol, on all machines or on one. */
+    Runnable filterShard(SimulatedMachine machine) {
+        int shard = scheduler.random.nextInt(cluster.settings.shardCount() + 1);
+        boolean everywhere = scheduler.random.nextBoolean();
+        boolean replication = scheduler.random.nextBoolean();
+        scheduler.printTrace(() -> "filter shard=" + shard + " everywhere=" + everywhere + " raft=" + replication);
+        return addFilter((sender, receiver, type, address) -> address == shard
+                && type >= RaftHost.FIRST_MESSAGE_TYPE
+                && (type <= RaftHost.LAST_MESSAGE_TYPE) == replication
+                && (everywhere || sender.equals(machine) || receiver.equals(machine)));
+    }
+
+    private interface MessageSelector {
+        boolean isSelected(SimulatedMachine sender, SimulatedMachine receiver, int type, int address);
+    }
+
+    private Runnable addFilter(MessageSelector selector) {
+        double probability = scheduler.drawElement(List.of(0.3, 0.7, 1.0, 1.0));
+        boolean dropping = scheduler.random.nextBoolean();
+        MessageFilter filter = (sender, receiver, type, address) -> {
+            if (!selector.isSelected(sender, receiver, type, address) || !scheduler.drawChance(probability)) {
+                return MessageFilter.PASS;
+            }
+            return dropping ? MessageFilter.DROP : network.drawLongDelay();
+        };
+        network.filters.add(filter);
+        return () -> network.filters.remove(filter);
+    }
+
+    private BitSet drawSubset(int size, double probability) {
+        var subset = new BitSet(size);
+        for (int index = 0; index < size; index++) {
+            subset.set(index, scheduler.drawChance(probability));
+        }
+        return subset;
+    }
+
+    private double drawRate() {
+        return scheduler.drawElement(List.of(0.0, 0.02, 0.1, 0.3));
+    }
+}

@@ -1,0 +1,271 @@
+package wold.simulation;
+
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.SimulatedCluster.ANY_MACHINE;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import wold.history.Condition;
+import wold.history.ItemState;
+import wold.history.Mutation;
+import wold.history.WriteRequest;
+import wold.item.TableDefinition;
+import wold.simulation.RecordingClient.Write;
+import wold.transaction.Result;
+
+/** Clients that call random nodes with random operations on a few keys, retry hard, and resend old tokens. */
+final class RandomWorkload {
+    private record SentWrite(Write write, long firstSendNanos) {}
+
+    private static final int MAX_AMOUNT = 10;
+    private static final int MAX_ITEM_COUNT = 5;
+
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final RecordingClient client;
+    private final TableDefinition table;
+    private final TableChurn tableChurn;
+    private final boolean mayOmitRequestId;
+    private final List<String> keys = new ArrayList<>();
+    private final List<SentWrite> sentWrites = new ArrayList<>();
+    private final List<Consumer<SimulatedLoop>> weightedOperations = new ArrayList<>();
+    private final long maxThinkNanos;
+    private final double deleteProbability;
+    private final double duplicateProbability;
+    private long lastRequestId;
+    private int unresolvedCount;
+    private int runningClientCount;
+    private boolean active = true;
+
+    /** {@code mayOmitRequestId} needs a network that never duplicates, because only the request id deduplicates. */
+    RandomWorkload(SimulatedCluster cluster, RecordingClient client, TableDefinition table, boolean mayOmitRequestId) {
+        this.cluster = cluster;
+        this.scheduler = cluster.scheduler;
+        this.client = client;
+        this.table = table;
+        this.tableChurn = new TableChurn(cluster, client.model);
+        this.mayOmitRequestId = mayOmitRequestId;
+        int sortKeyCount = scheduler.random.nextInt(1, 4);
+        for (long partition = scheduler.drawLogUniform(2, 16); partition > 0; partition--) {
+            String partitionName = "p" + partition + (char) scheduler.random.nextInt('a', 'z');
+            for (int sortIndex = 0; sortIndex < sortKeyCount; sortIndex++) {
+                keys.add(client.model.addKey(table, partitionName, sortIndex));
+            }
+        }
+        maxThinkNanos = scheduler.drawLogUniform(10 * MILLISECOND, 200 * MILLISECOND);
+        deleteProbability = scheduler.drawElement(List.of(0.0, 0.1, 0.5));
+        duplicateProbability = scheduler.drawElement(List.of(0.0, 0.1, 0.4));
+        addOperation(4, 12, this::startTransaction);
+        addOperation(0, 4, this::startPlainWrite);
+        addOperation(1, 8, this::startItemRead);
+        addOperation(0, 4, this::startRangeRead);
+        addOperation(0, 4, this::startTokenCall);
+    }
+
+    List<String> getKeys() {
+        return keys;
+    }
+
+    long createRequestId() {
+        return ++lastRequestId;
+    }
+
+    void startClients() {
+        runningClientCount = scheduler.random.nextInt(3, 10);
+        for (int index = 0; index < runningClientCount; index++) {
+            scheduleNextOperation();
+        }
+        if (scheduler.drawChance(0.2)) {
+            tableChurn.createNextTable();
+        }
+    }
+
+    /** Starts no further operation; the requests without an outcome are still resent. */
+    void stopClients() {
+        active = false;
+        tableChurn.stopChurn();
+    }
+
+    boolean isIdle() {
+        return runningClientCount == 0 && unresolvedCount == 0 && tableChurn.isIdle();
+    }
+
+    /** Resends a sample of all tokens, whose outcomes must have survived every fault. */
+    void replayTokens() {
+        for (SentWrite sent : sentWrites) {
+            if (scheduler.drawChance(0.2)) {
+                resolveWrite(sent, 0);
+            }
+        }
+    }
+
+    private void addOperation(int minWeight, int maxWeight, Consumer<SimulatedLoop> operation) {
+        weightedOperations.addAll(Collections.nCopies(scheduler.random.nextInt(minWeight, maxWeight), operation));
+    }
+
+    private void scheduleNextOperation() {
+        if (active) {
+            cluster.connectClient(
+                    scheduler.random.nextLong(maxThinkNanos), ANY_MACHINE, scheduler.drawElement(weightedOperations));
+        } else {
+            runningClientCount--;
+        }
+    }
+
+    private void finishOperation(Result ignored) {
+        scheduleNextOperation();
+    }
+
+    private void startTransaction(SimulatedLoop loop) {
+        long requestId = createRequestId();
+        startWrite(loop, drawTransaction(requestId, "token-" + requestId));
+    }
+
+    private void startPlainWrite(SimulatedLoop loop) {
+        long requestId = createRequestId();
+        String token = mayOmitRequestId && scheduler.random.nextBoolean() ? null : "request-" + requestId;
+        var request = new WriteRequest(requestId, token, List.of(drawWrite(scheduler.drawElement(keys))));
+        startWrite(loop, client.compileWrite(request, true));
+    }
+
+    private void startWrite(SimulatedLoop loop, Write write) {
+        if (write.request().token() == null) {
+            client.sendWrite(loop, write, this::finishOperation);
+            return;
+        }
+        var sent = new SentWrite(write, scheduler.getNanos());
+        sentWrites.add(sent);
+        if (scheduler.drawChance(duplicateProbability)) {
+            resolveWrite(sent, scheduler.drawLogUniform(MILLISECOND, 1000 * MILLISECOND));
+        }
+        sendWrite(loop, write, result -> {
+            if (!isResolved(result)) {
+                resolveWrite(sent, drawRetryDelay());
+            }
+            scheduleNextOperation();
+        });
+    }
+
+    /** Resends until the token has an outcome, or could have expired on arrival. */
+    private void resolveWrite(SentWrite sent, long delayNanos) {
+        unresolvedCount++;
+        cluster.connectClient(delayNanos, ANY_MACHINE, loop -> {
+            if (!isResendable(sent)) {
+                unresolvedCount--;
+                return;
+            }
+            sendWrite(loop, sent.write(), result -> {
+                unresolvedCount--;
+                if (!isResolved(result)) {
+                    resolveWrite(sent, drawRetryDelay() * (1 + unresolvedCount / 4));
+                }
+            });
+        });
+    }
+
+    private void sendWrite(SimulatedLoop loop, Write write, Consumer<Result> callback) {
+        client.sendWrite(loop, write, result -> {
+            tableChurn.checkResult(write.request(), result);
+            callback.accept(result);
+        });
+    }
+
+    /** Acts on an earlier token, mostly a recent one: a late retry, another payload, a lookup or a revocation. */
+    private void startTokenCall(SimulatedLoop loop) {
+        if (sentWrites.isEmpty()) {
+            startTransaction(loop);
+            return;
+        }
+        int age = (int) scheduler.drawLogUniform(1, sentWrites.size() + 1L);
+        SentWrite sent = sentWrites.get(Math.max(0, sentWrites.size() - age));
+        String token = String.valueOf(sent.write().request().token());
+        int kind = scheduler.random.nextInt(4);
+        if (sent.write().isPlain() ? isResendable(sent) : isResendable(sent) && kind == 0) {
+            sendWrite(loop, sent.write(), this::finishOperation);
+        } else if (sent.write().isPlain()) {
+            startItemRead(loop);
+        } else if (kind == 1 && isResendable(sent)) {
+            sendWrite(loop, drawTransaction(createRequestId(), token), this::finishOperation);
+        } else {
+            client.sendLookup(loop, token, kind == 2 && isResendable(sent), this::finishOperation);
+        }
+    }
+
+    private void startItemRead(SimulatedLoop loop) {
+        client.readItems(loop, drawKeys(2 * MAX_ITEM_COUNT), scheduler.random.nextBoolean(), this::finishOperation);
+    }
+
+    private void startRangeRead(SimulatedLoop loop) {
+        int maxRows = scheduler.random.nextInt(1, keys.size() + 2);
+        boolean scanning = scheduler.random.nextBoolean();
+        client.readRange(
+                loop,
+                scanning
+                        ? ItemModel.createTableRange(table.id())
+                        : client.model.createPartitionRange(scheduler.drawElement(keys)),
+                !scanning && scheduler.random.nextBoolean(),
+                maxRows,
+                this::finishOperation);
+    }
+
+    /** The first mutation of a second payload appends, since only the request id in it makes the payload differ. */
+    private Write drawTransaction(long requestId, String token) {
+        boolean reusesToken = !token.equals("token-" + requestId);
+        var mutations = new ArrayList<Mutation>();
+        for (String key : drawKeys(MAX_ITEM_COUNT)) {
+            if (reusesToken && mutations.isEmpty()) {
+                mutations.add(drawAppend(key));
+            } else if (scheduler.drawChance(0.15)) {
+                mutations.add(Mutation.createCheck(key, createSeenCondition(key)));
+            } else {
+                mutations.add(drawWrite(key));
+            }
+        }
+        tableChurn.drawMutation(requestId).ifPresent(mutations::add);
+        return client.compileWrite(new WriteRequest(requestId, token, mutations), false);
+    }
+
+    private Mutation drawWrite(String key) {
+        ItemState seen = client.getLastSeen(key);
+        return !seen.isAbsent() && scheduler.drawChance(deleteProbability)
+                ? Mutation.createDelete(key, seen.writeIds().getLast())
+                : drawAppend(key);
+    }
+
+    private Mutation drawAppend(String key) {
+        int amount = scheduler.random.nextInt(MAX_AMOUNT);
+        return switch (scheduler.random.nextInt(8)) {
+            case 0 -> Mutation.createAppend(key, amount, createSeenCondition(key));
+            case 1, 2 -> Mutation.createDebit(key, 2L * amount);
+            default -> Mutation.createAppend(key, amount, new Condition.Always());
+        };
+    }
+
+    private Condition createSeenCondition(String key) {
+        ItemState seen = client.getLastSeen(key);
+        return seen.isAbsent()
+                ? new Condition.Absent()
+                : new Condition.LastWriteIs(seen.writeIds().getLast());
+    }
+
+    private List<String> drawKeys(int maxCount) {
+        Collections.shuffle(keys, scheduler.random);
+        return List.copyOf(keys.subList(0, 1 + scheduler.random.nextInt(Math.min(maxCount, keys.size()))));
+    }
+
+    private long drawRetryDelay() {
+        return scheduler.drawLogUniform(5 * MILLISECOND, 500 * MILLISECOND);
+    }
+
+    private boolean isResendable(SentWrite sent) {
+        return scheduler.getNanos() - sent.firstSendNanos() < cluster.settings.getResendWindowNanos();
+    }
+
+    private static boolean isResolved(Result result) {
+        return result instanceof Result.Mismatch
+                || result.equals(new Result.Refused(Result.Cause.TABLE_DELETED))
+                || RecordingClient.convertResult(result).isFinal();
+    }
+}

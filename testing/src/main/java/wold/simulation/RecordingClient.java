@@ -1,0 +1,219 @@
+package wold.simulation;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import wold.history.Event;
+import wold.history.ItemState;
+import wold.history.Outcome;
+import wold.history.Outcome.ReasonCode;
+import wold.history.Outcome.Status;
+import wold.history.WriteRequest;
+import wold.item.Digest;
+import wold.runtime.KeyRange;
+import wold.runtime.Row;
+import wold.transaction.Database;
+import wold.transaction.Operation;
+import wold.transaction.Reason;
+import wold.transaction.Result;
+
+/** Calls a loop's {@link Database}, records each call in the history, and checks what one answer alone can show. */
+final class RecordingClient {
+    /** A request in the model's terms and in the store's. */
+    record Write(WriteRequest request, List<Operation> operations, boolean isPlain) {}
+
+    private interface Recorder {
+        void recordResult(long startNanos, Result result);
+    }
+
+    final List<Event> events = new ArrayList<>();
+    final ItemModel model = new ItemModel();
+
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final Map<String, ItemState> lastSeenByKey = new HashMap<>();
+    private final Map<String, Long> firstUseNanosByToken = new HashMap<>();
+
+    RecordingClient(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.scheduler = cluster.scheduler;
+    }
+
+    Write compileWrite(WriteRequest request, boolean isPlain) {
+        List<Operation> operations = request.mutations().stream()
+                .map(mutation -> model.createOperation(request.id(), mutation, isPlain))
+                .toList();
+        return new Write(request, operations, isPlain);
+    }
+
+    /** Returns the item as the most recently completed read saw it. */
+    ItemState getLastSeen(String key) {
+        return lastSeenByKey.getOrDefault(key, ItemState.ABSENT);
+    }
+
+    void sendWrite(SimulatedLoop loop, Write write, Consumer<Result> callback) {
+        WriteRequest request = write.request();
+        String token = request.token();
+        Digest digest = token == null ? null : computeDigest(token);
+        long nowNanos = scheduler.getNanos();
+        long firstUseNanos = token == null ? nowNanos : firstUseNanosByToken.computeIfAbsent(token, _ -> nowNanos);
+        BiConsumer<Database, Consumer<Result>> call = write.isPlain()
+                ? (database, answer) ->
+                        database.writeItem(digest, write.operations().getFirst(), answer)
+                : (database, answer) ->
+                        database.writeTransaction(Objects.requireNonNull(digest), write.operations(), answer);
+        callDatabase(loop, write.isPlain() ? "plainWrite" : "transaction", request, call, callback, (start, result) -> {
+            Outcome outcome = convertResult(result);
+            events.add(new Event.Write(start, scheduler.getNanos(), request, outcome));
+            if (outcome.isFinal()) {
+                checkMajority(loop, firstUseNanos, request);
+            }
+            if (result instanceof Result.Written(var _, byte[] newItem) && newItem != null) {
+                String key = request.mutations().getFirst().key();
+                ItemState state = ItemModel.decodeItem(newItem);
+                if (state.writeIds().getLast() != request.id()) {
+                    throw new SimulationFailure(request + " returned newItem=" + state);
+                }
+                recordRead(firstUseNanos, Map.of(key, state));
+            }
+        });
+    }
+
+    void sendLookup(SimulatedLoop loop, String token, boolean revoking, Consumer<Result> callback) {
+        Digest digest = computeDigest(token);
+        firstUseNanosByToken.putIfAbsent(token, scheduler.getNanos());
+        BiConsumer<Database, Consumer<Result>> call = revoking
+                ? (database, answer) -> database.cancelTransaction(digest, answer)
+                : (database, answer) -> database.describeTransaction(digest, answer);
+        callDatabase(loop, revoking ? "revoke" : "describe", token, call, callback, (start, result) -> events.add(
+                new Event.Lookup(start, scheduler.getNanos(), token, revoking, convertResult(result))));
+    }
+
+    void readItems(SimulatedLoop loop, List<String> keys, boolean allowSubset, Consumer<Result> callback) {
+        List<byte[]> encodedKeys = keys.stream().map(model::getEncodedKey).toList();
+        BiConsumer<Database, Consumer<Result>> call =
+                (database, answer) -> database.readItems(encodedKeys, allowSubset, answer);
+        callDatabase(loop, "readItems", keys, call, callback, (start, result) -> {
+            if (result instanceof Result.Items(var items, var unread)) {
+                if (items.size() != keys.size() || unread.cardinality() > (allowSubset ? keys.size() - 1 : 0)) {
+                    throw new SimulationFailure("keys=" + keys + " got itemCount=" + items.size() + ", unread=" + unread);
+                }
+                var states = new LinkedHashMap<String, ItemState>();
+                for (int index = 0; index < keys.size(); index++) {
+                    if (!unread.get(index)) {
+                        states.put(keys.get(index), ItemModel.decodeItem(items.get(index)));
+                    }
+                }
+                checkMajority(loop, start, keys);
+                recordRead(start, states);
+            }
+        });
+    }
+
+    void readRange(SimulatedLoop loop, KeyRange range, boolean descending, int maxRows, Consumer<Result> callback) {
+        NavigableMap<byte[], String> names =
+                descending ? model.getNames(range).descendingMap() : model.getNames(range);
+        BiConsumer<Database, Consumer<Result>> call =
+                (database, answer) -> database.readRange(range, descending, maxRows, answer);
+        callDatabase(loop, "readRange", names.values(), call, callback, (start, result) -> {
+            if (result instanceof Result.Page page) {
+                checkMajority(loop, start, names.values());
+                recordRead(start, convertPage(page, names, maxRows));
+            }
+        });
+    }
+
+    /** A page covers its range up to its last row, or all of the range if it is exhausted. */
+    private static Map<String, ItemState> convertPage(Result.Page page, NavigableMap<byte[], String> names, int maxRows) {
+        List<Row> rows = page.rows();
+        var states = new LinkedHashMap<String, ItemState>();
+        int rowIndex = 0;
+        for (Map.Entry<byte[], String> entry : names.entrySet()) {
+            if (rowIndex < rows.size() && Arrays.equals(rows.get(rowIndex).key(), entry.getKey())) {
+                states.put(entry.getValue(), ItemModel.decodeItem(rows.get(rowIndex++).value()));
+            } else if (rowIndex < rows.size() || page.exhausted()) {
+                states.put(entry.getValue(), ItemState.ABSENT);
+            }
+        }
+        if (rowIndex < rows.size() || rows.size() > maxRows || (rows.isEmpty() && !page.exhausted())) {
+            throw new SimulationFailure("the page for maxRows=%d is out of order, too long or empty: rowCount=%d, %s"
+                    .formatted(maxRows, rows.size(), states));
+        }
+        return states;
+    }
+
+    private void recordRead(long startNanos, Map<String, ItemState> states) {
+        events.add(new Event.Read(startNanos, scheduler.getNanos(), states));
+        scheduler.printTrace(() -> "client saw " + states);
+        lastSeenByKey.putAll(states);
+    }
+
+    private void checkMajority(SimulatedLoop loop, long startNanos, Object subject) {
+        if (cluster.isIsolatedSince(loop.process.machine.site, startNanos)) {
+            throw new SimulationFailure("the isolated site of node=" + loop + " completed " + subject);
+        }
+    }
+
+    private void callDatabase(
+            SimulatedLoop loop,
+            String operationName,
+            Object subject,
+            BiConsumer<Database, Consumer<Result>> call,
+            Consumer<Result> callback,
+            Recorder recorder) {
+        long startNanos = scheduler.getNanos();
+        scheduler.printTrace(() -> "client " + loop + " starts " + operationName + " " + subject);
+        loop.startCall(answer -> call.accept(loop.getDatabase(), answer), (Result) new Result.Unknown(), result -> {
+            String resultName = result instanceof Result.Refused(var cause)
+                    ? cause.name()
+                    : result.getClass().getSimpleName();
+            scheduler.recordEvent("result." + operationName + "." + resultName, subject);
+            recorder.recordResult(startNanos, result);
+            callback.accept(result);
+            if (result instanceof Result.Committed || result instanceof Result.Written) {
+                loop.process.reachFaultPoint("client.committed");
+            } else if (result instanceof Result.Cancelled) {
+                loop.process.reachFaultPoint("client.cancelled");
+            }
+        });
+    }
+
+    static Outcome convertResult(Result result) {
+        return switch (result) {
+            case Result.Committed _, Result.Written _ -> Status.COMMITTED;
+            case Result.Cancelled cancelled ->
+                new Outcome.Cancelled(cancelled.reasons().stream()
+                        .map(RecordingClient::convertReason)
+                        .toList());
+            case Result.Revoked _ -> Status.REVOKED;
+            case Result.Mismatch _ -> Status.MISMATCH;
+            case Result.InProgress _, Result.Unknown _ -> Status.UNKNOWN;
+            case Result.Absent _ -> Status.ABSENT;
+            case Result.Refused _ -> Status.REFUSED;
+            case Result.Items _, Result.Page _ -> throw new SimulationFailure("a write was answered with " + result);
+        };
+    }
+
+    private static Outcome.Reason convertReason(Reason reason) {
+        return switch (reason.code()) {
+            case NONE -> new Outcome.Reason(ReasonCode.NONE, ItemState.ABSENT);
+            case CONFLICT -> new Outcome.Reason(ReasonCode.CONFLICT, ItemState.ABSENT);
+            case CONDITION_FAILED ->
+                new Outcome.Reason(ReasonCode.CONDITION_FAILED, ItemModel.decodeItem(reason.detail()));
+            case INVALID, TABLE_DELETED -> new Outcome.Reason(ReasonCode.OTHER, ItemState.ABSENT);
+        };
+    }
+
+    static Digest computeDigest(String token) {
+        byte[] bytes = token.getBytes(StandardCharsets.UTF_8);
+        return Digest.compute(bytes, 0, bytes.length);
+    }
+}

@@ -1,0 +1,102 @@
+package wold.simulation;
+
+import static wold.simulation.SimulatedCluster.LIVENESS_TIMEOUT_NANOS;
+
+import java.io.PrintStream;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import wold.history.Condition;
+import wold.history.Mutation;
+import wold.history.WriteRequest;
+import wold.item.TableDefinition;
+import wold.routing.Topology;
+import wold.transaction.Result;
+import wold.transaction.TransactionStatistics;
+
+/** One seed: a safety phase under random faults, then a liveness phase without them, then the audit. */
+final class SeedRunner {
+    /**
+     * How a seed ended.
+     *
+     * @param traceHash covers the time of every event and the bytes of every frame
+     */
+    record Report(long seed, long traceHash, Map<String, Long> coverage, @Nullable Throwable failure) {}
+
+    private final Scheduler scheduler;
+    private final FaultPlan plan;
+    private final Simulation simulation;
+    private final SimulatedCluster cluster;
+
+    private SeedRunner(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        plan = FaultPlan.drawPlan(scheduler);
+        var settings = SimulationSettings.drawSettings(scheduler, plan.changesMembers());
+        scheduler.printTrace(() -> plan + "\n" + settings);
+        simulation = new Simulation(scheduler, settings);
+        cluster = simulation.cluster;
+    }
+
+    static Report runSeed(long seed, @Nullable PrintStream traceOutput) {
+        var scheduler = new Scheduler(seed, traceOutput);
+        var runner = new SeedRunner(scheduler);
+        Throwable failure = null;
+        try {
+            runner.runPhases();
+        } catch (RuntimeException | AssertionError exception) {
+            failure = exception;
+            scheduler.printTrace(() -> "failed with" + runner.simulation.inspector.describeCluster());
+        }
+        runner.cluster.faultPoints.reportCoverage();
+        scheduler.addCoverage("virtualSeconds", Math.round((double) scheduler.getNanos() / Scheduler.SECOND));
+        return new Report(seed, scheduler.getTraceHash(), scheduler.getCoverage(), failure);
+    }
+
+    private void runPhases() {
+        TableDefinition table = simulation.startCluster();
+        var workload = new RandomWorkload(cluster, simulation.client, table, !plan.hasDuplicates());
+        var membershipChanges = new MembershipChanges(cluster, simulation.inspector);
+        var faults = new FaultDriver(cluster, plan, simulation.inspector, membershipChanges);
+        workload.startClients();
+        faults.scheduleNextFault();
+        scheduler.runFor(plan.safetyPhaseNanos());
+
+        scheduler.printTrace(() -> "== liveness phase");
+        faults.stopFaults();
+        workload.stopClients();
+        scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, workload::isIdle, () -> "a request has no outcome");
+        scheduler.runUntil(
+                LIVENESS_TIMEOUT_NANOS,
+                () -> membershipChanges.getLeavingMachines().isEmpty(),
+                () -> "nodes=" + membershipChanges.getLeavingMachines() + " were not removed");
+        writeEveryKey(workload);
+        workload.replayTokens();
+        scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, workload::isIdle, () -> "a replayed token has no outcome");
+        simulation.auditCluster(table);
+        if (cluster.settings.hasShortTokenWindow() && scheduler.drawChance(0.2)) {
+            scheduler.runUntil(
+                    LIVENESS_TIMEOUT_NANOS,
+                    () -> simulation.inspector.sumStatistic(TransactionStatistics::ledgerEntryCount) == 0,
+                    () -> "ledger entries did not expire");
+            scheduler.recordEvent("ledger.emptied", "");
+        }
+        cluster.listLoops().stream().map(loop -> loop.process).distinct().forEach(cluster::addStatistics);
+    }
+
+    /** Commits a write of all keys through each remaining site, so no shard is stuck and no item stays marked. */
+    private void writeEveryKey(RandomWorkload workload) {
+        List<Mutation> mutations = workload.getKeys().stream()
+                .map(key -> Mutation.createAppend(key, 1, new Condition.Always()))
+                .toList();
+        for (int site = 0; site < Topology.SITE_COUNT; site++) {
+            int clientSite = site;
+            if (!cluster.listSite(site).isEmpty()) {
+                simulation.repeatUntil(Result.Committed.class, machine -> machine.site == clientSite, (loop, answer) -> {
+                    long requestId = workload.createRequestId();
+                    var request = new WriteRequest(requestId, "token-" + requestId, mutations);
+                    simulation.client.sendWrite(loop, simulation.client.compileWrite(request, false), answer);
+                });
+            }
+        }
+    }
+}

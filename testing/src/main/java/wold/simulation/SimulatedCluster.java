@@ -1,0 +1,205 @@
+package wold.simulation;
+
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import wold.item.TableDefinition;
+import wold.node.NodeIdentity;
+import wold.placement.AccessKey;
+import wold.placement.Catalog;
+import wold.placement.Seed;
+import wold.raft.RaftStatistics;
+import wold.routing.Member;
+import wold.routing.Topology;
+import wold.transaction.TransactionStatistics;
+
+/** Three sites of machines that run the production node, and the network between them. */
+final class SimulatedCluster {
+    /** How long anything may take once faults have stopped. */
+    static final long LIVENESS_TIMEOUT_NANOS = 60 * SECOND;
+
+    static final Predicate<SimulatedMachine> ANY_MACHINE = _ -> true;
+
+    private static final long RETRY_NANOS = 20 * MILLISECOND;
+    private static final AccessKey ACCESS_KEY = new AccessKey("simulation", "simulation", true, true);
+
+    /** A partition that cuts one site off in both directions. */
+    private record Isolation(int site, long startNanos) implements BiPredicate<SimulatedMachine, SimulatedMachine> {
+        @Override
+        public boolean test(SimulatedMachine sender, SimulatedMachine receiver) {
+            return (sender.site == site) != (receiver.site == site);
+        }
+    }
+
+    final Scheduler scheduler;
+    final SimulationSettings settings;
+    final List<SimulatedMachine> machines = new ArrayList<>();
+    final SimulatedNetwork network;
+    final FaultPoints faultPoints;
+
+    /** Whether a background task is blocked on the stack. One at a time keeps the others from outlasting it. */
+    boolean isPreempting;
+
+    private final List<Member> founders;
+
+    SimulatedCluster(Scheduler scheduler, SimulationSettings settings) {
+        this.scheduler = scheduler;
+        this.settings = settings;
+        network = new SimulatedNetwork(scheduler, machines, settings);
+        faultPoints = new FaultPoints(scheduler);
+        for (int site = 0; site < Topology.SITE_COUNT; site++) {
+            for (int count = settings.nodeCountBySite().get(site); count > 0; count--) {
+                addMachine(site);
+            }
+        }
+        founders = machines.stream().map(machine -> machine.member).toList();
+    }
+
+    SimulatedMachine addMachine(int site) {
+        var machine = new SimulatedMachine(this, machines.size() + 1, site);
+        machines.add(machine);
+        return machine;
+    }
+
+    NodeIdentity createIdentity(SimulatedMachine machine) {
+        List<Seed> seeds = machines.stream()
+                .skip(founders.size())
+                .filter(other -> !other.equals(machine))
+                .map(other -> new Seed(other.getId(), other.member.peerAddress()))
+                .toList();
+        return new NodeIdentity(
+                machine.member, founders, seeds, settings.shardCount(), settings.replicaCount(), ACCESS_KEY);
+    }
+
+    /** Returns the machines that satisfy {@code filter} and are not destroyed. */
+    List<SimulatedMachine> listMachines(Predicate<SimulatedMachine> filter) {
+        return machines.stream()
+                .filter(machine -> !machine.isDestroyed() && filter.test(machine))
+                .toList();
+    }
+
+    List<SimulatedMachine> listSite(int site) {
+        return listMachines(machine -> machine.site == site);
+    }
+
+    List<SimulatedLoop> listLoops() {
+        var loops = new ArrayList<SimulatedLoop>();
+        for (SimulatedMachine machine : machines) {
+            SimulatedProcess process = machine.getProcess();
+            if (process != null && process.hasNode()) {
+                loops.addAll(process.loops);
+            }
+        }
+        return loops;
+    }
+
+    /** Cuts a site off, and returns the action that reconnects it. */
+    Runnable isolateSite(int site) {
+        return addPartition(new Isolation(site, scheduler.getNanos()));
+    }
+
+    /** Returns the action that removes the partition. */
+    Runnable addPartition(BiPredicate<SimulatedMachine, SimulatedMachine> partition) {
+        network.partitions.add(partition);
+        return () -> network.partitions.remove(partition);
+    }
+
+    boolean isIsolatedSince(int site, long startNanos) {
+        for (var partition : network.partitions) {
+            if (partition instanceof Isolation isolation
+                    && isolation.site() == site
+                    && isolation.startNanos() < startNanos) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** After the delay, passes {@code client} a random loop of a running machine, as soon as there is one. */
+    void connectClient(long delayNanos, Predicate<SimulatedMachine> filter, Consumer<SimulatedLoop> client) {
+        scheduler.scheduleTask(delayNanos, () -> {
+            List<SimulatedLoop> loops = listLoops();
+            loops.removeIf(loop -> loop.process.getRemainingPauseNanos() > 0 || !filter.test(loop.process.machine));
+            if (loops.isEmpty()) {
+                connectClient(RETRY_NANOS, filter, client);
+            } else {
+                client.accept(scheduler.drawElement(loops));
+            }
+        });
+    }
+
+    /** Repeats {@code call} through random loops until its answer is accepted, while the simulation runs. */
+    <T> void repeatCall(
+            Predicate<SimulatedMachine> filter,
+            BiConsumer<SimulatedLoop, Consumer<T>> call,
+            Predicate<T> isAccepted,
+            Consumer<T> callback) {
+        connectClient(
+                scheduler.random.nextLong(RETRY_NANOS),
+                filter,
+                loop -> call.accept(loop, answer -> {
+                    if (isAccepted.test(answer)) {
+                        callback.accept(answer);
+                    } else {
+                        repeatCall(filter, call, isAccepted, callback);
+                    }
+                }));
+    }
+
+    /** Runs the simulation until {@code operation} calls back, and returns what it passes. */
+    <T> T awaitResult(Supplier<String> description, Consumer<Consumer<T>> operation) {
+        var results = new ArrayList<T>();
+        operation.accept(results::add);
+        scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, () -> !results.isEmpty(), description);
+        return results.getFirst();
+    }
+
+    /** Repeats a catalog call until the metadata group answers, and passes on the loop's catalog with the answer. */
+    void callCatalog(BiConsumer<Catalog, Consumer<Catalog.Status>> call, BiConsumer<Catalog, Catalog.Status> callback) {
+        connectClient(RETRY_NANOS, ANY_MACHINE, loop -> {
+            Catalog catalog = loop.getNodeLoop().getCatalog();
+            loop.startCall(answer -> call.accept(catalog, answer), Catalog.Status.UNAVAILABLE, status -> {
+                scheduler.recordEvent("result.catalog." + status, loop);
+                if (status == Catalog.Status.UNAVAILABLE) {
+                    callCatalog(call, callback);
+                } else {
+                    callback.accept(catalog, status);
+                }
+            });
+        });
+    }
+
+    void createTable(String name, Consumer<TableDefinition> callback) {
+        callCatalog(
+                (catalog, answer) -> catalog.createTable(ItemModel.createDefinition(name), answer),
+                (catalog, status) -> {
+                    TableDefinition table = catalog.getTable(name);
+                    callback.accept(Objects.requireNonNull(table, () -> "no table=" + name + " after " + status));
+                });
+    }
+
+    /** Adds the counters of a process to the coverage, when it stops or the simulation ends. */
+    void addStatistics(SimulatedProcess process) {
+        if (!process.hasNode()) {
+            return;
+        }
+        for (SimulatedLoop loop : process.loops) {
+            RaftStatistics raft = loop.getNodeLoop().getRaft().getStatistics();
+            scheduler.addCoverage("raft.election", raft.electionCount());
+            scheduler.addCoverage("raft.retransmission", raft.retransmissionCount());
+            scheduler.addCoverage("raft.installedSnapshot", raft.installedSnapshotCount());
+            TransactionStatistics transactions =
+                    loop.getNodeLoop().getTransactions().getStatistics();
+            scheduler.addCoverage("transaction.void", transactions.voidCount());
+            scheduler.addCoverage("transaction.conflict", transactions.conflictCount());
+        }
+    }
+}

@@ -1,0 +1,206 @@
+package wold.simulation;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import wold.runtime.Disk;
+import wold.runtime.KeyValueEngine;
+import wold.runtime.StorageException;
+
+/** One machine's data directory. It outlives the processes that use it. */
+final class SimulatedDisk implements Disk {
+    static final String INJECTED_FAULT_MESSAGE = "injected disk fault";
+
+    /** How much space is left. */
+    enum Space {
+        AMPLE,
+        /** Below the node's reserve; writes still succeed. */
+        LOW,
+        EXHAUSTED
+    }
+
+    /** The contents as a power loss at the time of the copy would have left them. */
+    record Image(Map<String, SimulatedFile> files, SimulatedEngine engine, boolean isFormatted) {}
+
+    Space space = Space.AMPLE;
+    boolean failNextSync;
+
+    /** Whether a node has completed its start on the current contents. */
+    boolean isFormatted;
+
+    private final Scheduler scheduler;
+    private final Consumer<String> operationListener;
+    private final Map<String, SimulatedFile> files = new TreeMap<>();
+    private SimulatedEngine engine;
+    private boolean damaged;
+
+    /** {@code operationListener} runs before or after each blocking operation, and may crash or block the caller. */
+    SimulatedDisk(Scheduler scheduler, Consumer<String> operationListener) {
+        this.scheduler = scheduler;
+        this.operationListener = operationListener;
+        this.engine = new SimulatedEngine(this, scheduler.random);
+    }
+
+    @Override
+    public List<String> listFiles() {
+        return List.copyOf(files.keySet());
+    }
+
+    @Override
+    public File openFile(String name) {
+        if (!files.containsKey(name)) {
+            reachOperation("disk.create");
+            checkFreeSpace();
+        }
+        return new OpenFile(files.computeIfAbsent(name, _ -> new SimulatedFile()));
+    }
+
+    @Override
+    public void deleteFile(String name) {
+        reachOperation("disk.delete");
+        files.remove(name);
+    }
+
+    @Override
+    public KeyValueEngine openEngine() {
+        return engine;
+    }
+
+    @Override
+    public void quarantineContents() {
+        if (isFormatted && !damaged) {
+            throw new SimulationFailure("the node discarded a disk that was never damaged");
+        }
+        scheduler.addCoverage("disk.quarantine", isFormatted ? 1 : 0);
+        eraseContents();
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return space == Space.AMPLE ? Long.MAX_VALUE / 2 : 0;
+    }
+
+    @Override
+    public void close() {}
+
+    /** A process crash loses the engine's buffers, but not the page cache. */
+    void handleProcessCrash() {
+        engine.loseUnsyncedChanges();
+    }
+
+    void handlePowerLoss() {
+        for (SimulatedFile file : files.values()) {
+            scheduler.addCoverage("disk.tornFile", file.tearUnsyncedWrites(scheduler.random) ? 1 : 0);
+        }
+    }
+
+    void eraseContents() {
+        files.clear();
+        engine = new SimulatedEngine(this, scheduler.random);
+        damaged = false;
+        isFormatted = false;
+    }
+
+    Image createImage() {
+        var image = new Image(new TreeMap<>(), engine.createCopy(), isFormatted);
+        files.forEach((name, file) -> image.files().put(name, file.createCopy()));
+        image.files().values().forEach(file -> file.tearUnsyncedWrites(scheduler.random));
+        image.engine().loseUnsyncedChanges();
+        return image;
+    }
+
+    void restoreImage(Image image) {
+        files.clear();
+        image.files().forEach((name, file) -> files.put(name, file.createCopy()));
+        engine = image.engine().createCopy();
+        isFormatted = image.isFormatted();
+    }
+
+    /** Damages or removes one file, one row or the whole engine. */
+    void corruptContents() {
+        damaged = true;
+        int kind = scheduler.random.nextInt(8);
+        if (kind == 0) {
+            engine = new SimulatedEngine(this, scheduler.random);
+        } else if (kind <= 2 || files.isEmpty()) {
+            engine.corruptRow();
+        } else if (kind == 3) {
+            files.remove(scheduler.drawElement(listFiles()));
+        } else {
+            scheduler.drawElement(List.copyOf(files.values())).corruptBytes(scheduler.random);
+        }
+    }
+
+    boolean isDamaged() {
+        return damaged;
+    }
+
+    void reachOperation(String name) {
+        operationListener.accept(name);
+    }
+
+    /** A failed sync drops dirty pages, as Linux does. */
+    void reachSync(String name) {
+        reachOperation(name);
+        if (failNextSync) {
+            failNextSync = false;
+            handlePowerLoss();
+            throw createFault(StorageException.Kind.FAILED);
+        }
+    }
+
+    void checkFreeSpace() {
+        if (space == Space.EXHAUSTED) {
+            throw createFault(StorageException.Kind.FULL);
+        }
+    }
+
+    StorageException createFault(StorageException.Kind kind) {
+        scheduler.recordEvent("disk.error." + kind, "");
+        return new StorageException(kind, INJECTED_FAULT_MESSAGE);
+    }
+
+    private final class OpenFile implements File {
+        private final SimulatedFile file;
+
+        OpenFile(SimulatedFile file) {
+            this.file = file;
+        }
+
+        @Override
+        public long getSize() {
+            return file.getSize();
+        }
+
+        @Override
+        public void read(ByteBuffer target, long offset) {
+            if (offset + target.remaining() > file.getSize()) {
+                throw new SimulationFailure("read at offset=" + offset + " passes size=" + file.getSize());
+            }
+            file.readBytes(target, Math.toIntExact(offset));
+        }
+
+        @Override
+        public void write(ByteBuffer source, long offset) {
+            reachOperation("disk.write");
+            int length = source.remaining();
+            if (space == Space.EXHAUSTED && length > 0 && offset + length > file.getSize()) {
+                file.writeBytes(source, Math.toIntExact(offset), scheduler.random.nextInt(length));
+                checkFreeSpace();
+            }
+            file.writeBytes(source, Math.toIntExact(offset), length);
+        }
+
+        @Override
+        public void sync() {
+            reachSync("disk.beforeSync");
+            file.syncWrites();
+            reachOperation("disk.afterSync");
+        }
+
+        @Override
+        public void close() {}
+    }
+}

@@ -1,0 +1,99 @@
+package wold.simulation;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import wold.node.NodeLoop;
+import wold.transaction.Database;
+
+/** Drives one {@link NodeLoop} as its thread does in production: tasks, a tick when one is due, then the flush. */
+final class SimulatedLoop implements Executor {
+    final SimulatedProcess process;
+
+    private final Scheduler scheduler;
+    private final SimulationSettings settings;
+    private final int loopIndex;
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private boolean iterationScheduled;
+
+    SimulatedLoop(SimulatedProcess process, int loopIndex) {
+        this.process = process;
+        this.scheduler = process.cluster.scheduler;
+        this.settings = process.cluster.settings;
+        this.loopIndex = loopIndex;
+    }
+
+    NodeLoop getNodeLoop() {
+        return process.getNode().getLoop(loopIndex);
+    }
+
+    Database getDatabase() {
+        return getNodeLoop().getDatabase();
+    }
+
+    boolean ownsShard(int shard) {
+        return shard % process.loops.size() == loopIndex;
+    }
+
+    void startLoop() {
+        getNodeLoop().start();
+        process.scheduleTask(scheduler.random.nextLong(settings.tickNanos()), this::runTick);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        tasks.add(task);
+        scheduleIteration();
+    }
+
+    /**
+     * Makes a client's call, at the start of an iteration that has no delay before it. The client gets exactly one
+     * answer: the node's, or {@code connectionLost} if the process dies first.
+     */
+    <T> void startCall(Consumer<Consumer<T>> call, T connectionLost, Consumer<T> callback) {
+        var openCall = new Runnable() {
+            @Override
+            public void run() {
+                process.openCalls.remove(this);
+                callback.accept(connectionLost);
+            }
+        };
+        process.openCalls.add(openCall);
+        process.runTask(() -> call.accept(answer -> {
+            if (!process.openCalls.remove(openCall)) {
+                throw new SimulationFailure("loop=" + this + " answered a call twice, last with " + answer);
+            }
+            callback.accept(answer);
+        }));
+        scheduleIteration();
+    }
+
+    private void scheduleIteration() {
+        if (!iterationScheduled) {
+            iterationScheduled = true;
+            process.scheduleTask(scheduler.random.nextLong(settings.maxLoopDelayNanos()), () -> {
+                iterationScheduled = false;
+                runTasks();
+                getNodeLoop().flush();
+            });
+        }
+    }
+
+    private void runTick() {
+        runTasks();
+        getNodeLoop().tick();
+        getNodeLoop().flush();
+        process.scheduleTask(settings.tickNanos(), this::runTick);
+    }
+
+    private void runTasks() {
+        for (int remaining = tasks.size(); remaining > 0; remaining--) {
+            tasks.removeFirst().run();
+        }
+    }
+
+    @Override
+    public String toString() {
+        return process.machine + "." + loopIndex;
+    }
+}

@@ -1,0 +1,146 @@
+package wold.simulation;
+
+import static wold.simulation.Scheduler.MICROSECOND;
+
+import org.jspecify.annotations.Nullable;
+import wold.routing.Member;
+import wold.runtime.Marker;
+
+/** One machine: a disk, a marker, a wall clock, and at most one process of its node at a time. */
+final class SimulatedMachine {
+    /** The downtime of a process that only an explicit {@link #startProcess} ends. */
+    static final long UNTIL_STARTED = -1;
+
+    static final long NORMAL_DISK_NANOS = 400 * MICROSECOND;
+
+    final Member member;
+    final int site;
+    final SimulatedDisk disk;
+    final Marker marker = new VolatileMarker();
+
+    long maxDiskLatencyNanos = NORMAL_DISK_NANOS;
+    long wallOffsetMillis;
+
+    /** The process whose code is on the stack. After a crash it may be dead, and still unwinding. */
+    @Nullable
+    SimulatedProcess callingProcess;
+
+    private final SimulatedCluster cluster;
+    private @Nullable SimulatedProcess process;
+    private long markerIdentity;
+    private long markerPosition;
+    private long stopCount;
+    private boolean poweredOn;
+    private boolean destroyed;
+
+    SimulatedMachine(SimulatedCluster cluster, int nodeId, int site) {
+        String siteName = Character.toString('a' + site);
+        String name = siteName + nodeId;
+        this.cluster = cluster;
+        this.site = site;
+        this.member = new Member(nodeId, name, siteName, name + ":1", "http://" + name);
+        this.disk = new SimulatedDisk(cluster.scheduler, this::reachDiskOperation);
+    }
+
+    int getId() {
+        return member.id();
+    }
+
+    @Nullable
+    SimulatedProcess getProcess() {
+        return process;
+    }
+
+    boolean isRunning() {
+        return process != null;
+    }
+
+    boolean isPoweredOn() {
+        return poweredOn;
+    }
+
+    boolean isDestroyed() {
+        return destroyed;
+    }
+
+    void startProcess() {
+        if (process == null && !destroyed) {
+            cluster.scheduler.recordEvent("node.start", this);
+            poweredOn = true;
+            var started = new SimulatedProcess(cluster, this);
+            process = started;
+            started.startNode();
+        }
+    }
+
+    /** Ends the process at once. The page cache and the marker survive. */
+    void killProcess(long downtimeNanos) {
+        if (process != null) {
+            stopProcess(downtimeNanos);
+            cluster.network.resetConnections(this);
+        }
+    }
+
+    /** Loses unsynced writes and the marker. Peers notice only the silence. */
+    void cutPower(long downtimeNanos) {
+        stopProcess(downtimeNanos);
+        poweredOn = false;
+        markerIdentity = 0;
+        markerPosition = 0;
+        disk.handlePowerLoss();
+    }
+
+    void destroyMachine() {
+        cutPower(UNTIL_STARTED);
+        destroyed = true;
+    }
+
+    private void stopProcess(long downtimeNanos) {
+        SimulatedProcess stopped = process;
+        process = null;
+        if (stopped != null) {
+            cluster.scheduler.printTrace(() -> "== node.stop " + this);
+            stopped.markStopped();
+            disk.handleProcessCrash();
+        }
+        long expectedStopCount = ++stopCount;
+        if (downtimeNanos != UNTIL_STARTED) {
+            cluster.scheduler.scheduleTask(downtimeNanos, () -> {
+                if (stopCount == expectedStopCount) {
+                    startProcess();
+                }
+            });
+        }
+    }
+
+    private void reachDiskOperation(String name) {
+        if (callingProcess == null) {
+            throw new SimulationFailure("operation=" + name + " runs outside any task of node=" + this);
+        }
+        callingProcess.reachBlockingOperation(name);
+    }
+
+    @Override
+    public String toString() {
+        return member.name();
+    }
+
+    private final class VolatileMarker implements Marker {
+        @Override
+        public long getDiskIdentity() {
+            return markerIdentity;
+        }
+
+        @Override
+        public long getPosition() {
+            return markerPosition;
+        }
+
+        @Override
+        public void write(long diskIdentity, long position) {
+            reachDiskOperation("marker.write");
+            markerIdentity = diskIdentity;
+            markerPosition = position;
+        }
+    }
+}

@@ -1,0 +1,195 @@
+package wold.simulation;
+
+import static wold.simulation.Scheduler.MICROSECOND;
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.Network;
+import wold.transport.FrameCursor;
+
+/** Carries frames between machines, with the delays of their sites and whatever faults are active. */
+final class SimulatedNetwork {
+    /** Older frames are lost. It bounds how late a duplicate can arrive, as signature expiry does for a real client. */
+    static final long MAX_FRAME_AGE_NANOS = 2 * SECOND;
+
+    static final int MAX_NODE_COUNT = 32;
+
+    private static final long IN_SITE_NANOS = 100 * MICROSECOND;
+    private static final List<String> FAULT_POINT_BY_TYPE =
+            IntStream.range(0, 256).mapToObj(type -> "message." + type).toList();
+
+    /** Probabilities per frame. */
+    record Noise(double lossProbability, double duplicateProbability, double delayProbability) {
+        static final Noise NONE = new Noise(0, 0, 0);
+    }
+
+    /** Drops or delays single messages of a frame. */
+    interface MessageFilter {
+        long PASS = 0;
+        long DROP = -1;
+
+        /** Returns {@link #PASS}, {@link #DROP} or an extra delay. */
+        long getDelayNanos(SimulatedMachine sender, SimulatedMachine receiver, int type, int address);
+    }
+
+    /** Each one drops the frames from a sender to a receiver for which it holds, those in flight included. */
+    final List<BiPredicate<SimulatedMachine, SimulatedMachine>> partitions = new ArrayList<>();
+
+    final List<MessageFilter> filters = new ArrayList<>();
+    Noise noise = Noise.NONE;
+
+    private final Scheduler scheduler;
+    private final List<SimulatedMachine> machines;
+    private final SimulationSettings settings;
+    private final long[][] lastArrivalNanos = new long[MAX_NODE_COUNT + 1][MAX_NODE_COUNT + 1];
+    private final ByteReader body = new ByteReader(new byte[0]);
+
+    /** {@code machines} lists the machine with id {@code n} at index {@code n - 1}, and may grow. */
+    SimulatedNetwork(Scheduler scheduler, List<SimulatedMachine> machines, SimulationSettings settings) {
+        this.scheduler = scheduler;
+        this.machines = machines;
+        this.settings = settings;
+    }
+
+    /** Returns the network as one process sees it. {@code knownPeers} holds the nodes whose address it knows. */
+    Network createEndpoint(SimulatedProcess process, BitSet knownPeers) {
+        return new Network() {
+            @Override
+            public void sendFrame(int lane, int nodeId, byte[] array, int length) {
+                if (process.isAlive() && knownPeers.get(nodeId)) {
+                    filterFrame(process, machines.get(nodeId - 1), Arrays.copyOf(array, length));
+                }
+            }
+
+            @Override
+            public void registerPeer(int nodeId, String address) {
+                knownPeers.set(nodeId);
+            }
+        };
+    }
+
+    /** The operating system of a machine whose process has died resets its connections. */
+    void resetConnections(SimulatedMachine machine) {
+        for (SimulatedMachine peer : machines) {
+            if (peer.isRunning()) {
+                reportConnectionFailure(machine, peer);
+            }
+        }
+    }
+
+    private void filterFrame(SimulatedProcess process, SimulatedMachine receiver, byte[] frame) {
+        SimulatedMachine sender = process.machine;
+        ByteWriter passed = filters.isEmpty() ? null : new ByteWriter(frame.length);
+        int lastType = 0;
+        int start = 0;
+        for (var cursor = new FrameCursor(frame); cursor.advanceMessage(); ) {
+            int end = cursor.wrapBody(body).getPosition() + body.getRemaining();
+            lastType = cursor.getType();
+            long delayNanos = MessageFilter.PASS;
+            for (int index = 0; index < filters.size() && delayNanos == MessageFilter.PASS; index++) {
+                delayNanos = filters.get(index).getDelayNanos(sender, receiver, lastType, cursor.getAddress());
+            }
+            if (scheduler.isTracing() && lastType > 1) {
+                traceMessage(sender, receiver, cursor, delayNanos);
+            }
+            if (delayNanos > 0) {
+                transmitFrame(sender, receiver, Arrays.copyOfRange(frame, start, end), delayNanos);
+            } else if (delayNanos == MessageFilter.PASS && passed != null) {
+                passed.writeRaw(frame, start, end - start);
+            }
+            start = end;
+        }
+        if (passed == null || passed.getLength() > 0) {
+            sendWithNoise(sender, receiver, passed == null ? frame : passed.toByteArray());
+        }
+        process.reachFaultPoint(FAULT_POINT_BY_TYPE.get(lastType));
+    }
+
+    private void traceMessage(SimulatedMachine sender, SimulatedMachine receiver, FrameCursor cursor, long delayNanos) {
+        String content = HexFormat.of().formatHex(body.readRaw(Math.min(body.getRemaining(), 48)));
+        String fate = delayNanos < 0 || isPartitioned(sender, receiver) ? " dropped" : delayNanos > 0 ? " delayed" : "";
+        scheduler.printTrace(() -> "%s>%s type=%d address=%d %s%s"
+                .formatted(sender, receiver, cursor.getType(), cursor.getAddress(), content, fate));
+    }
+
+    private void sendWithNoise(SimulatedMachine sender, SimulatedMachine receiver, byte[] frame) {
+        scheduler.addToTraceHash(frame);
+        if (scheduler.drawChance(noise.lossProbability())) {
+            scheduler.printTrace(() -> sender + ">" + receiver + " frame lost");
+            return;
+        }
+        transmitFrame(sender, receiver, frame, scheduler.drawChance(noise.delayProbability()) ? drawLongDelay() : 0);
+        if (scheduler.drawChance(noise.duplicateProbability())) {
+            transmitFrame(sender, receiver, frame, drawLongDelay());
+        }
+    }
+
+    long drawLongDelay() {
+        return scheduler.drawLogUniform(MILLISECOND, MAX_FRAME_AGE_NANOS);
+    }
+
+    /** Frames without an extra delay keep their order, as on one connection. */
+    private void transmitFrame(SimulatedMachine sender, SimulatedMachine receiver, byte[] frame, long extraNanos) {
+        if (isPartitioned(sender, receiver)) {
+            return;
+        }
+        long sentNanos = scheduler.getNanos();
+        long arrivalNanos = sentNanos + drawLatency(sender, receiver) + extraNanos;
+        if (extraNanos == 0) {
+            arrivalNanos = Math.max(arrivalNanos, lastArrivalNanos[sender.getId()][receiver.getId()]);
+            lastArrivalNanos[sender.getId()][receiver.getId()] = arrivalNanos;
+        }
+        scheduler.scheduleTask(arrivalNanos - sentNanos, () -> deliverFrame(sender, receiver, frame, sentNanos));
+    }
+
+    private void deliverFrame(SimulatedMachine sender, SimulatedMachine receiver, byte[] frame, long sentNanos) {
+        SimulatedProcess process = receiver.getProcess();
+        if (isPartitioned(sender, receiver) || scheduler.getNanos() - sentNanos > MAX_FRAME_AGE_NANOS) {
+            return;
+        }
+        if (process == null) {
+            if (receiver.isPoweredOn()) {
+                reportConnectionFailure(receiver, sender);
+            }
+        } else if (process.getRemainingPauseNanos() > 0) {
+            scheduler.scheduleTask(
+                    process.getRemainingPauseNanos(), () -> deliverFrame(sender, receiver, frame, sentNanos));
+        } else {
+            process.receiveFrame(sender.getId(), frame);
+        }
+    }
+
+    private void reportConnectionFailure(SimulatedMachine failed, SimulatedMachine observer) {
+        scheduler.scheduleTask(drawLatency(failed, observer), () -> {
+            SimulatedProcess process = observer.getProcess();
+            if (process != null && !isPartitioned(failed, observer)) {
+                process.receiveConnectionFailure(failed.getId());
+            }
+        });
+    }
+
+    private long drawLatency(SimulatedMachine sender, SimulatedMachine receiver) {
+        long baseNanos = sender.site == receiver.site
+                ? IN_SITE_NANOS
+                : settings.siteDelayNanos().get(sender.site + receiver.site - 1);
+        return baseNanos + scheduler.random.nextLong(IN_SITE_NANOS + baseNanos / 16);
+    }
+
+    private boolean isPartitioned(SimulatedMachine sender, SimulatedMachine receiver) {
+        for (int index = 0; index < partitions.size(); index++) {
+            if (partitions.get(index).test(sender, receiver)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

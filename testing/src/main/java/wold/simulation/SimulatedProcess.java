@@ -1,0 +1,245 @@
+package wold.simulation;
+
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import wold.node.Node;
+import wold.node.NodeEnvironment;
+import wold.node.NodeSettings;
+import wold.runtime.Clock;
+import wold.runtime.LoopContext;
+import wold.runtime.StorageException;
+import wold.storage.StorageEnvironment;
+
+/** One run of a production {@link Node}, from its start to its crash, with scheduler events in place of threads. */
+final class SimulatedProcess {
+    /** Unwinds the stack of a process that has just died. */
+    private static final class ProcessStopped extends Error {
+        ProcessStopped() {
+            super(null, null, false, false);
+        }
+    }
+
+    private static final long WALL_EPOCH_MILLIS = 1_800_000_000_000L;
+    private static final long RESTART_AFTER_DISK_ERROR_NANOS = 200 * MILLISECOND;
+    private static final long MAX_PREEMPTION_NANOS = 20 * MILLISECOND;
+
+    final SimulatedMachine machine;
+    final SimulatedCluster cluster;
+    final List<SimulatedLoop> loops = new ArrayList<>();
+
+    /** For each unanswered client call, what its client does when the connection breaks. */
+    final Set<Runnable> openCalls = new LinkedHashSet<>();
+
+    private final Scheduler scheduler;
+    private final BitSet knownPeers = new BitSet();
+    private @Nullable Node node;
+    private boolean alive = true;
+    private boolean inBackgroundTask;
+    private long pauseEndNanos;
+
+    SimulatedProcess(SimulatedCluster cluster, SimulatedMachine machine) {
+        this.cluster = cluster;
+        this.scheduler = cluster.scheduler;
+        this.machine = machine;
+    }
+
+    void startNode() {
+        Clock clock = createClock();
+        int loopCount = scheduler.random.nextInt(cluster.settings.maxLoopCount()) + 1;
+        var contexts = new ArrayList<LoopContext>();
+        for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
+            var loop = new SimulatedLoop(this, loopIndex);
+            loops.add(loop);
+            contexts.add(new LoopContext(
+                    machine.getId(), loopIndex, loopCount, clock, scheduler.random.split(), loop, this::reachFaultPoint));
+        }
+        var storage = new StorageEnvironment(
+                machine.disk,
+                machine.marker,
+                byteCount -> MemorySegment.ofArray(new byte[Math.toIntExact(byteCount)]),
+                new SerialExecutor(),
+                new SerialExecutor(),
+                new SerialExecutor(),
+                task -> scheduleTask(drawDiskLatency(), () -> runInBackground(task)),
+                () -> {});
+        var environment = new NodeEnvironment(contexts, cluster.network.createEndpoint(this, knownPeers), storage);
+        NodeSettings settings = cluster.settings.drawNodeSettings(scheduler);
+        scheduler.printTrace(() -> machine + " loopCount=" + loopCount + " " + settings.storage() + settings.raft());
+        runTask(() -> {
+            node = new Node(cluster.createIdentity(machine), settings, environment);
+            machine.disk.isFormatted = true;
+            loops.forEach(SimulatedLoop::startLoop);
+        });
+    }
+
+    Node getNode() {
+        return Objects.requireNonNull(node);
+    }
+
+    boolean isAlive() {
+        return alive;
+    }
+
+    void markStopped() {
+        alive = false;
+        checkTransport();
+        List.copyOf(openCalls).forEach(Runnable::run);
+        cluster.addStatistics(this);
+    }
+
+    /** Fails if the node has dropped a message that it could not decode, since no simulated fault damages one. */
+    void checkTransport() {
+        if (node != null && node.getTransport().getCounters().malformedMessages().sum() > 0) {
+            throw new SimulationFailure("node=" + machine + " received a malformed message");
+        }
+    }
+
+    boolean hasNode() {
+        return node != null;
+    }
+
+    void pauseFor(long durationNanos) {
+        pauseEndNanos = Math.max(pauseEndNanos, scheduler.getNanos() + durationNanos);
+    }
+
+    long getRemainingPauseNanos() {
+        return Math.max(0, pauseEndNanos - scheduler.getNanos());
+    }
+
+    void receiveFrame(int senderId, byte[] frame) {
+        knownPeers.set(senderId);
+        getNode().getTransport().receiveFrame(senderId, frame);
+    }
+
+    void receiveConnectionFailure(int nodeId) {
+        getNode().getTransport().onConnectionFailed(nodeId);
+    }
+
+    /** Runs {@code task} after the delay and any pause, unless the process has died by then. */
+    void scheduleTask(long delayNanos, Runnable task) {
+        scheduler.scheduleTask(delayNanos, () -> {
+            if (alive && getRemainingPauseNanos() > 0) {
+                scheduleTask(getRemainingPauseNanos(), task);
+            } else if (alive) {
+                runTask(task);
+            }
+        });
+    }
+
+    /** Only an injected disk fault may stop the node; any other exception fails the seed. */
+    void runTask(Runnable task) {
+        SimulatedProcess outerProcess = machine.callingProcess;
+        machine.callingProcess = this;
+        try {
+            task.run();
+        } catch (ProcessStopped _) {
+            scheduler.addCoverage("node.crashInsideTask", 1);
+        } catch (SimulationFailure failure) {
+            throw failure;
+        } catch (RuntimeException | AssertionError failure) {
+            if (!isInjected(failure)) {
+                throw new SimulationFailure("node=" + machine + " stopped: " + failure, failure);
+            }
+            scheduler.recordEvent("node.stopAfterDiskError", machine + " " + failure);
+            machine.killProcess(RESTART_AFTER_DISK_ERROR_NANOS);
+        } finally {
+            machine.callingProcess = outerProcess;
+        }
+    }
+
+    void reachFaultPoint(String faultPoint) {
+        checkAlive();
+        cluster.faultPoints.reachPoint(machine, faultPoint);
+        checkAlive();
+    }
+
+    /** A background task may block here while the rest of the cluster runs, its own loops included. */
+    void reachBlockingOperation(String name) {
+        reachFaultPoint(name);
+        if (inBackgroundTask && !cluster.isPreempting && scheduler.drawChance(cluster.settings.preemptionProbability())) {
+            cluster.isPreempting = true;
+            inBackgroundTask = false;
+            scheduler.runFor(Math.min(drawDiskLatency() * 4, MAX_PREEMPTION_NANOS));
+            inBackgroundTask = true;
+            cluster.isPreempting = false;
+            checkAlive();
+        }
+    }
+
+    private void checkAlive() {
+        if (!alive) {
+            throw new ProcessStopped();
+        }
+    }
+
+    private boolean isInjected(@Nullable Throwable failure) {
+        if (failure instanceof StorageException exception
+                && (SimulatedDisk.INJECTED_FAULT_MESSAGE.equals(exception.getMessage())
+                        || (exception.getKind() == StorageException.Kind.CORRUPT && machine.disk.isDamaged()))) {
+            return true;
+        }
+        return failure != null && isInjected(failure.getCause());
+    }
+
+    private void runInBackground(Runnable task) {
+        inBackgroundTask = true;
+        try {
+            task.run();
+        } finally {
+            inBackgroundTask = false;
+        }
+    }
+
+    private long drawDiskLatency() {
+        return scheduler.random.nextLong(machine.maxDiskLatencyNanos);
+    }
+
+    private Clock createClock() {
+        long originNanos = scheduler.random.nextBoolean() ? 0 : scheduler.random.nextLong(1_000_000 * SECOND);
+        long startNanos = scheduler.getNanos();
+        double rate = 1 + scheduler.random.nextDouble(-1, 1) * SimulationSettings.MAX_CLOCK_DRIFT;
+        return new Clock() {
+            @Override
+            public long getNanos() {
+                return originNanos + (long) ((scheduler.getNanos() - startNanos) * rate);
+            }
+
+            @Override
+            public long getWallMillis() {
+                return WALL_EPOCH_MILLIS + machine.wallOffsetMillis + (long) (scheduler.getNanos() * rate) / MILLISECOND;
+            }
+        };
+    }
+
+    /** One thread that waits for the disk before each task. */
+    private final class SerialExecutor implements Executor {
+        private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+
+        @Override
+        public void execute(Runnable task) {
+            tasks.add(task);
+            if (tasks.size() == 1) {
+                scheduleTask(drawDiskLatency(), this::runFirstTask);
+            }
+        }
+
+        private void runFirstTask() {
+            runInBackground(tasks.getFirst());
+            tasks.removeFirst();
+            if (!tasks.isEmpty()) {
+                scheduleTask(drawDiskLatency(), this::runFirstTask);
+            }
+        }
+    }
+}

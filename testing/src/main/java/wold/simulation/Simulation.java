@@ -1,0 +1,114 @@
+package wold.simulation;
+
+import static wold.simulation.SimulatedCluster.ANY_MACHINE;
+import static wold.simulation.SimulatedCluster.LIVENESS_TIMEOUT_NANOS;
+
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import wold.history.HistoryChecker;
+import wold.history.Violation;
+import wold.item.TableDefinition;
+import wold.runtime.Row;
+import wold.transaction.Result;
+
+/** A started cluster with one table and a recording client, and the audit that every seed and scenario ends with. */
+final class Simulation {
+    private static final int MAX_REPORTED_VIOLATIONS = 3;
+
+    final Scheduler scheduler;
+    final SimulatedCluster cluster;
+    final ClusterInspector inspector;
+    final RecordingClient client;
+
+    Simulation(Scheduler scheduler, SimulationSettings settings) {
+        this.scheduler = scheduler;
+        cluster = new SimulatedCluster(scheduler, settings);
+        inspector = new ClusterInspector(cluster);
+        client = new RecordingClient(cluster);
+    }
+
+    /** Starts every machine and creates the table. */
+    TableDefinition startCluster() {
+        cluster.machines.forEach(SimulatedMachine::startProcess);
+        inspector.scheduleInvariantChecks();
+        TableDefinition table =
+                cluster.awaitResult(() -> "no table was created", callback -> cluster.createTable("items", callback));
+        scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, inspector::isEveryReplicaCurrent, () -> "the cluster did not start");
+        return table;
+    }
+
+    /** Repeats {@code call} on machines that satisfy {@code filter}, and returns its first answer of {@code type}. */
+    <T extends Result> T repeatUntil(
+            Class<T> type, Predicate<SimulatedMachine> filter, BiConsumer<SimulatedLoop, Consumer<Result>> call) {
+        return type.cast(cluster.<Result>awaitResult(
+                () -> "no call returned " + type.getSimpleName(),
+                callback -> cluster.repeatCall(filter, call, type::isInstance, callback)));
+    }
+
+    void waitUntilQuiescent() {
+        scheduler.runUntil(
+                LIVENESS_TIMEOUT_NANOS,
+                () -> inspector.findUnfinishedWork().isEmpty(),
+                () -> inspector.findUnfinishedWork().orElse(""));
+    }
+
+    /** Waits for all work to end, compares the replicas, reads every key, and checks the whole history. */
+    void auditCluster(TableDefinition table) {
+        waitUntilQuiescent();
+        compareReplicas(table);
+        List<String> keys = List.copyOf(
+                client.model.getNames(ItemModel.createTableRange(table.id())).values());
+        repeatUntil(Result.Items.class, ANY_MACHINE, (loop, answer) -> client.readItems(loop, keys, false, answer));
+        cluster.listLoops().forEach(loop -> loop.process.checkTransport());
+        List<Violation> violations =
+                HistoryChecker.findViolations(client.events, cluster.settings.getTokenWindowNanos());
+        if (!violations.isEmpty()) {
+            throw new SimulationFailure(violations.stream()
+                    .limit(MAX_REPORTED_VIOLATIONS)
+                    .map(violation -> violation.rule() + ": " + violation.message())
+                    .collect(Collectors.joining("\n")));
+        }
+    }
+
+    /** All replicas have applied their whole log, and a scan reads the rows as of its call. */
+    private void compareReplicas(TableDefinition table) {
+        var scans = new ArrayList<Map<SimulatedLoop, List<String>>>();
+        var pendingLoops = new ArrayList<SimulatedLoop>();
+        for (int shard = 0; shard < cluster.settings.shardCount(); shard++) {
+            var rowsByLoop = new LinkedHashMap<SimulatedLoop, List<String>>();
+            scans.add(rowsByLoop);
+            for (ClusterInspector.Replica replica : inspector.listReplicas(shard)) {
+                SimulatedLoop loop = replica.loop();
+                pendingLoops.add(loop);
+                loop.process.runTask(() -> loop.getNodeLoop()
+                        .getStorage()
+                        .getStore(replica.status().shard())
+                        .scan(ItemModel.createTableRange(table.id()), false, Integer.MAX_VALUE, Integer.MAX_VALUE, rows -> {
+                            rowsByLoop.put(loop, rows.stream().map(Simulation::describeRow).toList());
+                            pendingLoops.remove(loop);
+                        }));
+            }
+        }
+        // A scan that meets a corrupt row stops its node, which then has no rows to compare.
+        scheduler.runUntil(
+                LIVENESS_TIMEOUT_NANOS,
+                () -> pendingLoops.stream().noneMatch(loop -> loop.process.isAlive()),
+                () -> "no rows from " + pendingLoops);
+        for (Map<SimulatedLoop, List<String>> rowsByLoop : scans) {
+            if (rowsByLoop.values().stream().distinct().count() > 1) {
+                throw new SimulationFailure("replicas differ: " + rowsByLoop);
+            }
+        }
+    }
+
+    private static String describeRow(Row row) {
+        return HexFormat.of().formatHex(row.key()) + "=" + ItemModel.decodeItem(row.value());
+    }
+}

@@ -1,0 +1,162 @@
+package wold.simulation;
+
+import static wold.simulation.Scheduler.MICROSECOND;
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.List;
+import wold.node.NodeLoop;
+import wold.node.NodeSettings;
+import wold.placement.PlacementSettings;
+import wold.raft.RaftSettings;
+import wold.storage.StorageSettings;
+import wold.transaction.TransactionSettings;
+import wold.transport.TransportSettings;
+
+/**
+ * The topology and timing of one simulated cluster.
+ *
+ * @param siteDelayNanos the one-way delays between sites a and b, a and c, b and c
+ * @param maxLoopDelayNanos the longest time from posting a task until its loop runs
+ * @param preemptionProbability the chance that a background task blocks in a disk operation while all else runs on
+ * @param hasSmallLimits whether each process draws tiny caches, logs and messages, so that rare paths run
+ */
+record SimulationSettings(
+        List<Integer> nodeCountBySite,
+        int shardCount,
+        int replicaCount,
+        int maxLoopCount,
+        List<Long> siteDelayNanos,
+        long tickNanos,
+        long maxLoopDelayNanos,
+        double preemptionProbability,
+        boolean hasSmallLimits,
+        TransactionSettings transaction,
+        long replacementDelayNanos) {
+    static final long NEVER_NANOS = 24 * 3600 * SECOND;
+
+    /** Clocks drift by less than the margin that the token retention adds to the promised window. */
+    static final double MAX_CLOCK_DRIFT = 0.005;
+
+    private static final int SHORT_RETENTION_MILLIS = 7_000;
+
+    /** Returns the production timeouts, and the round trips of 40, 60 and 80 ms. */
+    static SimulationSettings createStandard(int nodesPerSite, int shardCount) {
+        return new SimulationSettings(
+                List.of(nodesPerSite, nodesPerSite, nodesPerSite),
+                shardCount,
+                3,
+                2,
+                List.of(20 * MILLISECOND, 30 * MILLISECOND, 40 * MILLISECOND),
+                NodeLoop.TICK_INTERVAL_NANOS,
+                200 * MICROSECOND,
+                0,
+                false,
+                TransactionSettings.DEFAULT,
+                NEVER_NANOS);
+    }
+
+    static SimulationSettings drawSettings(Scheduler scheduler, boolean replacesDeadNodes) {
+        int replicaCount = scheduler.drawChance(0.1) ? 5 : 3;
+        int minNodeCount = replicaCount == 5 ? 2 : 1;
+        int maxNodeCount = Math.max(minNodeCount, scheduler.drawElement(List.of(1, 2, 2, 3)));
+        long maxDelayNanos = scheduler.drawElement(List.of(2L, 10L, 40L, 40L, 80L)) * MILLISECOND;
+        return new SimulationSettings(
+                scheduler.random.ints(3, minNodeCount, maxNodeCount + 1).boxed().toList(),
+                scheduler.drawElement(List.of(1, 2, 2, 3, 3, 4, 6)),
+                replicaCount,
+                scheduler.random.nextInt(1, 4),
+                scheduler.random.longs(3, maxDelayNanos / 2, maxDelayNanos).boxed().toList(),
+                scheduler.drawElement(List.of(5L, 10L, 20L, 20L)) * MILLISECOND,
+                scheduler.drawLogUniform(20 * MICROSECOND, 4 * MILLISECOND),
+                scheduler.drawElement(List.of(0.0, 0.02, 0.3)),
+                scheduler.drawChance(0.8),
+                drawTransactionSettings(scheduler),
+                replacesDeadNodes ? scheduler.drawLogUniform(SECOND, 4 * SECOND) : NEVER_NANOS);
+    }
+
+    long getTokenWindowNanos() {
+        return (long) (transaction.tokenRetentionMillis() * MILLISECOND / (1 + MAX_CLOCK_DRIFT));
+    }
+
+    boolean hasShortTokenWindow() {
+        return transaction.tokenRetentionMillis() == SHORT_RETENTION_MILLIS;
+    }
+
+    /** Returns for how long after its first use a token can be sent, and still arrive within the window. */
+    long getResendWindowNanos() {
+        return getTokenWindowNanos()
+                - transaction.requestTimeoutMillis() * MILLISECOND
+                - 2 * SimulatedNetwork.MAX_FRAME_AGE_NANOS;
+    }
+
+    /** Draws the settings of one process. They differ between nodes and between starts. */
+    NodeSettings drawNodeSettings(Scheduler scheduler) {
+        PlacementSettings placement = PlacementSettings.DEFAULT;
+        if (!hasSmallLimits) {
+            var storage = new StorageSettings(1 << 20, 1 << 20, 60 * SECOND, 256 << 10, 64, 1 << 20, false);
+            return new NodeSettings(
+                    TransportSettings.DEFAULT,
+                    storage,
+                    RaftSettings.DEFAULT,
+                    transaction,
+                    placement.withReplacementDelayNanos(replacementDelayNanos));
+        }
+        return new NodeSettings(
+                TransportSettings.DEFAULT,
+                drawStorageSettings(scheduler),
+                drawRaftSettings(scheduler),
+                transaction,
+                new PlacementSettings(
+                        placement.gossipIntervalNanos(),
+                        placement.heartbeatIntervalNanos(),
+                        placement.controlIntervalNanos(),
+                        placement.updateTimeoutNanos(),
+                        replacementDelayNanos,
+                        scheduler.drawLogUniform(500 * MILLISECOND, placement.leaderSiteDelayNanos()),
+                        scheduler.random.nextInt(1, 4),
+                        placement.expiryRowsPerSecond(),
+                        placement.expiryPassIntervalNanos()));
+    }
+
+    private static TransactionSettings drawTransactionSettings(Scheduler scheduler) {
+        TransactionSettings standard = TransactionSettings.DEFAULT;
+        boolean expiring = scheduler.drawChance(0.15);
+        return new TransactionSettings(
+                expiring ? SHORT_RETENTION_MILLIS : standard.tokenRetentionMillis(),
+                expiring || scheduler.drawChance(0.5) ? 1_000 : standard.requestTimeoutMillis(),
+                scheduler.drawElement(List.of(60, 200, standard.resendMillis())),
+                scheduler.drawElement(List.of(300, standard.voteTimeoutMillis())),
+                scheduler.drawElement(List.of(20, standard.markWaitMillis())),
+                scheduler.drawChance(0.1) ? 8 : standard.maxAttempts(),
+                standard.maxLedgerBytes());
+    }
+
+    private static StorageSettings drawStorageSettings(Scheduler scheduler) {
+        return new StorageSettings(
+                scheduler.drawLogUniform(4 << 10, 256 << 10),
+                scheduler.drawLogUniform(2 << 10, 128 << 10),
+                scheduler.drawLogUniform(200 * MILLISECOND, 20 * SECOND),
+                (int) scheduler.drawLogUniform(2 << 10, 64 << 10),
+                8 << scheduler.random.nextInt(5),
+                1 << 20,
+                false);
+    }
+
+    private static RaftSettings drawRaftSettings(Scheduler scheduler) {
+        RaftSettings standard = RaftSettings.DEFAULT;
+        long heartbeatNanos = standard.heartbeatNanos() / 4;
+        return new RaftSettings(
+                scheduler.drawLogUniform(MILLISECOND, 100 * MILLISECOND),
+                standard.retryNanos(),
+                heartbeatNanos,
+                scheduler.drawLogUniform(4 * heartbeatNanos, standard.electionTimeoutNanos()),
+                scheduler.drawLogUniform(4 << 10, 1 << 20),
+                (int) scheduler.drawLogUniform(2 << 10, 1 << 20),
+                (int) scheduler.drawLogUniform(32, 16 << 10),
+                (int) scheduler.drawLogUniform(1 << 10, 64 << 10),
+                (int) scheduler.drawLogUniform(256, 16 << 10),
+                scheduler.random.nextInt(1, 5),
+                scheduler.random.nextInt(1, 4));
+    }
+}

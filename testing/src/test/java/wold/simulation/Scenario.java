@@ -1,0 +1,183 @@
+package wold.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scheduler.SECOND;
+import static wold.simulation.SimulatedCluster.ANY_MACHINE;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import wold.history.Condition;
+import wold.history.Mutation;
+import wold.history.WriteRequest;
+import wold.item.KeyLayout;
+import wold.item.TableDefinition;
+import wold.simulation.RecordingClient.Write;
+import wold.simulation.SimulatedNetwork.MessageFilter;
+import wold.transaction.Result;
+import wold.transaction.TransactionStatistics;
+
+/** The steps of a scripted scenario, on two nodes per site with the production timeouts. Site a leads. */
+final class Scenario {
+    static final int SITE_A = 0;
+    static final int SITE_B = 1;
+    static final int SITE_C = 2;
+
+    /** The first node of each site holds shards 0 and 1; the second, shard 2 and the metadata group. */
+    static final int COORDINATOR_SHARD = 0;
+
+    static final int NEIGHBOR_SHARD = 1;
+    static final int REMOTE_SHARD = 2;
+
+    /** Wire types of the commit protocol. */
+    static final int REPLY = 49;
+
+    static final int NOTICE = 50;
+    static final int PREPARE = 55;
+    static final int RESOLVE = 56;
+    static final int QUERY = 57;
+    static final int VOTE_REPORT = 58;
+
+    private static final int SHARD_COUNT = 3;
+    private static final long SEED = 1;
+
+    final Scheduler scheduler = new Scheduler(SEED, Boolean.getBoolean("wold.trace") ? System.out : null);
+    final Simulation simulation = new Simulation(scheduler, SimulationSettings.createStandard(2, SHARD_COUNT));
+    final SimulatedCluster cluster = simulation.cluster;
+    final RecordingClient client = simulation.client;
+
+    private final TableDefinition table = simulation.startCluster();
+    private int lastNameIndex;
+    private long lastRequestId;
+
+    Scenario() {
+        waitUntil("site a leads every shard", () -> IntStream.rangeClosed(0, SHARD_COUNT)
+                .mapToObj(simulation.inspector::findLeader)
+                .allMatch(leader -> leader != null && leader.site == SITE_A));
+    }
+
+    String createKey(int shard) {
+        return Stream.generate(() -> client.model.addKey(table, "item-" + ++lastNameIndex, 0))
+                .filter(key -> KeyLayout.getShard(client.model.getEncodedKey(key), SHARD_COUNT) == shard)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Returns a transaction that appends to each key, and whose token belongs to {@link #COORDINATOR_SHARD}. */
+    Write createTransaction(String... keys) {
+        return createTransaction(Stream.of(keys).map(Scenario::createAppend).toList());
+    }
+
+    Write createTransaction(List<Mutation> mutations) {
+        String token = Stream.generate(() -> "token-" + ++lastNameIndex)
+                .filter(name -> KeyLayout.getShardOfHash((int) (RecordingClient.computeDigest(name).high() >>> Integer.SIZE), SHARD_COUNT)
+                        == COORDINATOR_SHARD)
+                .findFirst()
+                .orElseThrow();
+        return client.compileWrite(new WriteRequest(++lastRequestId, token, mutations), false);
+    }
+
+    Write createPlainWrite(String key) {
+        long requestId = ++lastRequestId;
+        return client.compileWrite(new WriteRequest(requestId, "request-" + requestId, List.of(createAppend(key))), true);
+    }
+
+    static Mutation createAppend(String key) {
+        return Mutation.createAppend(key, 1, new Condition.Always());
+    }
+
+    static Predicate<SimulatedMachine> selectSite(int site) {
+        return machine -> machine.site == site;
+    }
+
+    /** Sends the request once, and does not wait for its answer. */
+    void startWrite(int site, Write write, Consumer<Result> callback) {
+        cluster.connectClient(0, selectSite(site), loop -> client.sendWrite(loop, write, callback));
+    }
+
+    Result sendOnce(int site, Write write) {
+        return cluster.awaitResult(() -> "no answer for " + write.request(), answer -> startWrite(site, write, answer));
+    }
+
+    /** Resends the request until it has an outcome. */
+    Result resolveWrite(int site, Write write) {
+        return cluster.awaitResult(
+                () -> "no outcome for " + write.request(),
+                callback -> cluster.<Result>repeatCall(
+                        selectSite(site),
+                        (loop, answer) -> client.sendWrite(loop, write, answer),
+                        result -> RecordingClient.convertResult(result).isFinal(),
+                        callback));
+    }
+
+    void commitWrite(int site, Write write) {
+        assertThat(resolveWrite(site, write)).isInstanceOfAny(Result.Committed.class, Result.Written.class);
+    }
+
+    Result describeToken(Write write) {
+        return cluster.awaitResult(
+                () -> "no description of " + write.request(),
+                callback -> cluster.connectClient(
+                        0, ANY_MACHINE, loop -> client.sendLookup(loop, write.request().token(), false, callback)));
+    }
+
+    Result readOnce(int site, String key) {
+        return cluster.awaitResult(
+                () -> "no answer for key=" + key,
+                callback -> cluster.connectClient(
+                        0, selectSite(site), loop -> client.readItems(loop, List.of(key), false, callback)));
+    }
+
+    /** Asserts that a read from any site shows exactly {@code writes}, in order. */
+    void assertApplied(String key, Write... writes) {
+        simulation.repeatUntil(
+                Result.Items.class, ANY_MACHINE, (loop, answer) -> client.readItems(loop, List.of(key), false, answer));
+        assertThat(client.getLastSeen(key).writeIds())
+                .isEqualTo(Stream.of(writes).map(write -> write.request().id()).toList());
+    }
+
+    SimulatedMachine getLeader(int shard) {
+        return Objects.requireNonNull(simulation.inspector.findLeader(shard));
+    }
+
+    long getMarkCount() {
+        return simulation.inspector.sumStatistic(TransactionStatistics::markCount);
+    }
+
+    /** Drops the messages of these types between nodes, and returns the action that lets them pass again. */
+    Runnable dropMessages(Integer... types) {
+        return addFilter((_, _, type, _) -> List.of(types).contains(type) ? MessageFilter.DROP : MessageFilter.PASS);
+    }
+
+    Runnable addFilter(MessageFilter filter) {
+        cluster.network.filters.add(filter);
+        return () -> cluster.network.filters.remove(filter);
+    }
+
+    /** Sends the request, and runs until a node has reached {@code faultPoint} and suffered {@code fault}. */
+    void sendUntilFault(int site, Write write, String faultPoint, Consumer<SimulatedMachine> fault) {
+        cluster.faultPoints.armFault((_, name, _) -> name.equals(faultPoint), fault);
+        startWrite(site, write, _ -> {});
+        waitUntil("a node reaches " + faultPoint, () -> !cluster.faultPoints.isArmed());
+    }
+
+    void waitUntil(String description, BooleanSupplier condition) {
+        scheduler.runUntil(60 * SECOND, condition, () -> "expected that " + description);
+    }
+
+    static void killMachine(SimulatedMachine machine) {
+        machine.killProcess(SimulatedMachine.UNTIL_STARTED);
+    }
+
+    /** Removes every network fault, starts every machine, and audits the cluster and the history. */
+    void finishScenario() {
+        cluster.network.filters.clear();
+        cluster.network.partitions.clear();
+        cluster.machines.forEach(SimulatedMachine::startProcess);
+        simulation.auditCluster(table);
+    }
+}

@@ -1,0 +1,61 @@
+package wold.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+import wold.simulation.FaultPlan.Fault;
+import wold.simulation.SeedRunner.Report;
+
+class SeededSimulationTest {
+    @Test
+    void passesFixedSeedsThatReachEveryFaultAndRarePath() {
+        List<Report> reports = LongStream.rangeClosed(1, 300)
+                .parallel()
+                .mapToObj(seed -> SeedRunner.runSeed(seed, null))
+                .toList();
+        reports.forEach(SeededSimulationTest::assertPassed);
+        assertThat(reports.stream().flatMap(report -> report.coverage().keySet().stream()).distinct())
+                .containsAll(List.of(Fault.values()).stream().map(fault -> "fault." + fault).toList())
+                .contains(
+                        "disk.quarantine",
+                        "disk.tornFile",
+                        "fault.DESTROY_SITE",
+                        "ledger.emptied",
+                        "node.removed",
+                        "point.reached.coordinator.afterRecoveryAnswers",
+                        "point.reached.participant.beforeOrphanRelease",
+                        "raft.installedSnapshot",
+                        "result.revoke.Revoked",
+                        "result.transaction.Mismatch",
+                        "table.deleted",
+                        "transaction.void");
+    }
+
+    @Test
+    void replaysASeedExactly() {
+        List<Report> firstRuns = runSeeds(LongStream.rangeClosed(1, 20));
+        assertThat(runSeeds(LongStream.rangeClosed(1, 20).parallel())).isEqualTo(firstRuns);
+        assertThat(firstRuns).extracting(Report::traceHash).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest(name = "seed {0}: {1}")
+    @CsvFileSource(resources = "/failed-seeds.csv")
+    void passesSeedThatOnceFailed(long seed, String cause) {
+        assertPassed(SeedRunner.runSeed(seed, null));
+    }
+
+    private static List<Report> runSeeds(LongStream seeds) {
+        return seeds.mapToObj(seed -> SeedRunner.runSeed(seed, null)).toList();
+    }
+
+    private static void assertPassed(Report report) {
+        if (report.failure() != null) {
+            fail("seed=" + report.seed() + " failed", report.failure());
+        }
+    }
+}

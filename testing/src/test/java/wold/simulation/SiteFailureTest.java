@@ -1,0 +1,83 @@
+package wold.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scenario.REMOTE_SHARD;
+import static wold.simulation.Scenario.SITE_A;
+import static wold.simulation.Scenario.SITE_B;
+import static wold.simulation.Scenario.SITE_C;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wold.simulation.RecordingClient.Write;
+import wold.transaction.Result;
+
+class SiteFailureTest {
+    private final Scenario scenario = new Scenario();
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final String key = scenario.createKey(REMOTE_SHARD);
+    private final Write write = scenario.createTransaction(key);
+
+    @AfterEach
+    void auditCluster() {
+        scenario.finishScenario();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsForTheOnlyCurrentSiteWhenAnotherReturnsWithOldOrEmptyDisks(boolean emptiesDisks) {
+        Runnable healSiteC = cluster.isolateSite(SITE_C);
+        List<SimulatedMachine> siteB = cluster.listSite(SITE_B);
+        var images = siteB.stream().map(machine -> machine.disk.createImage()).toList();
+        scenario.commitWrite(SITE_A, write);
+        cluster.listMachines(machine -> machine.site != SITE_C).forEach(Scenario::killMachine);
+        for (int index = 0; index < siteB.size(); index++) {
+            if (emptiesDisks) {
+                siteB.get(index).disk.eraseContents();
+            } else {
+                siteB.get(index).disk.restoreImage(images.get(index));
+            }
+        }
+        healSiteC.run();
+        siteB.forEach(SimulatedMachine::startProcess);
+        scenario.scheduler.runFor(20 * SECOND);
+        assertThat(scenario.readOnce(SITE_C, key)).isNotInstanceOf(Result.Items.class);
+        assertThat(scenario.sendOnce(SITE_B, write)).isNotInstanceOf(Result.Committed.class);
+        cluster.listSite(SITE_A).forEach(SimulatedMachine::startProcess);
+        scenario.commitWrite(SITE_C, write);
+        scenario.assertApplied(key, write);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SITE_A, SITE_B, SITE_C})
+    void keepsCommitWhenTheClientsSiteIsDestroyedAtTheReply(int site) {
+        scenario.sendUntilFault(
+                site, write, "client.committed", _ -> cluster.listSite(site).forEach(SimulatedMachine::destroyMachine));
+        scenario.assertApplied(key, write);
+    }
+
+    @Test
+    void refusesWritesAndReadsInAnIsolatedLeaderSite() {
+        cluster.isolateSite(SITE_A);
+        scenario.scheduler.runFor(3 * SECOND);
+        var refusal = new Result.Refused(Result.Cause.NO_MAJORITY);
+        assertThat(scenario.sendOnce(SITE_A, write)).isEqualTo(refusal);
+        Write majorityWrite = scenario.createTransaction(key);
+        scenario.commitWrite(SITE_B, majorityWrite);
+        assertThat(scenario.readOnce(SITE_A, key)).isEqualTo(refusal);
+        scenario.assertApplied(key, majorityWrite);
+    }
+
+    @Test
+    void refusesWritesOnFullDisksAndResumesWhenSpaceReturns() {
+        cluster.machines.forEach(machine -> machine.disk.space = SimulatedDisk.Space.LOW);
+        scenario.scheduler.runFor(3 * SECOND);
+        assertThat(scenario.sendOnce(SITE_B, write)).isEqualTo(new Result.Refused(Result.Cause.DISK_FULL));
+        scenario.assertApplied(key);
+        cluster.machines.forEach(machine -> machine.disk.space = SimulatedDisk.Space.AMPLE);
+        scenario.commitWrite(SITE_B, write);
+    }
+}
