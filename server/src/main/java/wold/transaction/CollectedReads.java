@@ -23,13 +23,17 @@ final class CollectedReads {
     }
 
     /** The position tells the first pass that the reader used from a duplicate that was evaluated later. */
-    Request.@Nullable Selection removeRead(long readId, Position position) {
+    Request.@Nullable Selection findRead(long readId, Position position) {
         for (int index = 0; index < reads.size(); index++) {
             if (reads.get(index).readId == readId && reads.get(index).position.equals(position)) {
-                return reads.remove(index).selection;
+                return reads.get(index).selection;
             }
         }
         return null;
+    }
+
+    void removeRead(long readId) {
+        reads.removeIf(read -> read.readId == readId);
     }
 
     void recordWrite(byte[] key) {

@@ -69,6 +69,11 @@ final class LeaderLog {
         addWaiter(commitWaiters, new Waiter(replica.getLastIndex(), 0, null, action));
     }
 
+    /** Like {@link #awaitCommit}, and also waits for a majority to confirm the term. */
+    void awaitConfirmation(Runnable action) {
+        addWaiter(confirmationWaiters, new Waiter(replica.getLastIndex(), replica.requestConfirmation(), null, action));
+    }
+
     /** Sends a result that rests on the tail. */
     void replyAfterCommit(Caller caller, Result result) {
         replyLater(caller, result, false);

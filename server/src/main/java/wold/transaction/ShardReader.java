@@ -57,13 +57,16 @@ final class ShardReader {
     }
 
     void handleValidate(Caller caller, Request.Validate validate) {
-        Request.Selection selection = collectedReads.removeRead(validate.readId(), validate.collectedAt());
+        Request.Selection selection = collectedReads.findRead(validate.readId(), validate.collectedAt());
         boolean valid = validate.ignoresWrites()
                 ? validate.collectedAt().term() == log.term
                 : selection != null && !hasWriteMark(selection);
         if (valid) {
             log.replyAfterConfirmation(caller, Outcome.Final.COMMITTED.result());
+            // A resent second pass must not fail, and overtake this reply, only because the first copy has arrived.
+            log.awaitConfirmation(() -> collectedReads.removeRead(validate.readId()));
         } else {
+            collectedReads.removeRead(validate.readId());
             log.reply(caller, new Result.Absent());
         }
     }

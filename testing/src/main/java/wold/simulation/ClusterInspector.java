@@ -129,7 +129,8 @@ final class ClusterInspector {
     String describeCluster() {
         var text = new StringBuilder();
         for (int shard = 0; shard <= cluster.settings.shardCount(); shard++) {
-            listReplicas(shard).forEach(replica -> text.append("\n  %s %s".formatted(replica.loop(), replica.status())));
+            listReplicas(shard)
+                    .forEach(replica -> text.append("\n  %s %s".formatted(replica.loop(), replica.status())));
         }
         for (SimulatedLoop loop : cluster.listLoops()) {
             TransactionStatistics statistics =
@@ -144,7 +145,10 @@ final class ClusterInspector {
                             statistics.attemptCount()));
         }
         findNewestMap().ifPresent(map -> {
-            map.topology().getNodes().forEach(node -> text.append(" %s=%s".formatted(node.member().name(), node.state())));
+            map.topology()
+                    .getNodes()
+                    .forEach(
+                            node -> text.append(" %s=%s".formatted(node.member().name(), node.state())));
             text.append(" moves=").append(map.topology().getMoves());
         });
         return text.append(" destroyed=")
@@ -171,8 +175,8 @@ final class ClusterInspector {
     /** The members of a destroyed site stay in the configuration; every other member must be a current voter. */
     private boolean isSettled(ReplicaStatus leader, List<Replica> replicas, boolean applied) {
         long liveVoterCount = leader.configuration().voters().stream()
-                .filter(voterId ->
-                        !cluster.listSite(cluster.machines.get(voterId - 1).site).isEmpty())
+                .filter(voterId -> !cluster.listSite(cluster.machines.get(voterId - 1).site)
+                        .isEmpty())
                 .count();
         return leader.isConfigurationCommitted()
                 && leader.configuration().learners().isEmpty()

@@ -26,19 +26,19 @@ final class FaultDriver {
     private final FaultPlan plan;
     private final ClusterInspector inspector;
     private final NetworkFaults networkFaults;
-    private final MembershipChanges membershipChanges;
+    private final SimulatedOperator operator;
     private final Map<Integer, SimulatedDisk.Image> imageByNodeId = new HashMap<>();
     private final List<Runnable> pendingRepairs = new ArrayList<>();
     private int damagedSite;
     private boolean active = true;
 
-    FaultDriver(SimulatedCluster cluster, FaultPlan plan, ClusterInspector inspector, MembershipChanges changes) {
+    FaultDriver(SimulatedCluster cluster, FaultPlan plan, ClusterInspector inspector, SimulatedOperator operator) {
         this.cluster = cluster;
         this.scheduler = cluster.scheduler;
         this.plan = plan;
         this.inspector = inspector;
-        this.networkFaults = new NetworkFaults(cluster, plan.hasDuplicates());
-        this.membershipChanges = changes;
+        this.networkFaults = new NetworkFaults(cluster);
+        this.operator = operator;
         this.damagedSite = scheduler.random.nextInt(Topology.SITE_COUNT);
     }
 
@@ -109,9 +109,9 @@ final class FaultDriver {
             case CORRUPT_DISK -> damageDisk(machine, durationNanos, SimulatedDisk::corruptContents);
             case CLOCK_JUMP ->
                 machine.wallOffsetMillis += scheduler.random.nextLong(-MAX_CLOCK_JUMP_MILLIS, MAX_CLOCK_JUMP_MILLIS);
-            case ADD_NODE -> membershipChanges.addNode(machine.site);
-            case REMOVE_NODE -> membershipChanges.removeNode(machine);
-            case REPLACE_NODE -> membershipChanges.replaceNode(scheduler.drawElement(cluster.listSite(damagedSite)));
+            case ADD_NODE -> operator.addNode(machine.site);
+            case REMOVE_NODE -> operator.removeNode(machine);
+            case REPLACE_NODE -> operator.replaceNode(scheduler.drawElement(cluster.listSite(damagedSite)));
         }
     }
 

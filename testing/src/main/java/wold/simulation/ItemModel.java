@@ -78,25 +78,24 @@ final class ItemModel {
         Key key = getKey(mutation.key());
         byte[] keyAttributes = Items.encode(key.attributes());
         var values = new HashMap<String, Object>();
-        WriteAction action =
-                switch (mutation.action()) {
-                    case DELETE -> WriteAction.createDelete(keyAttributes);
-                    case CHECK -> WriteAction.createConditionCheck(keyAttributes);
-                    case APPEND, UNTRACKED -> {
-                        if (mutation.condition() instanceof Condition.Absent && requestId % 2 == 0) {
-                            yield createPut(key, requestId, mutation.amount());
-                        }
-                        values.put(":empty", List.of());
-                        values.put(":ids", List.of(requestId));
-                        values.put(":id", requestId);
-                        values.put(":amount", mutation.amount());
-                        values.put(":padding", requestId % PADDING_INTERVAL == 0 ? PADDING : "");
-                        yield WriteAction.createUpdate(keyAttributes)
-                                .setUpdate("SET writeIds = list_append(if_not_exists(writeIds, :empty), :ids),"
-                                        + " lastWriteId = :id, padding = :padding ADD balance :amount")
-                                .setReturnValues(returningItem ? ReturnValues.ALL_NEW : ReturnValues.NONE);
-                    }
-                };
+        WriteAction action = switch (mutation.action()) {
+            case DELETE -> WriteAction.createDelete(keyAttributes);
+            case CHECK -> WriteAction.createConditionCheck(keyAttributes);
+            case APPEND, UNTRACKED -> {
+                if (mutation.condition() instanceof Condition.Absent && requestId % 2 == 0) {
+                    yield createPut(key, requestId, mutation.amount());
+                }
+                values.put(":empty", List.of());
+                values.put(":ids", List.of(requestId));
+                values.put(":id", requestId);
+                values.put(":amount", mutation.amount());
+                values.put(":padding", requestId % PADDING_INTERVAL == 0 ? PADDING : "");
+                yield WriteAction.createUpdate(keyAttributes)
+                        .setUpdate("SET writeIds = list_append(if_not_exists(writeIds, :empty), :ids),"
+                                + " lastWriteId = :id, padding = :padding ADD balance :amount")
+                        .setReturnValues(returningItem ? ReturnValues.ALL_NEW : ReturnValues.NONE);
+            }
+        };
         action.setCondition(createConditionText(mutation.condition(), values))
                 .setValues(values.isEmpty() ? null : Items.encode(values))
                 .setReturnOldOnConditionFailure(true);

@@ -13,13 +13,11 @@ final class NetworkFaults {
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final SimulatedNetwork network;
-    private final boolean hasDuplicates;
 
-    NetworkFaults(SimulatedCluster cluster, boolean hasDuplicates) {
+    NetworkFaults(SimulatedCluster cluster) {
         this.cluster = cluster;
         this.scheduler = cluster.scheduler;
         this.network = cluster.network;
-        this.hasDuplicates = hasDuplicates;
     }
 
     Runnable cutOff(List<SimulatedMachine> group) {
@@ -38,12 +36,12 @@ final class NetworkFaults {
     Runnable cutRandomLinks() {
         int stride = SimulatedNetwork.MAX_NODE_COUNT + 1;
         BitSet links = drawSubset(stride * stride, 0.3);
-        return cluster.addPartition((sender, receiver) ->
-                links.get(Math.min(sender.getId(), receiver.getId()) * stride + Math.max(sender.getId(), receiver.getId())));
+        return cluster.addPartition((sender, receiver) -> links.get(
+                Math.min(sender.getId(), receiver.getId()) * stride + Math.max(sender.getId(), receiver.getId())));
     }
 
     Runnable addNoise() {
-        network.noise = new Noise(drawRate(), hasDuplicates ? drawRate() : 0, drawRate());
+        network.noise = new Noise(drawRate(), network.hasDuplicates ? drawRate() : 0, drawRate());
         scheduler.printTrace(network.noise::toString);
         return () -> network.noise = Noise.NONE;
     }

@@ -21,13 +21,14 @@ final class RandomWorkload {
 
     private static final int MAX_AMOUNT = 10;
     private static final int MAX_ITEM_COUNT = 5;
+    private static final int MAX_BACKOFF_FACTOR = 8;
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final RecordingClient client;
     private final TableDefinition table;
     private final TableChurn tableChurn;
-    private final boolean mayOmitRequestId;
+
     private final List<String> keys = new ArrayList<>();
     private final List<SentWrite> sentWrites = new ArrayList<>();
     private final List<Consumer<SimulatedLoop>> weightedOperations = new ArrayList<>();
@@ -39,14 +40,13 @@ final class RandomWorkload {
     private int runningClientCount;
     private boolean active = true;
 
-    /** {@code mayOmitRequestId} needs a network that never duplicates, because only the request id deduplicates. */
-    RandomWorkload(SimulatedCluster cluster, RecordingClient client, TableDefinition table, boolean mayOmitRequestId) {
+    RandomWorkload(SimulatedCluster cluster, RecordingClient client, TableDefinition table) {
         this.cluster = cluster;
         this.scheduler = cluster.scheduler;
         this.client = client;
         this.table = table;
         this.tableChurn = new TableChurn(cluster, client.model);
-        this.mayOmitRequestId = mayOmitRequestId;
+
         int sortKeyCount = scheduler.random.nextInt(1, 4);
         for (long partition = scheduler.drawLogUniform(2, 16); partition > 0; partition--) {
             String partitionName = "p" + partition + (char) scheduler.random.nextInt('a', 'z');
@@ -125,7 +125,8 @@ final class RandomWorkload {
 
     private void startPlainWrite(SimulatedLoop loop) {
         long requestId = createRequestId();
-        String token = mayOmitRequestId && scheduler.random.nextBoolean() ? null : "request-" + requestId;
+        // Only a request id protects a write from a network that duplicates.
+        String token = !cluster.network.hasDuplicates && scheduler.random.nextBoolean() ? null : "request-" + requestId;
         var request = new WriteRequest(requestId, token, List.of(drawWrite(scheduler.drawElement(keys))));
         startWrite(loop, client.compileWrite(request, true));
     }
@@ -159,7 +160,7 @@ final class RandomWorkload {
             sendWrite(loop, sent.write(), result -> {
                 unresolvedCount--;
                 if (!isResolved(result)) {
-                    resolveWrite(sent, drawRetryDelay() * (1 + unresolvedCount / 4));
+                    resolveWrite(sent, drawRetryDelay() * Math.min(1 + unresolvedCount / 4, MAX_BACKOFF_FACTOR));
                 }
             });
         });

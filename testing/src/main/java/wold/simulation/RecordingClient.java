@@ -71,7 +71,7 @@ final class RecordingClient {
                 : (database, answer) ->
                         database.writeTransaction(Objects.requireNonNull(digest), write.operations(), answer);
         callDatabase(loop, write.isPlain() ? "plainWrite" : "transaction", request, call, callback, (start, result) -> {
-            Outcome outcome = convertResult(result);
+            Outcome outcome = convertWriteResult(result);
             events.add(new Event.Write(start, scheduler.getNanos(), request, outcome));
             if (outcome.isFinal()) {
                 checkMajority(loop, firstUseNanos, request);
@@ -93,8 +93,14 @@ final class RecordingClient {
         BiConsumer<Database, Consumer<Result>> call = revoking
                 ? (database, answer) -> database.cancelTransaction(digest, answer)
                 : (database, answer) -> database.describeTransaction(digest, answer);
-        callDatabase(loop, revoking ? "revoke" : "describe", token, call, callback, (start, result) -> events.add(
-                new Event.Lookup(start, scheduler.getNanos(), token, revoking, convertResult(result))));
+        callDatabase(
+                loop,
+                revoking ? "revoke" : "describe",
+                token,
+                call,
+                callback,
+                (start, result) -> events.add(
+                        new Event.Lookup(start, scheduler.getNanos(), token, revoking, convertWriteResult(result))));
     }
 
     void readItems(SimulatedLoop loop, List<String> keys, boolean allowSubset, Consumer<Result> callback) {
@@ -104,7 +110,8 @@ final class RecordingClient {
         callDatabase(loop, "readItems", keys, call, callback, (start, result) -> {
             if (result instanceof Result.Items(var items, var unread)) {
                 if (items.size() != keys.size() || unread.cardinality() > (allowSubset ? keys.size() - 1 : 0)) {
-                    throw new SimulationFailure("keys=" + keys + " got itemCount=" + items.size() + ", unread=" + unread);
+                    throw new SimulationFailure(
+                            "keys=" + keys + " got itemCount=" + items.size() + ", unread=" + unread);
                 }
                 var states = new LinkedHashMap<String, ItemState>();
                 for (int index = 0; index < keys.size(); index++) {
@@ -119,8 +126,7 @@ final class RecordingClient {
     }
 
     void readRange(SimulatedLoop loop, KeyRange range, boolean descending, int maxRows, Consumer<Result> callback) {
-        NavigableMap<byte[], String> names =
-                descending ? model.getNames(range).descendingMap() : model.getNames(range);
+        NavigableMap<byte[], String> names = descending ? model.getNames(range).descendingMap() : model.getNames(range);
         BiConsumer<Database, Consumer<Result>> call =
                 (database, answer) -> database.readRange(range, descending, maxRows, answer);
         callDatabase(loop, "readRange", names.values(), call, callback, (start, result) -> {
@@ -132,13 +138,16 @@ final class RecordingClient {
     }
 
     /** A page covers its range up to its last row, or all of the range if it is exhausted. */
-    private static Map<String, ItemState> convertPage(Result.Page page, NavigableMap<byte[], String> names, int maxRows) {
+    private static Map<String, ItemState> convertPage(
+            Result.Page page, NavigableMap<byte[], String> names, int maxRows) {
         List<Row> rows = page.rows();
         var states = new LinkedHashMap<String, ItemState>();
         int rowIndex = 0;
         for (Map.Entry<byte[], String> entry : names.entrySet()) {
             if (rowIndex < rows.size() && Arrays.equals(rows.get(rowIndex).key(), entry.getKey())) {
-                states.put(entry.getValue(), ItemModel.decodeItem(rows.get(rowIndex++).value()));
+                states.put(
+                        entry.getValue(),
+                        ItemModel.decodeItem(rows.get(rowIndex++).value()));
             } else if (rowIndex < rows.size() || page.exhausted()) {
                 states.put(entry.getValue(), ItemState.ABSENT);
             }
@@ -184,6 +193,13 @@ final class RecordingClient {
                 loop.process.reachFaultPoint("client.cancelled");
             }
         });
+    }
+
+    /** A refusal is not recorded, so it cannot stop a second copy of the same message. TCP delivers none. */
+    private Outcome convertWriteResult(Result result) {
+        return result instanceof Result.Refused && cluster.network.hasDuplicates
+                ? Status.UNKNOWN
+                : convertResult(result);
     }
 
     static Outcome convertResult(Result result) {

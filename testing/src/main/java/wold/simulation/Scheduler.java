@@ -73,7 +73,8 @@ final class Scheduler {
         long deadlineNanos = nowNanos + timeoutNanos;
         while (!condition.getAsBoolean()) {
             if (nowNanos > deadlineNanos) {
-                throw new SimulationFailure("timeout after " + timeoutNanos / MILLISECOND + " ms: " + description.get());
+                throw new SimulationFailure(
+                        "timeout after " + timeoutNanos / MILLISECOND + " ms: " + description.get());
             }
             runFor(POLL_NANOS);
         }

@@ -21,7 +21,11 @@ final class SeedRunner {
      *
      * @param traceHash covers the time of every event and the bytes of every frame
      */
-    record Report(long seed, long traceHash, Map<String, Long> coverage, @Nullable Throwable failure) {}
+    record Report(
+            long seed,
+            long traceHash,
+            Map<String, Long> coverage,
+            @Nullable Throwable failure) {}
 
     private final Scheduler scheduler;
     private final FaultPlan plan;
@@ -35,6 +39,7 @@ final class SeedRunner {
         scheduler.printTrace(() -> plan + "\n" + settings);
         simulation = new Simulation(scheduler, settings);
         cluster = simulation.cluster;
+        cluster.network.hasDuplicates = plan.hasDuplicates();
     }
 
     static Report runSeed(long seed, @Nullable PrintStream traceOutput) {
@@ -54,9 +59,9 @@ final class SeedRunner {
 
     private void runPhases() {
         TableDefinition table = simulation.startCluster();
-        var workload = new RandomWorkload(cluster, simulation.client, table, !plan.hasDuplicates());
-        var membershipChanges = new MembershipChanges(cluster, simulation.inspector);
-        var faults = new FaultDriver(cluster, plan, simulation.inspector, membershipChanges);
+        var workload = new RandomWorkload(cluster, simulation.client, table);
+        var operator = new SimulatedOperator(cluster, simulation.inspector);
+        var faults = new FaultDriver(cluster, plan, simulation.inspector, operator);
         workload.startClients();
         faults.scheduleNextFault();
         scheduler.runFor(plan.safetyPhaseNanos());
@@ -67,8 +72,8 @@ final class SeedRunner {
         scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, workload::isIdle, () -> "a request has no outcome");
         scheduler.runUntil(
                 LIVENESS_TIMEOUT_NANOS,
-                () -> membershipChanges.getLeavingMachines().isEmpty(),
-                () -> "nodes=" + membershipChanges.getLeavingMachines() + " were not removed");
+                () -> operator.getLeavingMachines().isEmpty(),
+                () -> "nodes=" + operator.getLeavingMachines() + " were not removed");
         writeEveryKey(workload);
         workload.replayTokens();
         scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, workload::isIdle, () -> "a replayed token has no outcome");
@@ -91,11 +96,12 @@ final class SeedRunner {
         for (int site = 0; site < Topology.SITE_COUNT; site++) {
             int clientSite = site;
             if (!cluster.listSite(site).isEmpty()) {
-                simulation.repeatUntil(Result.Committed.class, machine -> machine.site == clientSite, (loop, answer) -> {
-                    long requestId = workload.createRequestId();
-                    var request = new WriteRequest(requestId, "token-" + requestId, mutations);
-                    simulation.client.sendWrite(loop, simulation.client.compileWrite(request, false), answer);
-                });
+                simulation.repeatUntil(
+                        Result.Committed.class, machine -> machine.site == clientSite, (loop, answer) -> {
+                            long requestId = workload.createRequestId();
+                            var request = new WriteRequest(requestId, "token-" + requestId, mutations);
+                            simulation.client.sendWrite(loop, simulation.client.compileWrite(request, false), answer);
+                        });
             }
         }
     }

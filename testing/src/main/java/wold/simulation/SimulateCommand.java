@@ -22,7 +22,8 @@ import picocli.CommandLine.Spec;
         name = "simulate",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
-        description = "Runs the production node under simulated faults, and checks every promise. A seed replays exactly.")
+        description =
+                "Runs the production node under simulated faults, and checks every promise. A seed replays exactly.")
 public final class SimulateCommand implements Callable<Integer> {
     private static final int MAX_SUMMARY_LENGTH = 240;
     private static final long PROGRESS_INTERVAL = 10_000;
@@ -86,7 +87,8 @@ public final class SimulateCommand implements Callable<Integer> {
 
     private void runSeeds() {
         long offset = startedCount.getAndIncrement();
-        while (offset < seedCount && recordReport(SeedRunner.runSeed(firstSeed + offset, tracing ? System.out : null))) {
+        while (offset < seedCount
+                && recordReport(SeedRunner.runSeed(firstSeed + offset, tracing ? System.out : null))) {
             offset = startedCount.getAndIncrement();
         }
     }

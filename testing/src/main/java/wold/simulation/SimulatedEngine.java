@@ -77,7 +77,8 @@ final class SimulatedEngine implements KeyValueEngine {
     public void deleteRange(KeyRange range) {
         disk.reachOperation("engine.write");
         disk.checkFreeSpace();
-        unsyncedChanges.add(new Change(new KeyRange(range.start().clone(), range.end().clone()), copyRows(range)));
+        unsyncedChanges.add(
+                new Change(new KeyRange(range.start().clone(), range.end().clone()), copyRows(range)));
         rows.subMap(range.start(), range.end()).clear();
     }
 

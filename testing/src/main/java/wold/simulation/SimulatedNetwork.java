@@ -47,6 +47,9 @@ final class SimulatedNetwork {
     final List<MessageFilter> filters = new ArrayList<>();
     Noise noise = Noise.NONE;
 
+    /** Whether a frame may ever be delivered twice. */
+    boolean hasDuplicates;
+
     private final Scheduler scheduler;
     private final List<SimulatedMachine> machines;
     private final SimulationSettings settings;

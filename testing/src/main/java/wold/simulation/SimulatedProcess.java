@@ -62,7 +62,13 @@ final class SimulatedProcess {
             var loop = new SimulatedLoop(this, loopIndex);
             loops.add(loop);
             contexts.add(new LoopContext(
-                    machine.getId(), loopIndex, loopCount, clock, scheduler.random.split(), loop, this::reachFaultPoint));
+                    machine.getId(),
+                    loopIndex,
+                    loopCount,
+                    clock,
+                    scheduler.random.split(),
+                    loop,
+                    this::reachFaultPoint));
         }
         var storage = new StorageEnvironment(
                 machine.disk,
@@ -100,7 +106,8 @@ final class SimulatedProcess {
 
     /** Fails if the node has dropped a message that it could not decode, since no simulated fault damages one. */
     void checkTransport() {
-        if (node != null && node.getTransport().getCounters().malformedMessages().sum() > 0) {
+        if (node != null
+                && node.getTransport().getCounters().malformedMessages().sum() > 0) {
             throw new SimulationFailure("node=" + machine + " received a malformed message");
         }
     }
@@ -167,7 +174,9 @@ final class SimulatedProcess {
     /** A background task may block here while the rest of the cluster runs, its own loops included. */
     void reachBlockingOperation(String name) {
         reachFaultPoint(name);
-        if (inBackgroundTask && !cluster.isPreempting && scheduler.drawChance(cluster.settings.preemptionProbability())) {
+        if (inBackgroundTask
+                && !cluster.isPreempting
+                && scheduler.drawChance(cluster.settings.preemptionProbability())) {
             cluster.isPreempting = true;
             inBackgroundTask = false;
             scheduler.runFor(Math.min(drawDiskLatency() * 4, MAX_PREEMPTION_NANOS));
@@ -217,7 +226,9 @@ final class SimulatedProcess {
 
             @Override
             public long getWallMillis() {
-                return WALL_EPOCH_MILLIS + machine.wallOffsetMillis + (long) (scheduler.getNanos() * rate) / MILLISECOND;
+                return WALL_EPOCH_MILLIS
+                        + machine.wallOffsetMillis
+                        + (long) (scheduler.getNanos() * rate) / MILLISECOND;
             }
         };
     }

@@ -90,10 +90,19 @@ final class Simulation {
                 loop.process.runTask(() -> loop.getNodeLoop()
                         .getStorage()
                         .getStore(replica.status().shard())
-                        .scan(ItemModel.createTableRange(table.id()), false, Integer.MAX_VALUE, Integer.MAX_VALUE, rows -> {
-                            rowsByLoop.put(loop, rows.stream().map(Simulation::describeRow).toList());
-                            pendingLoops.remove(loop);
-                        }));
+                        .scan(
+                                ItemModel.createTableRange(table.id()),
+                                false,
+                                Integer.MAX_VALUE,
+                                Integer.MAX_VALUE,
+                                rows -> {
+                                    rowsByLoop.put(
+                                            loop,
+                                            rows.stream()
+                                                    .map(Simulation::describeRow)
+                                                    .toList());
+                                    pendingLoops.remove(loop);
+                                }));
             }
         }
         // A scan that meets a corrupt row stops its node, which then has no rows to compare.

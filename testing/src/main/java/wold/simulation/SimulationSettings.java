@@ -66,7 +66,11 @@ record SimulationSettings(
                 scheduler.drawElement(List.of(1, 2, 2, 3, 3, 4, 6)),
                 replicaCount,
                 scheduler.random.nextInt(1, 4),
-                scheduler.random.longs(3, maxDelayNanos / 2, maxDelayNanos).boxed().toList(),
+                scheduler
+                        .random
+                        .longs(3, maxDelayNanos / 2, maxDelayNanos)
+                        .boxed()
+                        .toList(),
                 scheduler.drawElement(List.of(5L, 10L, 20L, 20L)) * MILLISECOND,
                 scheduler.drawLogUniform(20 * MICROSECOND, 4 * MILLISECOND),
                 scheduler.drawElement(List.of(0.0, 0.02, 0.3)),

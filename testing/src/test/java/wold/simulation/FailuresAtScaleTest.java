@@ -84,10 +84,10 @@ class FailuresAtScaleTest {
 
     @Test
     void clearsThousandsOfPendingItemsAfterCoordinatorCrash() {
-        List<Write> writes = Stream.generate(() -> scenario.createTransaction(Stream.generate(
-                                () -> scenario.createKey(REMOTE_SHARD))
-                        .limit(25)
-                        .toArray(String[]::new)))
+        List<Write> writes = Stream.generate(
+                        () -> scenario.createTransaction(Stream.generate(() -> scenario.createKey(REMOTE_SHARD))
+                                .limit(25)
+                                .toArray(String[]::new)))
                 .limit(120)
                 .toList();
         Runnable passVotes = scenario.dropMessages(Scenario.VOTE_REPORT);

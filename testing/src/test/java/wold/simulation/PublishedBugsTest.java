@@ -85,8 +85,9 @@ class PublishedBugsTest {
         scenario.commitWrite(SITE_A, write);
         scheduler.runFor(5 * SECOND);
         assertThat(scenario.resolveWrite(SITE_B, scenario.createPlainWrite(remoteKey)))
-                .isInstanceOfSatisfying(Result.Cancelled.class, cancelled -> assertThat(cancelled.reasons())
-                        .containsExactly(Reason.CONFLICT));
+                .isInstanceOfSatisfying(
+                        Result.Cancelled.class,
+                        cancelled -> assertThat(cancelled.reasons()).containsExactly(Reason.CONFLICT));
         assertThat(scenario.readOnce(SITE_C, remoteKey)).isNotInstanceOf(Result.Items.class);
         passResolves.run();
         scenario.assertApplied(remoteKey, write);

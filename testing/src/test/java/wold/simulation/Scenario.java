@@ -11,11 +11,13 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.platform.commons.support.ReflectionSupport;
 import wold.history.Condition;
 import wold.history.Mutation;
 import wold.history.WriteRequest;
 import wold.item.KeyLayout;
 import wold.item.TableDefinition;
+import wold.raft.RaftHost;
 import wold.simulation.RecordingClient.Write;
 import wold.simulation.SimulatedNetwork.MessageFilter;
 import wold.transaction.Result;
@@ -34,13 +36,13 @@ final class Scenario {
     static final int REMOTE_SHARD = 2;
 
     /** Wire types of the commit protocol. */
-    static final int REPLY = 49;
+    static final int REPLY = findMessageType("REPLY");
 
-    static final int NOTICE = 50;
-    static final int PREPARE = 55;
-    static final int RESOLVE = 56;
-    static final int QUERY = 57;
-    static final int VOTE_REPORT = 58;
+    static final int NOTICE = findMessageType("NOTICE");
+    static final int PREPARE = findMessageType("PREPARE");
+    static final int RESOLVE = findMessageType("RESOLVE");
+    static final int QUERY = findMessageType("QUERY");
+    static final int VOTE_REPORT = findMessageType("VOTE_REPORT");
 
     private static final int SHARD_COUNT = 3;
     private static final long SEED = 1;
@@ -55,9 +57,11 @@ final class Scenario {
     private long lastRequestId;
 
     Scenario() {
-        waitUntil("site a leads every shard", () -> IntStream.rangeClosed(0, SHARD_COUNT)
-                .mapToObj(simulation.inspector::findLeader)
-                .allMatch(leader -> leader != null && leader.site == SITE_A));
+        waitUntil(
+                "site a leads every shard",
+                () -> IntStream.rangeClosed(0, SHARD_COUNT)
+                        .mapToObj(simulation.inspector::findLeader)
+                        .allMatch(leader -> leader != null && leader.site == SITE_A));
     }
 
     String createKey(int shard) {
@@ -74,7 +78,8 @@ final class Scenario {
 
     Write createTransaction(List<Mutation> mutations) {
         String token = Stream.generate(() -> "token-" + ++lastNameIndex)
-                .filter(name -> KeyLayout.getShardOfHash((int) (RecordingClient.computeDigest(name).high() >>> Integer.SIZE), SHARD_COUNT)
+                .filter(name -> KeyLayout.getShardOfHash(
+                                (int) (RecordingClient.computeDigest(name).high() >>> Integer.SIZE), SHARD_COUNT)
                         == COORDINATOR_SHARD)
                 .findFirst()
                 .orElseThrow();
@@ -83,7 +88,8 @@ final class Scenario {
 
     Write createPlainWrite(String key) {
         long requestId = ++lastRequestId;
-        return client.compileWrite(new WriteRequest(requestId, "request-" + requestId, List.of(createAppend(key))), true);
+        return client.compileWrite(
+                new WriteRequest(requestId, "request-" + requestId, List.of(createAppend(key))), true);
     }
 
     static Mutation createAppend(String key) {
@@ -122,7 +128,9 @@ final class Scenario {
         return cluster.awaitResult(
                 () -> "no description of " + write.request(),
                 callback -> cluster.connectClient(
-                        0, ANY_MACHINE, loop -> client.sendLookup(loop, write.request().token(), false, callback)));
+                        0,
+                        ANY_MACHINE,
+                        loop -> client.sendLookup(loop, write.request().token(), false, callback)));
     }
 
     Result readOnce(int site, String key) {
@@ -167,6 +175,18 @@ final class Scenario {
 
     void waitUntil(String description, BooleanSupplier condition) {
         scheduler.runUntil(60 * SECOND, condition, () -> "expected that " + description);
+    }
+
+    /** The codec keeps its types private, and numbers them from the end of Raft's range. */
+    private static int findMessageType(String name) {
+        Class<?> types = ReflectionSupport.tryToLoadClass("wold.transaction.MessageCodec$Type")
+                .getNonNullOrThrow(AssertionError::new);
+        int ordinal = Stream.of(types.getEnumConstants())
+                .map(String::valueOf)
+                .toList()
+                .indexOf(name);
+        assertThat(ordinal).as(name).isNotNegative();
+        return RaftHost.LAST_MESSAGE_TYPE + 1 + ordinal;
     }
 
     static void killMachine(SimulatedMachine machine) {

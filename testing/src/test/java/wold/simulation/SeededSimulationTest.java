@@ -19,8 +19,12 @@ class SeededSimulationTest {
                 .mapToObj(seed -> SeedRunner.runSeed(seed, null))
                 .toList();
         reports.forEach(SeededSimulationTest::assertPassed);
-        assertThat(reports.stream().flatMap(report -> report.coverage().keySet().stream()).distinct())
-                .containsAll(List.of(Fault.values()).stream().map(fault -> "fault." + fault).toList())
+        assertThat(reports.stream()
+                        .flatMap(report -> report.coverage().keySet().stream())
+                        .distinct())
+                .containsAll(List.of(Fault.values()).stream()
+                        .map(fault -> "fault." + fault)
+                        .toList())
                 .contains(
                         "disk.quarantine",
                         "disk.tornFile",

@@ -9,7 +9,7 @@ import wold.placement.Catalog;
 import wold.routing.NodeEntry;
 
 /** An operator who adds, removes and replaces nodes, and switches a machine off once the map lists it as removed. */
-final class MembershipChanges {
+final class SimulatedOperator {
     private static final int MAX_ADDED_COUNT = 3;
     private static final long POLL_NANOS = 100 * MILLISECOND;
 
@@ -19,7 +19,7 @@ final class MembershipChanges {
     private final List<SimulatedMachine> leavingMachines = new ArrayList<>();
     private int addedCount;
 
-    MembershipChanges(SimulatedCluster cluster, ClusterInspector inspector) {
+    SimulatedOperator(SimulatedCluster cluster, ClusterInspector inspector) {
         this.cluster = cluster;
         this.scheduler = cluster.scheduler;
         this.inspector = inspector;
@@ -48,9 +48,15 @@ final class MembershipChanges {
         }
     }
 
-    /** Destroys the machine first, so that its replicas are rebuilt from the other sites. */
+    /**
+     * Destroys the machine first, so that its replicas are rebuilt from the other sites. One at a time: during a move a
+     * shard has four voters, two of them in one site, and has no majority without both.
+     */
     void replaceNode(SimulatedMachine machine) {
-        if (addedCount < MAX_ADDED_COUNT && !leavingMachines.contains(machine) && inspector.hasJoined(machine)) {
+        if (addedCount < MAX_ADDED_COUNT
+                && !leavingMachines.contains(machine)
+                && leavingMachines.stream().noneMatch(SimulatedMachine::isDestroyed)
+                && inspector.hasJoined(machine)) {
             scheduler.recordEvent("node.replace", machine);
             machine.destroyMachine();
             addNode(machine.site);
