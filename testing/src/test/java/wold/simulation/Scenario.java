@@ -180,7 +180,7 @@ final class Scenario {
     /** The codec keeps its types private, and numbers them from the end of Raft's range. */
     private static int findMessageType(String name) {
         Class<?> types = ReflectionSupport.tryToLoadClass("wold.transaction.MessageCodec$Type")
-                .getNonNullOrThrow(AssertionError::new);
+                .getNonNullOrThrow(IllegalStateException::new);
         int ordinal = Stream.of(types.getEnumConstants())
                 .map(String::valueOf)
                 .toList()
