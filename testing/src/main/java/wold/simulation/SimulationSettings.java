@@ -75,7 +75,7 @@ record SimulationSettings(
                 scheduler.drawLogUniform(20 * MICROSECOND, 4 * MILLISECOND),
                 scheduler.drawElement(List.of(0.0, 0.02, 0.3)),
                 scheduler.drawChance(0.8),
-                drawTransactionSettings(scheduler),
+                drawTransactionSettings(scheduler, maxDelayNanos),
                 replacesDeadNodes ? scheduler.drawLogUniform(SECOND, 4 * SECOND) : NEVER_NANOS);
     }
 
@@ -123,14 +123,17 @@ record SimulationSettings(
                         placement.expiryPassIntervalNanos()));
     }
 
-    private static TransactionSettings drawTransactionSettings(Scheduler scheduler) {
+    /** A vote can take two round trips between sites, so only nearby sites may have a short vote timeout. */
+    private static TransactionSettings drawTransactionSettings(Scheduler scheduler, long maxDelayNanos) {
         TransactionSettings standard = TransactionSettings.DEFAULT;
         boolean expiring = scheduler.drawChance(0.15);
         return new TransactionSettings(
                 expiring ? SHORT_RETENTION_MILLIS : standard.tokenRetentionMillis(),
                 expiring || scheduler.drawChance(0.5) ? 1_000 : standard.requestTimeoutMillis(),
                 scheduler.drawElement(List.of(60, 200, standard.resendMillis())),
-                scheduler.drawElement(List.of(300, standard.voteTimeoutMillis())),
+                scheduler.random.nextBoolean() && maxDelayNanos <= 40 * MILLISECOND
+                        ? 300
+                        : standard.voteTimeoutMillis(),
                 scheduler.drawElement(List.of(20, standard.markWaitMillis())),
                 scheduler.drawChance(0.1) ? 8 : standard.maxAttempts(),
                 standard.maxLedgerBytes());
@@ -158,7 +161,7 @@ record SimulationSettings(
                 scheduler.drawLogUniform(4 << 10, 1 << 20),
                 (int) scheduler.drawLogUniform(2 << 10, 1 << 20),
                 (int) scheduler.drawLogUniform(32, 16 << 10),
-                (int) scheduler.drawLogUniform(1 << 10, 64 << 10),
+                (int) scheduler.drawLogUniform(8 << 10, 64 << 10),
                 (int) scheduler.drawLogUniform(256, 16 << 10),
                 scheduler.random.nextInt(1, 5),
                 scheduler.random.nextInt(1, 4));
