@@ -17,6 +17,8 @@ final class Election {
 
     private static final int SLOW_RETRY_FACTOR = 8;
     private static final int MAX_BACKOFF_EXPONENT = 3;
+    /** The candidate's vote, a voter's vote and the leader's first entry, plus slack. */
+    private static final int SYNCS_PER_ELECTION = 4;
 
     private final RaftLoop loop;
     private final RaftGroup group;
@@ -75,7 +77,7 @@ final class Election {
         if (!canCampaign()) {
             return;
         }
-        if (preVotes == null && loop.nowNanos >= campaignNanos) {
+        if (preVotes == null && loop.nowNanos >= campaignNanos && group.storage.isSynced()) {
             startPreVote();
         } else if (isCampaigning() && loop.nowNanos >= requestNanos) {
             sendRequests();
@@ -146,7 +148,7 @@ final class Election {
             return;
         }
         var reply = new Message.VoteReply(createBallot(false, request.nonce()));
-        loop.syncQueue.runAfterSync(() -> {
+        runAfterVoteSync(() -> {
             loop.reachFaultPoint("raft.beforeVoteReply");
             group.sendMessage(candidateId, reply);
         });
@@ -162,13 +164,27 @@ final class Election {
         long term = group.term + 1;
         loop.electionCount++;
         group.enterTerm(term, loop.nodeId);
-        loop.syncQueue.runAfterSync(() -> {
+        runAfterVoteSync(() -> {
             if (group.term == term && group.leaderId == NO_NODE && group.isReady) {
                 loop.reachFaultPoint("raft.beforeVoteRequest");
                 votes = new TreeMap<>(Map.of(loop.nodeId, createBallot(false, loop.nonce)));
                 requestCount = 0;
                 sendRequests();
             }
+        });
+    }
+
+    /** Extends the timeout by this sync and by the like ones that the election still needs on other nodes. */
+    private void runAfterVoteSync(Runnable action) {
+        long startNanos = loop.nowNanos;
+        long term = group.term;
+        boolean isWritePending = !group.storage.isSynced();
+        loop.syncQueue.runAfterSync(() -> {
+            if (isWritePending && group.term == term) {
+                campaignNanos += Math.min(
+                        SYNCS_PER_ELECTION * (loop.nowNanos - startNanos), loop.settings.electionTimeoutNanos());
+            }
+            action.run();
         });
     }
 

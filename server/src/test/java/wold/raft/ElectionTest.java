@@ -1,0 +1,126 @@
+package wold.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Timeouts are in simulated time, with round trips of 80 ms and suspicion after 300 ms. */
+class ElectionTest {
+    private final TestCluster cluster = TestCluster.startCluster(3, 3, 8, RaftSettings.DEFAULT);
+
+    @Test
+    void electsEveryGroupOfANewClusterAtTheLongestRoundTrip() {
+        var large = new TestCluster(1, 3, 3, 1_025, RaftSettings.DEFAULT);
+        large.roundTripMillis = 160;
+        large.nodes.forEach(TestNode::start);
+
+        large.runUntil(1_300, large::hasConverged);
+        assertThat(large.getNode(1).host.getStatistics().electionCount()).isEqualTo(1_025);
+    }
+
+    @Test
+    void failsOverToThePreferredVoterThatNoticesFirst() {
+        cluster.getNode(2).suspicionDelayMillis = 250;
+        cluster.getNode(3).suspicionDelayMillis = 350;
+        cluster.isolatedNodeIds.add(1);
+
+        cluster.runUntil(600, () -> cluster.isEveryShardServedBy(2));
+    }
+
+    @Test
+    void failsOverToThePreferredVoterThatNoticesLast() {
+        cluster.getNode(2).suspicionDelayMillis = 350;
+        cluster.getNode(3).suspicionDelayMillis = 250;
+        cluster.isolatedNodeIds.add(1);
+
+        cluster.runUntil(620, () -> cluster.isEveryShardServedBy(2));
+    }
+
+    @Test
+    void failsOverAsQuicklyWhenThePreferredVoterIsBehind() {
+        cluster.isLost = envelope -> envelope.targetId() == 2;
+        cluster.appendCommands(5);
+        cluster.runFor(10);
+        cluster.isLost = _ -> false;
+        cluster.isolatedNodeIds.add(1);
+
+        cluster.runUntil(560, () -> cluster.isEveryShardServedBy(3));
+        cluster.runUntil(1_000, () -> cluster.isEveryShardServedBy(2));
+        assertThat(cluster.getNode(2).stateMachines.get(0).commandCount).isEqualTo(5);
+    }
+
+    @Test
+    void failsOverWhenTheLeaderRestartsBeforeItIsSuspected() {
+        cluster.getNode(1).crash();
+        cluster.getNode(1).start();
+
+        cluster.runUntil(300, () -> cluster.isEveryShardServedBy(1, 2));
+    }
+
+    @Test
+    void replacesALeaderWhoseDiskStalls() {
+        cluster.getNode(1).isDiskStalled = true;
+        cluster.appendCommands(1);
+
+        cluster.runUntil(9_000, () -> cluster.isEveryShardServedBy(2, 3));
+    }
+
+    @Test
+    void electsALeaderWhenSyncsTakeLongerThanTheElectionInterval() {
+        cluster.diskDelayNanos = () -> MILLISECONDS.toNanos(600);
+        cluster.getNode(1).crash();
+
+        cluster.runUntil(8_000, () -> cluster.isEveryShardServedBy(2, 3));
+    }
+
+    @Test
+    void isolatedLeaderStepsDownAndLaterLeadsAgain() {
+        cluster.isolatedNodeIds.add(1);
+        cluster.appendCommands(3);
+        cluster.runUntil(1_500, () -> cluster.getNode(1).host.getLeaderCount() == 0);
+        cluster.isolatedNodeIds.clear();
+
+        cluster.runUntil(2_000, cluster::hasConverged);
+        assertThat(cluster.getNode(1).stateMachines.get(0).commandCount).isZero();
+        assertThat(cluster.countSnapshots()).isZero();
+    }
+
+    @Test
+    void isolatedFollowerCausesNoElection() {
+        long term = cluster.getNode(1).getStatus(0).term();
+        cluster.isolatedNodeIds.add(2);
+        cluster.runFor(10_000);
+        cluster.isolatedNodeIds.clear();
+
+        cluster.runUntil(500, cluster::hasConverged);
+        assertThat(cluster.getNode(2).getStatus(0).term()).isEqualTo(term);
+    }
+
+    @Test
+    void transfersLeadershipWhileEntriesKeepArriving() {
+        cluster.runFor(1_000);
+        long term = cluster.getNode(1).getStatus(0).term();
+        cluster.leaderPreference = List.of(3, 2, 1);
+        TestNode node = cluster.getNode(1);
+        CheckedStateMachine stateMachine = node.stateMachines.get(0);
+        cluster.runUntil(500, () -> {
+            if (stateMachine.isServing) {
+                node.runIteration(() -> stateMachine.appendCommand(1, 0, true));
+            }
+            return cluster.isEveryShardServedBy(3);
+        });
+
+        assertThat(cluster.getNode(3).getStatus(0).term()).isEqualTo(term + 1);
+    }
+
+    @Test
+    void handsOffEveryShardForShutdownAndTakesNoneBack() {
+        cluster.getNode(1).host.beginShutdown();
+
+        cluster.runUntil(400, () -> cluster.isEveryShardServedBy(2));
+        cluster.runFor(3_000);
+        assertThat(cluster.getNode(1).host.getLeaderCount()).isZero();
+    }
+}

@@ -1,0 +1,70 @@
+package wold.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest {
+    private final TestCluster cluster = TestCluster.startCluster(3, 6, 2, RaftSettings.DEFAULT);
+
+    @Test
+    void replacesADeadVoterWhichDropsItsReplicaWhenItReturns() {
+        cluster.appendCommands(10);
+        cluster.runFor(500);
+        cluster.nodes.forEach(node -> node.runIteration(node.storage::startCheckpoint));
+        cluster.runFor(100);
+        cluster.getNode(3).crash();
+        moveVoters(1, 2, 6);
+        assertThat(cluster.getNode(6).stateMachines.get(0).commandCount).isEqualTo(10);
+        assertThat(cluster.getNode(3).disk.rowsByShard.get(0)).isNotEmpty();
+
+        cluster.getNode(3).start();
+        cluster.runUntil(2_000, () -> cluster.getNode(3).disk.rowsByShard.get(0).isEmpty());
+        assertThat(cluster.getNode(3).getStatus(0)).isNull();
+    }
+
+    @Test
+    void movesEveryReplicaAndBack() {
+        cluster.appendCommands(10);
+        moveVoters(4, 5, 6);
+        cluster.appendCommands(10);
+        moveVoters(1, 2, 3);
+
+        assertThat(cluster.getNode(1).stateMachines.get(1).commandCount).isEqualTo(20);
+    }
+
+    @Test
+    void growsToFiveVotersAndShrinksToThree() {
+        moveVoters(1, 2, 3, 4, 5);
+        moveVoters(3, 4, 5);
+    }
+
+    @Test
+    void refusesVotersOfWhichOneSiteHoldsAMajority() {
+        cluster.desiredVoters = new int[] {1, 2, 4};
+        cluster.runFor(3_000);
+
+        assertThat(cluster.getNode(1).getStatus(0).configuration().getMembers()).containsExactly(1, 2, 3);
+    }
+
+    /** Node 3 still takes nodes 1 and 2 for voters, and their logs are gone. */
+    @Test
+    void removedReplicasElectNoMemberOfAnOldConfiguration() {
+        cluster.getNode(3).crash();
+        moveVoters(1, 2, 6);
+        moveVoters(4, 5, 6);
+        cluster.isolatedNodeIds.addAll(List.of(1, 2, 3));
+        cluster.getNode(3).start();
+        cluster.runFor(15_000);
+
+        assertThat(cluster.getNode(3).host.getStatistics().electionCount()).isZero();
+        cluster.isolatedNodeIds.clear();
+        cluster.runUntil(6_000, cluster::hasConverged);
+    }
+
+    private void moveVoters(int... nodeIds) {
+        cluster.desiredVoters = nodeIds;
+        cluster.runUntil(8_000, cluster::hasConverged);
+    }
+}

@@ -1,0 +1,138 @@
+package wold.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ReplicationTest {
+    private final TestCluster cluster = TestCluster.startCluster(3, 3, 1, RaftSettings.DEFAULT);
+
+    @Test
+    void followersApplyAfterHalfARoundTripWithoutCommitMessages() {
+        cluster.messageCountByType.clear();
+        cluster.appendCommands(3);
+
+        cluster.runFor(45);
+        assertThat(countCommands(cluster, 1)).isZero();
+        assertThat(countCommands(cluster, 2)).isEqualTo(3);
+        cluster.runFor(200);
+        assertThat(countCommands(cluster, 1)).isEqualTo(3);
+        assertThat(cluster.messageCountByType).isEqualTo(Map.of(Message.APPEND, 2L, Message.ACKNOWLEDGEMENT, 2L));
+    }
+
+    @Test
+    void followersOfFiveVotersWaitForTheCommitIndex() {
+        TestCluster fiveVoters = TestCluster.startCluster(5, 5, 1, RaftSettings.DEFAULT);
+        fiveVoters.appendCommands(1);
+
+        fiveVoters.runFor(110);
+        assertThat(countCommands(fiveVoters, 2)).isZero();
+        fiveVoters.runFor(20);
+        assertThat(countCommands(fiveVoters, 2)).isEqualTo(1);
+    }
+
+    @Test
+    void sendsNoEntryBeforeTheLeaderHasSyncedIt() {
+        cluster.getNode(1).isDiskStalled = true;
+        cluster.appendCommands(1);
+
+        cluster.runFor(1_500);
+        assertThat(cluster.getNode(2).getStatus(0).lastIndex())
+                .isLessThan(cluster.getNode(1).getStatus(0).lastIndex());
+    }
+
+    @Test
+    void delaysAnEntryThatIsNotUrgent() {
+        cluster.getNode(1).runIteration(() -> getLeader().appendCommand(1, 0, false));
+
+        cluster.runFor(60);
+        assertThat(countCommands(cluster, 2)).isZero();
+        cluster.runUntil(20, () -> countCommands(cluster, 2) == 1);
+    }
+
+    @Test
+    void retransmitsALostAppendBeforeTheNextHeartbeat() {
+        cluster.isLost = _ -> true;
+        cluster.appendCommands(1);
+        cluster.runFor(10);
+        cluster.isLost = _ -> false;
+
+        cluster.runUntil(700, cluster::hasConverged);
+    }
+
+    @Test
+    void replicatesAnEntryLargerThanEveryLimit() {
+        cluster.getNode(3).crash();
+        cluster.getNode(1).runIteration(() -> getLeader().appendCommand(1, 10 << 20, true));
+        assertThat(getLeader().replica.isAcceptingWork()).isFalse();
+        cluster.runFor(500);
+        assertThat(getLeader().replica.isAcceptingWork()).isTrue();
+        cluster.getNode(3).start();
+
+        cluster.runUntil(1_000, cluster::hasConverged);
+    }
+
+    @Test
+    void confirmsAReadOnlyWithAMajority() {
+        cluster.getNode(1).runIteration(getLeader()::startRead);
+        cluster.runUntil(85, () -> cluster.getHistory(0).confirmedReadCount == 1);
+
+        cluster.isolatedNodeIds.add(1);
+        cluster.getNode(1).runIteration(getLeader()::startRead);
+        cluster.runFor(1_000);
+        assertThat(cluster.getHistory(0).confirmedReadCount).isEqualTo(1);
+    }
+
+    @Test
+    void compactsMatchedEntriesAndRemembersTheirTerm() {
+        cluster.appendCommands(100);
+        cluster.runFor(2_000);
+
+        for (TestNode node : cluster.nodes) {
+            Replica replica = node.stateMachines.get(0).replica;
+            assertThat(node.host.getStatistics().logBytes()).isZero();
+            assertThat(replica.isCommitted(replica.getTerm(), 50)).isTrue();
+            assertThat(replica.isCommitted(replica.getTerm() + 1, 50)).isFalse();
+            assertThat(replica.isCommitted(replica.getTerm(), 500)).isFalse();
+        }
+    }
+
+    @Test
+    void catchesUpFromTheLogAfterEveryNodeCrashed() {
+        cluster.getNode(3).crash();
+        cluster.appendCommands(20_000);
+        cluster.runFor(500);
+        cluster.nodes.forEach(node -> node.runIteration(node.storage::startCheckpoint));
+        cluster.runFor(100);
+        cluster.nodes.forEach(TestNode::crash);
+        cluster.nodes.forEach(TestNode::start);
+
+        cluster.runUntil(2_000, cluster::hasConverged);
+        assertThat(countCommands(cluster, 3)).isEqualTo(20_000);
+        assertThat(cluster.countSnapshots()).isZero();
+    }
+
+    @Test
+    void boundsTheLogWhileAMemberIsAwayAndThenSendsSnapshots() {
+        TestCluster small = TestCluster.startCluster(3, 3, 2, TestCluster.SMALL_SETTINGS);
+        small.getNode(3).crash();
+        small.appendCommands(100);
+        small.runFor(1_000);
+        assertThat(small.getNode(1).host.getStatistics().logBytes()).isLessThanOrEqualTo(small.settings.maxLogBytes());
+        assertThat(small.getNode(2).host.getStatistics().logBytes()).isLessThanOrEqualTo(small.settings.maxLogBytes());
+        small.getNode(3).start();
+
+        small.runUntil(3_000, small::hasConverged);
+        assertThat(small.countSnapshots()).isEqualTo(2);
+        assertThat(countCommands(small, 3)).isEqualTo(100);
+    }
+
+    private CheckedStateMachine getLeader() {
+        return cluster.getNode(1).stateMachines.get(0);
+    }
+
+    private static long countCommands(TestCluster cluster, int nodeId) {
+        return cluster.getNode(nodeId).stateMachines.get(0).commandCount;
+    }
+}

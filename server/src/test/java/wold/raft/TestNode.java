@@ -1,0 +1,163 @@
+package wold.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.HashMap;
+import java.util.Map;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.Clock;
+import wold.runtime.LoopContext;
+import wold.runtime.Outbox;
+import wold.runtime.PeerStatus;
+
+/** A node of a {@link TestCluster}, with one loop. */
+final class TestNode implements Outbox, PeerStatus, Clock {
+    private static final class InjectedCrash extends RuntimeException {}
+
+    final TestCluster cluster;
+    final int nodeId;
+    final Map<Integer, CheckedStateMachine> stateMachines = new HashMap<>();
+    FakeStorage.Disk disk = new FakeStorage.Disk();
+    FakeStorage storage;
+    /** Null while the process is down. */
+    RaftHost host;
+
+    boolean isDiskStalled;
+    long suspicionDelayMillis = 300;
+    long falseSuspicionEndNanos;
+    int remainingFaultPointsBeforeCrash = -1;
+
+    private final Map<Integer, Long> reachableNanosByPeer = new HashMap<>();
+    private final ByteWriter messageBody = new ByteWriter(64);
+    private long incarnation;
+    private int messageTargetId;
+    private int messageShard;
+    private int messageType;
+
+    TestNode(TestCluster cluster, int nodeId) {
+        this.cluster = cluster;
+        this.nodeId = nodeId;
+        replaceDisk(disk);
+    }
+
+    /** Stands for a reboot too, after which the node cannot prove that its disk is current. */
+    void replaceDisk(FakeStorage.Disk newDisk) {
+        crash();
+        disk = newDisk;
+        disk.identity = cluster.random.nextLong() | 1;
+    }
+
+    void start() {
+        incarnation++;
+        storage = new FakeStorage(this, disk);
+        var context = new LoopContext(nodeId, 0, 1, this, cluster.random.split(), task -> scheduleTask(0, task), _ -> {
+            if (remainingFaultPointsBeforeCrash >= 0 && remainingFaultPointsBeforeCrash-- == 0) {
+                throw new InjectedCrash();
+            }
+        });
+        StateMachine.Factory factory = (replica, store) -> {
+            var stateMachine = new CheckedStateMachine(nodeId, replica, store, cluster.getHistory(replica.getShard()));
+            stateMachines.put(replica.getShard(), stateMachine);
+            return stateMachine;
+        };
+        host = new RaftHost(context, this, this, storage, cluster, factory, cluster.shardCount, cluster.settings);
+        runIteration(host::start);
+        scheduleTask(cluster.random.nextLong(MILLISECONDS.toNanos(5)), this::tick);
+    }
+
+    void crash() {
+        if (host != null) {
+            storage.crash();
+            host = null;
+            stateMachines.clear();
+        }
+    }
+
+    ReplicaStatus getStatus(int shard) {
+        return host == null ? null : host.getStatus(shard);
+    }
+
+    void deliverMessage(TestCluster.Envelope envelope) {
+        runIteration(() -> host.handleMessage(
+                envelope.senderId(), envelope.shard(), envelope.type(), new ByteReader(envelope.body())));
+    }
+
+    void runIteration(Runnable task) {
+        if (host == null) {
+            return;
+        }
+        try {
+            task.run();
+            host.flush();
+            storage.flush();
+        } catch (InjectedCrash _) {
+            crash();
+        }
+    }
+
+    void scheduleDiskTask(Runnable task) {
+        scheduleTask(cluster.diskDelayNanos.getAsLong(), task);
+    }
+
+    private void scheduleTask(long delayNanos, Runnable task) {
+        long schedulingIncarnation = incarnation;
+        cluster.scheduleEvent(delayNanos, () -> {
+            if (incarnation == schedulingIncarnation) {
+                runIteration(task);
+            }
+        });
+    }
+
+    private void tick() {
+        scheduleTask(MILLISECONDS.toNanos(5), this::tick);
+        host.tick();
+    }
+
+    @Override
+    public ByteWriter beginMessage(int targetId, int address, int type) {
+        messageTargetId = targetId;
+        messageShard = address;
+        messageType = type;
+        return messageBody.truncate(0);
+    }
+
+    @Override
+    public void endMessage() {
+        cluster.sendMessage(new TestCluster.Envelope(
+                nodeId, messageTargetId, messageShard, messageType, messageBody.toByteArray()));
+    }
+
+    @Override
+    public boolean isSuspected(int peerId) {
+        if (isReachable(peerId) || !reachableNanosByPeer.containsKey(peerId)) {
+            reachableNanosByPeer.put(peerId, getNanos());
+        }
+        return getNanos() < falseSuspicionEndNanos
+                || getNanos() - reachableNanosByPeer.get(peerId) > MILLISECONDS.toNanos(suspicionDelayMillis);
+    }
+
+    @Override
+    public long getIncarnation(int peerId) {
+        return isReachable(peerId) ? cluster.getNode(peerId).incarnation : 0;
+    }
+
+    @Override
+    public long getRoundTripNanos(int peerId) {
+        return MILLISECONDS.toNanos(cluster.roundTripMillis);
+    }
+
+    @Override
+    public long getNanos() {
+        return cluster.nowNanos;
+    }
+
+    @Override
+    public long getWallMillis() {
+        return 0;
+    }
+
+    private boolean isReachable(int peerId) {
+        return cluster.getNode(peerId).host != null && cluster.areConnected(nodeId, peerId);
+    }
+}
