@@ -26,12 +26,16 @@ final class Lifecycle {
 
     /** Runs after the WAL has been replayed. */
     void start() {
-        group.term = group.storage.getHardState().term();
+        HardState hardState = group.storage.getHardState();
+        group.term = hardState.term();
+        if (loop.isDiskTrusted && hardState.diskIdentity() != 0) {
+            group.storage.writeHardState(hardState.withDiskIdentity(loop.storage.getDiskIdentity()));
+        }
         if (!isRemoved()) {
             loadState(() -> {});
             return;
         }
-        group.configuration = group.storage.getHardState().removalConfiguration();
+        group.configuration = hardState.removalConfiguration();
         group.storage.readRow(row -> {
             if (row == null) {
                 isStoreErased = true;

@@ -47,6 +47,14 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         this.groupsByShard = new RaftGroup[groupCount];
     }
 
+    /**
+     * Takes the operator's word that the disk has lost nothing: replicas that were current under an earlier disk identity
+     * start as current. Replicas that never were, as on an empty disk, still recover. Call it before {@link #start}.
+     */
+    public void trustDisk() {
+        loop.isDiskTrusted = true;
+    }
+
     /** Calls {@link LoopStorage#start}, and starts to load the replicas. */
     public void start() {
         loop.storage.start(this);

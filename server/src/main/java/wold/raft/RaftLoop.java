@@ -41,6 +41,7 @@ final class RaftLoop {
     long nowNanos;
 
     long remainingApplyCount;
+    boolean isDiskTrusted;
     boolean isShuttingDown;
     boolean isDiskStalled;
     long logBytes;

@@ -2,6 +2,7 @@ package wold.raft;
 
 import java.util.Map;
 import java.util.TreeMap;
+import wold.runtime.DecodingException;
 import wold.runtime.ShardStore;
 
 /** Writes one snapshot's chunks to the store in order. The sender's window bounds the chunks that wait. */
@@ -55,9 +56,14 @@ final class SnapshotReceiver {
         }
         if (chunk.rows().length == 0) {
             group.follower.finishSnapshot(this, chunk);
-        } else {
-            isWriting = true;
+            return;
+        }
+        try {
             writer.writeChunk(chunk.rows(), this::onChunkWritten);
+            isWriting = true;
+        } catch (DecodingException _) {
+            // A damaged chunk counts as lost: the sender repeats it, and later starts a new snapshot.
+            waitingChunks.remove(writtenChunkCount);
         }
     }
 

@@ -48,6 +48,22 @@ class RecoveryTest {
     }
 
     @Test
+    void trustedDiskEndsTheWaitForAnAbsentMemberUnlessItIsEmpty() {
+        cluster.getNode(1).crash();
+        restartWithDisk(2, cluster.getNode(2).disk);
+        cluster.runFor(3_000);
+        assertThat(cluster.findLeader(0)).isNull();
+
+        cluster.getNode(2).isDiskTrusted = true;
+        restartWithDisk(2, cluster.getNode(2).disk);
+        cluster.runUntil(1_000, () -> cluster.isEveryShardServedBy(2, 3));
+
+        restartWithDisk(2, new FakeStorage.Disk());
+        cluster.runFor(3_000);
+        assertThat(cluster.getNode(2).getStatus(0).isRecovering()).isTrue();
+    }
+
+    @Test
     void restartsAfterEveryNodeRebooted() {
         cluster.appendCommands(4);
         cluster.runFor(200);

@@ -23,6 +23,7 @@ final class TestNode implements Outbox, PeerStatus, Clock {
     /** Null while the process is down. */
     RaftHost host;
 
+    boolean isDiskTrusted;
     boolean isDiskStalled;
     long suspicionDelayMillis = 300;
     long falseSuspicionEndNanos;
@@ -62,6 +63,9 @@ final class TestNode implements Outbox, PeerStatus, Clock {
             return stateMachine;
         };
         host = new RaftHost(context, this, this, storage, cluster, factory, cluster.shardCount, cluster.settings);
+        if (isDiskTrusted) {
+            host.trustDisk();
+        }
         runIteration(host::start);
         scheduleTask(cluster.random.nextLong(MILLISECONDS.toNanos(5)), this::tick);
     }
