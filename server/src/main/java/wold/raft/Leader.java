@@ -36,6 +36,9 @@ final class Leader {
     private int requiredVoterCount;
 
     private boolean isServing;
+    /** False while the reachable voters are a majority only with some that are recovering. */
+    private boolean canCommit;
+
     private boolean isClosed;
     private boolean isDirty;
     private boolean isLazy;
@@ -72,6 +75,7 @@ final class Leader {
 
     boolean isAcceptingWork() {
         return isServing
+                && canCommit
                 && !transfer.isActive()
                 && log.getByteCount(group.applier.getCommitIndex(), log.getLastIndex())
                         <= loop.settings.maxUncommittedBytes();
@@ -249,14 +253,20 @@ final class Leader {
 
     void sweep() {
         int reachableVoterCount = 0;
+        int countedVoterCount = 0;
         retainedIndex = group.applier.getCommitIndex();
         for (Progress member : members) {
             member.sweep();
-            reachableVoterCount += member.isVoter && member.isReachable() ? 1 : 0;
+            if (member.isVoter && member.isReachable()) {
+                reachableVoterCount++;
+                countedVoterCount += member.isRecovering() ? 0 : 1;
+            }
             if (member.retainedIndex >= log.getBaseIndex()) {
                 retainedIndex = Math.min(retainedIndex, member.retainedIndex);
             }
         }
+        canCommit = countedVoterCount >= requiredVoterCount;
+        // Recovering voters need this leader to catch up with, so they prevent a step-down.
         if (reachableVoterCount < requiredVoterCount) {
             group.forgetLeader();
         } else if (isServing && !transfer.isActive() && group.isConfigurationCommitted()) {
@@ -308,6 +318,7 @@ final class Leader {
         if (index < firstIndex || index <= group.applier.getCommitIndex()) {
             return;
         }
+        canCommit = true;
         group.applier.commitThrough(index);
         boolean canVotersInfer = group.formsMajorityWithLeader();
         for (Progress member : members) {

@@ -32,6 +32,7 @@ final class RaftLog {
     private static final int INITIAL_BYTES = 256;
     private static final int INITIAL_ENTRIES = 16;
     private static final int MAX_IDLE_CAPACITY_BYTES = 64 << 10;
+    private static final int MAX_BUSY_CAPACITY_BYTES = 4 << 20;
     private static final int RETAINED_TERM_RUNS = 16;
 
     private record TermRun(long firstIndex, long term) {}
@@ -245,7 +246,9 @@ final class RaftLog {
         int liveCount = (int) (lastIndex - baseIndex);
         byte[] source = bytes.getArray();
         int[] sourceOffsets = endOffsets;
-        if (source.length > MAX_IDLE_CAPACITY_BYTES && source.length / 8 > liveBytes) {
+        // A busy log refills its array before the next compaction, so a small remainder alone is no reason to shrink.
+        int neededBytes = source.length > MAX_BUSY_CAPACITY_BYTES ? liveBytes : garbageBytes + liveBytes;
+        if (source.length > MAX_IDLE_CAPACITY_BYTES && source.length / 8 > neededBytes) {
             bytes = new ByteWriter(Math.max(INITIAL_BYTES, 4 * liveBytes));
             endOffsets = new int[Math.max(INITIAL_ENTRIES, 4 * liveCount)];
         }

@@ -17,8 +17,9 @@ public interface Replica {
     long getAppliedIndex();
 
     /**
-     * Returns whether a serving leader should start new work. False while leadership is being transferred or too many
-     * bytes are uncommitted. Appending stays legal, so that work in progress can finish.
+     * Returns whether a serving leader should start new work. False while leadership is being transferred, too many
+     * bytes are uncommitted or too many voters are recovering.
+     * Appending stays legal, so that work in progress can finish.
      */
     boolean isAcceptingWork();
 

@@ -50,6 +50,7 @@ final class CheckedStateMachine implements StateMachine {
 
     void startRead() {
         reads.add(new Read(replica.requestConfirmation(), replica.getLastIndex(), history.maxAppliedIndex));
+        onProgress();
     }
 
     @Override

@@ -18,6 +18,7 @@ import wold.runtime.ShardStore;
 /**
  * Prints the CPU time that three hosts spend per transaction, without sockets, disks and state machines. One thread runs
  * all three in steps of 1 ms. A transaction appends 6 urgent and 3 lazy entries of 100 bytes, each to a random shard.
+ * {@code -DshardCount} scales the shards and the rate together.
  */
 final class RaftCpuBenchmark {
     private static final int SHARD_COUNT = Integer.getInteger("shardCount", 1_024);

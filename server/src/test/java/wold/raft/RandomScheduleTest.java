@@ -66,7 +66,7 @@ class RandomScheduleTest {
             double lossProbability = random.nextInt(3) * random.nextDouble(0.1);
             long maxJitterNanos = MILLISECONDS.toNanos(1L << random.nextInt(7));
             long maxDiskNanos = MILLISECONDS.toNanos(1L << random.nextInt(7));
-            cluster.roundTripMillis = 2 + random.nextInt(100);
+            cluster.roundTripMillis = random.nextInt(2, 100);
             cluster.isLost = _ -> random.nextDouble() < lossProbability;
             cluster.duplicateProbability = random.nextDouble(0.05);
             cluster.jitterNanos =

@@ -44,6 +44,8 @@ class RecoveryTest {
         assertThat(cluster.getNode(2).getStatus(0).lastIndex())
                 .isEqualTo(cluster.getNode(1).getStatus(0).lastIndex());
         assertThat(cluster.getHistory(0).hashByIndex).isEmpty();
+        assertThat(cluster.getNode(1).stateMachines.get(0).replica.isAcceptingWork())
+                .isFalse();
         assertThat(cluster.getHistory(0).confirmedReadCount).isZero();
     }
 
@@ -71,6 +73,34 @@ class RecoveryTest {
 
         cluster.runUntil(1_000, cluster::hasConverged);
         assertThat(cluster.getNode(3).stateMachines.get(0).commandCount).isEqualTo(4);
+    }
+
+    @Test
+    void ignoresTermRepliesToAnEarlierProcess() {
+        var earlierReplies = new ArrayList<TestCluster.Envelope>();
+        cluster.isLost = envelope -> envelope.type() == Message.TERM_REPLY && earlierReplies.add(envelope);
+        restartWithDisk(2, new FakeStorage.Disk());
+        cluster.runFor(100);
+        assertThat(earlierReplies).extracting(TestCluster.Envelope::senderId).contains(1, 3);
+        cluster.isolatedNodeIds.add(2);
+        restartWithDisk(2, new FakeStorage.Disk());
+        cluster.runFor(20);
+
+        earlierReplies.forEach(cluster.getNode(2)::deliverMessage);
+        assertThat(cluster.getNode(2).getStatus(0).waitReason()).isEqualTo(WaitReason.TERM_OF_MEMBER);
+    }
+
+    @Test
+    void learnerDoesNotRelyOnALeaderWithoutAMajority() {
+        cluster.getNode(6).crash();
+        cluster.desiredVoters = new int[] {1, 2, 6};
+        cluster.runFor(500);
+        cluster.isolatedNodeIds.addAll(List.of(1, 6));
+        cluster.getNode(6).start();
+        cluster.runFor(1_000);
+
+        assertThat(cluster.getNode(6).getStatus(0).leaderId()).isEqualTo(1);
+        assertThat(cluster.getNode(6).getStatus(0).waitReason()).isEqualTo(WaitReason.TERM_OF_MEMBER);
     }
 
     /** Node 2 campaigns twice in one term, before and after it loses its disk. */

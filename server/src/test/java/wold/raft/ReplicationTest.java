@@ -33,6 +33,26 @@ class ReplicationTest {
     }
 
     @Test
+    void infersNoCommitForAnEntryOfAnEarlierTerm() {
+        cluster.getNode(3).crash();
+        cluster.isLost = _ -> true;
+        cluster.appendCommands(1);
+        cluster.runFor(10);
+        cluster.isLost = _ -> false;
+        TestNode node = cluster.getNode(1);
+        long lastIndex = node.getStatus(0).lastIndex();
+        long term = node.getStatus(0).term();
+        node.crash();
+        node.start();
+        cluster.runUntil(500, () -> node.getStatus(0).term() > term);
+        node.isDiskStalled = true;
+        cluster.runFor(500);
+
+        assertThat(cluster.getNode(2).getStatus(0).lastIndex()).isEqualTo(lastIndex);
+        assertThat(countCommands(cluster, 2)).isZero();
+    }
+
+    @Test
     void sendsNoEntryBeforeTheLeaderHasSyncedIt() {
         cluster.getNode(1).isDiskStalled = true;
         cluster.appendCommands(1);
