@@ -1,7 +1,5 @@
 package wold.tools.bench;
 
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -13,7 +11,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
+import javax.net.ssl.SSLContext;
 import wold.tools.cluster.ClusterFile;
 
 /** Reads a node's CPU time and resident memory: from procfs if it runs on this machine, else from its metrics. */
@@ -29,12 +27,11 @@ final class NodeSampler implements AutoCloseable {
 
     record Sample(double cpuSeconds, long residentBytes) {}
 
-    NodeSampler(@Nullable SslContext sslContext) {
-        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-        if (sslContext != null) {
-            builder.sslContext(((JdkSslContext) sslContext).context());
-        }
-        httpClient = builder.build();
+    NodeSampler(SSLContext sslContext) {
+        httpClient = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .sslContext(sslContext)
+                .build();
     }
 
     static boolean isLocal(ClusterFile.Node node) {

@@ -7,8 +7,9 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
-import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.File;
@@ -17,10 +18,10 @@ import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import wold.client.RetryPolicy;
 import wold.gateway.signature.RequestSigner;
@@ -56,11 +57,14 @@ public final class Target implements AutoCloseable {
         var settings = new ClientSettings(
                 endpoints,
                 () -> new RequestSigner(cluster.accessKeyId(), cluster.secretAccessKey(), cluster.region()),
-                secure ? createSslContext(cluster.caFile(), options.isHttp2()) : null,
+                secure ? configureTls(cluster.caFile(), options.isHttp2()).build() : null,
                 options.isHttp2(),
                 options.getConnectionCount(threadCount, endpoints.size()));
         int[] sites = selectSites(settings.listSites(), options.site);
-        sampler = new NodeSampler(secure ? createSslContext(cluster.caFile(), false) : null);
+        sampler = new NodeSampler(((JdkSslContext) configureTls(cluster.caFile(), false)
+                        .sslProvider(SslProvider.JDK)
+                        .build())
+                .context());
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         // Loading and scanning need more threads than a low rate does.
         int groupSize = Math.max(threadCount, Math.min(4, Runtime.getRuntime().availableProcessors()));
@@ -82,7 +86,7 @@ public final class Target implements AutoCloseable {
         return new int[] {siteNames.indexOf(site)};
     }
 
-    private static SslContext createSslContext(@Nullable String caFile, boolean http2) throws SSLException {
+    private static SslContextBuilder configureTls(@Nullable String caFile, boolean http2) {
         SslContextBuilder builder = SslContextBuilder.forClient()
                 .applicationProtocolConfig(new ApplicationProtocolConfig(
                         ApplicationProtocolConfig.Protocol.ALPN,
@@ -92,7 +96,7 @@ public final class Target implements AutoCloseable {
         if (caFile != null) {
             builder.trustManager(new File(caFile));
         }
-        return builder.build();
+        return builder;
     }
 
     public BlockingClient getClient() {
@@ -119,6 +123,7 @@ public final class Target implements AutoCloseable {
                 .distinct()
                 .count();
         line.add("tls", loadSource.settings().sslContext() != null)
+                .add("profile", Objects.requireNonNullElse(cluster.profile(), "unknown"))
                 .add("nodes", cluster.nodes().size())
                 .add("hosts", hostCount)
                 .add("generator_threads", loadSource.loops().size())

@@ -1,0 +1,164 @@
+package wold.tools.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import wold.tools.bench.http.BlockingClient;
+import wold.tools.cluster.LocalCluster;
+import wold.tools.cluster.LocalClusterOptions;
+import wold.tools.cluster.NetworkProfile;
+
+/** Runs short benchmarks against three real nodes with TLS. Asserts on the audit and on counts, never on speed. */
+class BenchCommandTest {
+    private static LocalCluster cluster;
+
+    private record Run(int exitCode, String output, String progress) {
+        JsonNode requireReport() {
+            assertThat(exitCode).as(output + progress).isZero();
+            JsonNode report = JsonMapper.shared().readTree(output);
+            assertThat(report.at("/audit/status").asString()).isEqualTo("passed");
+            assertThat(report.at("/outcomes/other_errors").asLong())
+                    .as(progress)
+                    .isZero();
+            return report;
+        }
+    }
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) {
+        cluster = LocalCluster.start(
+                directory,
+                LocalClusterOptions.DEFAULT
+                        .withBasePort(13620)
+                        .withNodesPerSite(1)
+                        .withShardCount(16)
+                        .withLoopCount(1)
+                        .withMemoryMib(1024)
+                        .withProfile(NetworkProfile.NONE)
+                        .withTls(true));
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    private static Run runBench(String options) {
+        var output = new StringWriter();
+        var progress = new StringWriter();
+        String common = "--rate 100 --seconds 1 --warmup-seconds 0 --members 500 --load-concurrency 128 --json ";
+        int exitCode = new CommandLine(new BenchCommand())
+                .setOverwrittenOptionsAllowed(true)
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(progress))
+                .execute(Stream.concat(
+                                Stream.of(
+                                        "--cluster",
+                                        cluster.getClusterFilePath().toString()),
+                                Stream.of((common + options).split(" ")))
+                        .toArray(String[]::new));
+        return new Run(exitCode, output.toString(), progress.toString());
+    }
+
+    private static void useApi(Consumer<BlockingClient> action) throws IOException {
+        try (var target = new Target(cluster.getClusterFilePath(), new GeneratorOptions(), 1)) {
+            action.accept(target.getClient());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "--variant single-table --http 1.1",
+        "--key-type number --items 25 --rate 20",
+        "--key-type binary --item-bytes 2048",
+        "--variant hammer --clients 5"
+    })
+    void passesTheAuditInEachShape(String options) {
+        assertThat(runBench(options).requireReport().at("/audit/events").asLong())
+                .isPositive();
+    }
+
+    @Test
+    void reusesTablesAndThenFindsAnAlteredBalance() throws IOException {
+        runBench("--table-prefix altered_").requireReport();
+        Run second = runBench("--table-prefix altered_");
+        second.requireReport();
+        assertThat(second.progress()).contains("load: skipped");
+        assertThat(runBench("--table-prefix altered_ --members 600").progress())
+                .contains("is loaded with --members 500");
+        useApi(client -> client.call(
+                "UpdateItem",
+                Map.of(
+                        "TableName",
+                        "altered_accounts",
+                        "Key",
+                        Map.of("member_id", Map.of("S", "member-0000000007")),
+                        "UpdateExpression",
+                        "ADD balance :points",
+                        "ExpressionAttributeValues",
+                        Map.of(":points", Map.of("N", "3")))));
+        Run third = runBench("--table-prefix altered_");
+        assertThat(third.exitCode()).isEqualTo(1);
+        assertThat(third.output())
+                .contains("member 7: balance minus event rows is +3")
+                .doesNotContain("goodput");
+    }
+
+    @Test
+    void refusesATableThatItDidNotCreate() throws IOException {
+        useApi(client -> Tables.createTable(client, "foreign_accounts", List.of("member_id"), "S"));
+        Run run = runBench("--table-prefix foreign_");
+        assertThat(run.exitCode()).isEqualTo(1);
+        assertThat(run.progress()).contains("table foreign_accounts exists and the benchmark did not create it");
+    }
+
+    @Test
+    void mergesTheResultsOfTwoGenerators(@TempDir Path directory) throws IOException {
+        String options = "--table-prefix shared_ --run-id merge --generator ";
+        var second =
+                CompletableFuture.supplyAsync(() -> runBench(options + "1/2 --site c"), Thread::startVirtualThread);
+        Path timeline = directory.resolve("timeline.csv");
+        JsonNode report =
+                runBench(options + "0/2 --site a --timeline " + timeline).requireReport();
+        assertThat(second.join().exitCode()).isZero();
+        assertThat(report.at("/site_c/count").asLong()).isPositive();
+        assertThat(report.has("site_b")).isFalse();
+        assertThat(report.at("/server/sampled_nodes").asInt()).isEqualTo(3);
+        assertThat(Files.readAllLines(timeline)).hasSizeGreaterThan(10);
+        assertThat(runBench(options + "1/2").progress()).contains("has already run");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "--rate 0,--rate must be",
+        "--items 3,--items",
+        "--generator 2/2,--generator must be",
+        "--generator 0/2,--run-id",
+        "--site z,--site must be",
+        "--http 3,--http must be",
+        "--table-prefix a/b,--table-prefix must be"
+    })
+    void namesAnInvalidOption(String options, String expectedText) {
+        Run run = runBench(options);
+        assertThat(run.exitCode()).isEqualTo(1);
+        assertThat(run.progress()).contains(expectedText);
+    }
+}
