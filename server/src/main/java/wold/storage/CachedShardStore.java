@@ -48,7 +48,7 @@ final class CachedShardStore implements ShardStore {
                     return row.value;
                 }
             }
-            if (rows.engine.mayContain(rows.lookupKey.getArray(), rows.lookupKey.getLength())) {
+            if (rows.filter.mayContain(rows.lookupKey)) {
                 return NOT_CACHED;
             }
             value = null;
@@ -57,8 +57,9 @@ final class CachedShardStore implements ShardStore {
         return value;
     }
 
-    /** Like {@link #get} without the engine's filters. Leaves {@code key} in the loop's lookup key. */
+    /** Like {@link #get} without the key filter. Leaves {@code key} in the loop's lookup key. */
     byte @Nullable [] findInMemory(byte[] key) {
+rows.updateCache();
         LookupKey lookupKey = rows.lookupKey.assign(prefix, key, 0, key.length);
         byte[] value = rows.cache.findValue(lookupKey);
         if (value != NOT_CACHED) {
@@ -115,9 +116,9 @@ final class CachedShardStore implements ShardStore {
         if (activeBuffer == null) {
             activeBuffer = rows.getActiveBuffer().addShardBuffer(prefix);
         }
-        activeBuffer.appendRow(key, valueSource, valueOffset, valueLength);
+        long reference = activeBuffer.appendRow(key, valueSource, valueOffset, valueLength);
         if (!key.isInternal()) {
-            rows.cache.writeValue(key, valueSource, valueOffset, valueLength);
+            rows.deferCacheWrite(reference, key.getHash());
         }
     }
 

@@ -12,7 +12,7 @@ final class CheckpointWriter {
     private CheckpointWriter() {}
 
     /** Returns the number of rows written. Blocks. */
-    static long writeCheckpoint(KeyValueEngine engine, List<WriteBuffer> buffers, EngineLayout.Checkpoint checkpoint) {
+    static long writeCheckpoint(KeyValueEngine engine, KeyFilter filter, List<WriteBuffer> buffers, EngineLayout.Checkpoint checkpoint) {
         List<ShardBuffer> shardBuffers = buffers.stream()
                 .flatMap(buffer -> buffer.getShardBuffers().stream())
                 .sorted(Comparator.comparing(ShardBuffer::getPrefix, Arrays::compareUnsigned))
@@ -23,7 +23,8 @@ final class CheckpointWriter {
             writer.put(ByteBuffer.wrap(checkpointRow.key()), ByteBuffer.wrap(checkpointRow.value()));
             for (ShardBuffer shardBuffer : shardBuffers) {
                 SortedRun run = shardBuffer.captureRows().get();
-                writeRun(writer, run);
+                addKeys(filter, run);
+writeRun(writer, run);
                 rowCount += run.references().length;
             }
             writer.commit();
@@ -31,7 +32,16 @@ final class CheckpointWriter {
         return rowCount;
     }
 
-    private static void writeRun(KeyValueEngine.BulkWriter writer, SortedRun run) {
+    private static void addKeys(KeyFilter filter, SortedRun run) {
+LookupKey key = new LookupKey(filter);
+long[] hashes = new long[run.references().length];
+for (int i = 0; i < hashes.length; i++) {
+hashes[i] = key.assign(run.rows(), run.references()[i]).getLongHash();
+}
+filter.addKeys(hashes, hashes.length);
+}
+
+private static void writeRun(KeyValueEngine.BulkWriter writer, SortedRun run) {
         BufferedRows rows = run.rows();
         ByteBuffer[] keyViews = new ByteBuffer[rows.pages().length];
         ByteBuffer[] valueViews = new ByteBuffer[rows.pages().length];

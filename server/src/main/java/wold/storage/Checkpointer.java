@@ -26,7 +26,8 @@ final class Checkpointer {
 
     private final StorageContext context;
     private final RecoveredDisk disk;
-    private final PagePool pool;
+    private final KeyFilter filter;
+private final PagePool pool;
     private final List<StorageLoop> loops = new ArrayList<>();
     private final List<WriteBuffer> frozenBuffers = new ArrayList<>();
     private Phase phase = Phase.STARTING;
@@ -41,7 +42,8 @@ final class Checkpointer {
     private long checkpointRowCount;
     private volatile Pressure pressure = Pressure.NONE;
 
-    Checkpointer(StorageContext context, RecoveredDisk disk, PagePool pool) {
+    Checkpointer(StorageContext context, RecoveredDisk disk, KeyFilter filter, PagePool pool) {
+this.filter = filter;
         this.context = context;
         this.disk = disk;
         this.pool = pool;
@@ -119,7 +121,7 @@ final class Checkpointer {
 
     private void writeCheckpoint(List<WriteBuffer> buffers, Checkpoint checkpoint) {
         context.faults().reach("storage.checkpointFrozen");
-        long rowCount = CheckpointWriter.writeCheckpoint(disk.engine(), buffers, checkpoint);
+        long rowCount = CheckpointWriter.writeCheckpoint(disk.engine(), filter, buffers, checkpoint);
         context.faults().reach("storage.checkpointCommitted");
         disk.segments().recycleBefore(checkpoint.replaySequence());
         if (buffers.stream().anyMatch(buffer -> !buffer.getDeletions().isEmpty())) {

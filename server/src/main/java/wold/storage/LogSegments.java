@@ -18,6 +18,7 @@ final class LogSegments {
 
     private final Disk disk;
     private final StorageSettings settings;
+private final ByteBuffer zeros;
     private final List<Link> chain = new ArrayList<>();
     private final List<Disk.File> spares = new ArrayList<>();
     private int nextFileNumber;
@@ -26,9 +27,9 @@ final class LogSegments {
     record Link(Disk.File file, long firstSequence) {}
 
     /** Opens every segment as a spare. */
-    LogSegments(Disk disk, StorageSettings settings) {
-        this.disk = disk;
-        this.settings = settings;
+    LogSegments(StorageContext context) {
+this.disk = context.environment().disk(); this.settings = context.settings();
+this.zeros = context.environment().allocator().apply(Math.min(settings.maxSegmentBytes(), ZERO_FILL_BYTES)).asByteBuffer();
         for (String name : disk.listFiles()) {
             if (name.matches(PREFIX + "[0-9]{6}")) {
                 spares.add(disk.openFile(name));
@@ -75,9 +76,9 @@ final class LogSegments {
         Disk.File file = disk.openFile(name);
         boolean isFilled = false;
         try {
-            ByteBuffer zeros = ByteBuffer.allocate((int) Math.min(size, ZERO_FILL_BYTES));
+            
             for (long offset = 0; offset < size; offset += zeros.capacity()) {
-                file.write(zeros.clear(), offset);
+                file.write(zeros.clear().limit((int) Math.min(zeros.capacity(), size - offset)), offset);
                 // Small steps, so that a log sync never queues behind a whole segment.
                 file.sync();
             }

@@ -2,8 +2,7 @@ package wold.storage;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
+
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
@@ -11,28 +10,35 @@ import java.util.Arrays;
 final class LookupKey {
     private static final int TABLE_ID_END = EngineLayout.PREFIX_BYTES + Integer.BYTES;
 
-    private final Hasher64 hasher;
+    private final KeyFilter filter;
     private byte[] array = new byte[0];
     private byte[] comparisonArray = new byte[0];
     private int length;
-    private int hash;
+    private long hash;
 
-    /** {@code hashSeed} is random, so that clients cannot choose keys that collide. */
-    LookupKey(long hashSeed) {
-        this.hasher = Hashing.komihash5_0(hashSeed);
+    LookupKey(KeyFilter filter) {
+this.filter = filter;
     }
 
     LookupKey assign(byte[] prefix, byte[] source, int offset, int keyLength) {
-        length = EngineLayout.PREFIX_BYTES + keyLength;
-        if (array.length < length) {
-            array = new byte[length * 2];
-            comparisonArray = new byte[length * 2];
-        }
+        setLength(EngineLayout.PREFIX_BYTES + keyLength);
         System.arraycopy(prefix, 0, array, 0, EngineLayout.PREFIX_BYTES);
         System.arraycopy(source, offset, array, EngineLayout.PREFIX_BYTES, keyLength);
-        hash = (int) hasher.hashBytesToLong(array, 0, length);
-        return this;
-    }
+        hash = filter.hashKey(array, length);
+return this;
+}
+
+LookupKey assign(BufferedRows rows, long reference) {
+setLength(rows.getKeyLength(reference));
+MemorySegment.copy(rows.getPage(reference), JAVA_BYTE, BufferedRows.getKeyOffset(reference), array, 0, length);
+hash = filter.hashKey(array, length);
+return this;
+}
+
+private void setLength(int newLength) {
+length = newLength;
+if (array.length < length) { array = new byte[length * 2]; comparisonArray = new byte[length * 2]; }
+}
 
     byte[] getArray() {
         return array;
@@ -42,9 +48,9 @@ final class LookupKey {
         return length;
     }
 
-    int getHash() {
-        return hash;
-    }
+    int getHash() { return (int) hash; }
+
+long getLongHash() { return hash; }
 
     /** Returns whether the key belongs to table 0. */
     boolean isInternal() {

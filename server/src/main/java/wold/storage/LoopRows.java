@@ -15,27 +15,40 @@ import wold.runtime.LoopContext;
  * the tasks that started before it entered the engine.
  */
 final class LoopRows {
+private static final int MAX_DEFERRED_WRITE_COUNT = 32;
+
     final StorageContext context;
     final Executor loopExecutor;
     final KeyValueEngine engine;
-    final RowCache cache;
+    final KeyFilter filter;
+final RowCache cache;
     final LookupKey lookupKey;
     final TaskBarrier barrier = new TaskBarrier();
     private final PagePool pool;
     private WriteBuffer activeBuffer;
+
+private final LookupKey deferredKey;
+private final long[] deferredReferences = new long[MAX_DEFERRED_WRITE_COUNT];
+private final int[] deferredHashes = new int[MAX_DEFERRED_WRITE_COUNT];
+private int deferredWriteCount;
+
+/** Never read; see {@link BufferedRows#prefetchRows}. */
+int prefetchSum;
 
     /** Other threads read these counters without synchronization, for statistics only. */
     long memoryReadCount;
 
     long diskReadCount;
 
-    LoopRows(StorageContext context, LoopContext loop, KeyValueEngine engine, PagePool pool) {
+    LoopRows(StorageContext context, LoopContext loop, KeyValueEngine engine, KeyFilter filter, PagePool pool) {
         this.context = context;
         this.loopExecutor = loop.executor();
         this.engine = engine;
         this.cache = new RowCache(
                 context.environment().allocator(), context.settings().getRowCacheBytes() / loop.loopCount());
-        this.lookupKey = new LookupKey(loop.random().nextLong());
+        this.lookupKey = new LookupKey(filter);
+this.deferredKey = new LookupKey(filter);
+this.filter = filter;
         this.pool = pool;
         this.activeBuffer = new WriteBuffer(pool);
     }
@@ -44,8 +57,33 @@ final class LoopRows {
         return activeBuffer;
     }
 
-    /** Replaces the active buffer and returns the old one. */
+    /** Notes a row of the active buffer for {@link #updateCache}, which overlaps the cache misses of several. */
+void deferCacheWrite(long reference, int hash) {
+deferredReferences[deferredWriteCount] = reference;
+deferredHashes[deferredWriteCount++] = hash;
+if (deferredWriteCount == MAX_DEFERRED_WRITE_COUNT) {
+updateCache();
+}
+}
+
+/** Applies the deferred writes. Called before the cache is read. */
+void updateCache() {
+if (deferredWriteCount == 0) {
+return;
+}
+prefetchSum = cache.prefetchEntries(deferredHashes, deferredWriteCount);
+BufferedRows rows = activeBuffer.getRows();
+for (int i = 0; i < deferredWriteCount; i++) {
+long reference = deferredReferences[i];
+long valueOffset = (long) BufferedRows.getKeyOffset(reference) + deferredKey.assign(rows, reference).getLength();
+cache.writeValue(deferredKey, rows.getPage(reference), valueOffset, rows.getValueLength(reference));
+}
+deferredWriteCount = 0;
+}
+
+/** Replaces the active buffer and returns the old one. */
     WriteBuffer freezeBuffer() {
+updateCache();
         WriteBuffer frozenBuffer = activeBuffer;
         activeBuffer = new WriteBuffer(pool);
         return frozenBuffer;

@@ -12,7 +12,8 @@ public final class NodeStorage implements AutoCloseable {
 
     private final StorageContext context;
     private final RecoveredDisk disk;
-    private final PagePool pool;
+    
+private final PagePool pool;
     private final Checkpointer checkpointer;
     private final InstallCommitter committer;
     private final List<StorageLoop> loops;
@@ -25,12 +26,14 @@ public final class NodeStorage implements AutoCloseable {
         this.disk = disk;
         this.pool = new PagePool(
                 context.environment().allocator(), context.settings().getWriteBufferBytes());
-        this.checkpointer = new Checkpointer(context, disk, pool);
+        KeyFilter filter = new KeyFilter(context, disk.engine(), loopContexts.getFirst().random().nextLong());
+this.checkpointer = new Checkpointer(context, disk, filter, pool);
         this.committer = new InstallCommitter(context, disk);
         this.loops = loopContexts.stream()
                 .map(loop -> new StorageLoop(
-                        loop, disk, checkpointer, committer, new LoopRows(context, loop, disk.engine(), pool)))
+                        loop, disk, checkpointer, committer, new LoopRows(context, loop, disk.engine(), filter, pool)))
                 .toList();
+filter.scheduleScan(EngineLayout.createPrefix(0, 0));
     }
 
     /**

@@ -52,7 +52,7 @@ record RecoveredDisk(
         try (KeyValueEngine engine = disk.openEngine()) {
             EngineLayout.formatStore(engine, lineage, new Checkpoint(1, 1));
         }
-        LogSegments segments = new LogSegments(disk, context.settings());
+        LogSegments segments = new LogSegments(context);
         try {
             segments.createSpare();
             FrameWriter.Tail tail = new FrameWriter.Tail(segments.listSpares().getFirst(), 0, 0);
@@ -65,7 +65,7 @@ record RecoveredDisk(
     private static RecoveredDisk recover(StorageContext context, long lineage, RandomGenerator random) {
         Disk disk = context.environment().disk();
         KeyValueEngine engine = disk.openEngine();
-        LogSegments segments = new LogSegments(disk, context.settings());
+        LogSegments segments = new LogSegments(context);
         try {
             if (EngineLayout.readLineage(engine) != lineage) {
                 throw RecoveredLog.createDamage("the store was not created with lineage=" + lineage);

@@ -75,7 +75,7 @@ final class RowCache {
      * Applies a write. An uncached row is admitted only while that evicts nothing, so that a stream of inserts that
      * nobody reads cannot displace the rows in use.
      */
-    void writeValue(LookupKey key, byte[] source, int valueOffset, int valueLength) {
+    void writeValue(LookupKey key, MemorySegment source, long valueOffset, int valueLength) {
         long entry = findEntry(key);
         if (entry < 0) {
             if (!hasWrapped && valueLength >= 0) {
@@ -92,7 +92,32 @@ final class RowCache {
 
     /** Admits the current value of a row that is not cached. */
     void admitValue(LookupKey key, byte @Nullable [] value) {
-        insertEntry(key, value == null ? key.getArray() : value, 0, value == null ? -1 : value.length);
+        insertEntry(key, MemorySegment.ofArray(value == null ? key.getArray() : value), 0, value == null ? -1 : value.length);
+    }
+
+    /** Pulls the slots and then the entries of some keys into the processor's cache; see {@link BufferedRows#prefetchRows}. */
+    int prefetchEntries(int[] hashes, int count) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += (int) getSlot(getHomeIndex(hashes[i]));
+        }
+        for (int i = 0; i < count; i++) {
+            long index = getHomeIndex(hashes[i]);
+            long slot = getSlot(index);
+            while (slot != 0 && (int) (slot >>> Integer.SIZE) != hashes[i]) {
+                index = getNextIndex(index);
+                slot = getSlot(index);
+            }
+            if (slot != 0) {
+                long entry = getEntry(slot);
+                sum += ring.get(JAVA_BYTE, entry) + ring.get(JAVA_BYTE, Math.min(entry + BufferedRows.CACHE_LINE_BYTES, ring.byteSize() - 1));
+            }
+        }
+        return sum;
+    }
+
+    private static long getEntry(long slot) {
+        return ((int) slot - 1L) * ALIGNMENT_BYTES;
     }
 
     private static int getEntryBytes(LookupKey key, int valueLength) {
@@ -107,7 +132,7 @@ final class RowCache {
                 return -1;
             }
             if ((int) (slot >>> Integer.SIZE) == hash) {
-                long entry = ((int) slot - 1L) * ALIGNMENT_BYTES;
+                long entry = getEntry(slot);
                 int keyLength = ring.get(JAVA_INT_UNALIGNED, entry + STATE_OFFSET) & ~USED_FLAG;
                 if (key.matches(ring, entry + HEADER_BYTES, keyLength)) {
                     return entry;
@@ -116,7 +141,7 @@ final class RowCache {
         }
     }
 
-    private void insertEntry(LookupKey key, byte[] source, int valueOffset, int valueLength) {
+    private void insertEntry(LookupKey key, MemorySegment source, long valueOffset, int valueLength) {
         int entryBytes = getEntryBytes(key, valueLength);
         if (entryBytes > ring.byteSize() / 4) {
             return;
@@ -135,11 +160,10 @@ final class RowCache {
         entryCount++;
     }
 
-    private void copyValue(long entry, LookupKey key, byte[] source, int valueOffset, int valueLength) {
+    private void copyValue(long entry, LookupKey key, MemorySegment source, long valueOffset, int valueLength) {
         ring.set(JAVA_INT_UNALIGNED, entry + VALUE_LENGTH_OFFSET, valueLength);
         if (valueLength > 0) {
-            MemorySegment.copy(
-                    source, valueOffset, ring, JAVA_BYTE, entry + HEADER_BYTES + key.getLength(), valueLength);
+            MemorySegment.copy(source, valueOffset, ring, entry + HEADER_BYTES + key.getLength(), valueLength);
         }
     }
 

@@ -14,6 +14,9 @@ final class RowSorter {
     private long[] result = new long[0];
     private int resultCount;
 
+/** Never read; see {@link BufferedRows#prefetchRows}. */
+int prefetchSum;
+
     RowSorter(BufferedRows rows, long[] writes) {
         this.rows = rows;
         this.writes = writes;
@@ -24,6 +27,7 @@ final class RowSorter {
         long[] items = new long[toIndex - fromIndex];
         Arrays.setAll(items, i -> (long) fromIndex + i);
         result = new long[items.length];
+prefetchSum = rows.prefetchRows(writes, fromIndex, toIndex);
         sortGroup(items, 0, items.length, EngineLayout.PREFIX_BYTES);
         return Arrays.copyOf(result, resultCount);
     }

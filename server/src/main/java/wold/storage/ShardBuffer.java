@@ -35,14 +35,13 @@ final class ShardBuffer {
         return prefix;
     }
 
-    void appendRow(LookupKey key, byte[] valueSource, int valueOffset, int valueLength) {
+    long appendRow(LookupKey key, byte[] valueSource, int valueOffset, int valueLength) {
         if (rowCount == references.length) {
             references = Arrays.copyOf(references, rowCount * 2);
         }
-        references[rowCount++] = writeBuffer.appendRow(key, valueSource, valueOffset, valueLength);
-        if (rowCount - indexedRowCount > MAX_UNINDEXED_ROW_COUNT) {
-            updateIndex();
-        }
+        long reference = writeBuffer.appendRow(key, valueSource, valueOffset, valueLength);
+references[rowCount++] = reference; if (rowCount - indexedRowCount > MAX_UNINDEXED_ROW_COUNT) { updateIndex(); }
+return reference;
     }
 
     /** Returns the newest value, null for a deletion, or {@link ShardStore#NOT_CACHED} if the key was not written. */
@@ -54,7 +53,7 @@ final class ShardBuffer {
             long reference = references[link - 1];
             if ((reference ^ hashBits) >>> BufferedRows.HASH_SHIFT == 0
                     && key.matches(
-                            rows.pages()[BufferedRows.getPageIndex(reference)],
+                            rows.getPage(reference),
                             BufferedRows.getKeyOffset(reference),
                             rows.getKeyLength(reference))) {
                 return rows.copyValue(reference);

@@ -1,5 +1,6 @@
 package wold.storage;
 
+import java.util.stream.LongStream;
 import wold.runtime.ByteReader;
 import wold.runtime.DecodingException;
 import wold.runtime.ShardStore;
@@ -44,12 +45,16 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
         // A retry after a full disk starts over, so the shared reader must not advance.
         ByteReader reader =
                 new ByteReader(body.getArray()).wrap(body.getArray(), body.getPosition(), body.getRemaining());
-        int rowCount = 0;
-        for (; reader.hasRemaining(); rowCount++) {
-            rows.engine.put(EngineLayout.prependPrefix(prefix, reader.readBytes()), reader.readBytes());
-        }
+        LongStream.Builder hashBuilder = LongStream.builder();
+while (reader.hasRemaining()) {
+byte[] key = EngineLayout.prependPrefix(prefix, reader.readBytes());
+rows.engine.put(key, reader.readBytes());
+hashBuilder.add(rows.filter.hashKey(key, key.length));
+}
+long[] hashes = hashBuilder.build().toArray();
+rows.filter.addKeys(hashes, hashes.length);
         rows.context.faults().reach("storage.chunkWritten");
-        return rowCount;
+        return hashes.length;
     }
 
     @Override

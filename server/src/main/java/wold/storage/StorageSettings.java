@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Limits of one node's storage.
  *
- * @param memoryBytes the total for the row cache, the write buffers and the engine's cache; at least 4,096
+ * @param memoryBytes the total for the row cache, the write buffers, the key filter and the engine's cache; at least 4,096
  * @param checkpointLogBytes a checkpoint starts once this much log was written since the last one started
  * @param checkpointIntervalNanos a checkpoint starts this long after the last one if anything was written
  * @param maxSegmentBytes log segments start at 1/64 of this size and double up to it
@@ -68,6 +68,10 @@ public record StorageSettings(
     }
 
     long getEngineBytes() {
-        return memoryBytes / 100 * 15;
-    }
+        return memoryBytes / 100 * 10;
+}
+
+long getKeyFilterBytes() {
+return memoryBytes / 100 * 5;
+}
 }

@@ -4,9 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.io.EOFException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -30,7 +28,7 @@ public final class FileDisk implements Disk {
     private final long engineMemoryBytes;
     private final FileChannel lockChannel;
 
-    private interface FileOperation<T> {
+    interface FileOperation<T> {
         T run() throws IOException;
     }
 
@@ -77,9 +75,7 @@ public final class FileDisk implements Disk {
     public File openFile(String name) {
         Path path = stateDirectory.resolve(name);
         return perform("open", path, () -> {
-            FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE);
-            syncDirectory(stateDirectory);
-            return new ChannelFile(path, channel);
+            File file = new ChannelFile(path); syncDirectory(stateDirectory); return file;
         });
     }
 
@@ -157,56 +153,11 @@ public final class FileDisk implements Disk {
         return directory;
     }
 
-    private static <T> T perform(String verb, Path path, FileOperation<T> operation) {
+    static <T> T perform(String verb, Path path, FileOperation<T> operation) {
         try {
             return operation.run();
         } catch (IOException e) {
             throw translateFailure("cannot " + verb + " path=" + path, e);
-        }
-    }
-
-    private record ChannelFile(Path path, FileChannel channel) implements File {
-        @Override
-        public long getSize() {
-            return perform("measure", path, channel::size);
-        }
-
-        @Override
-        public void read(ByteBuffer target, long offset) {
-            perform("read", path, () -> {
-                for (long origin = offset - target.position(); target.hasRemaining(); ) {
-                    if (channel.read(target, origin + target.position()) < 0) {
-                        throw new EOFException("offset=" + (origin + target.position()) + " is past the end");
-                    }
-                }
-                return target;
-            });
-        }
-
-        @Override
-        public void write(ByteBuffer source, long offset) {
-            perform("write", path, () -> {
-                for (long origin = offset - source.position(); source.hasRemaining(); ) {
-                    channel.write(source, origin + source.position());
-                }
-                return source;
-            });
-        }
-
-        @Override
-        public void sync() {
-            perform("sync", path, () -> {
-                channel.force(false);
-                return path;
-            });
-        }
-
-        @Override
-        public void close() {
-            perform("close", path, () -> {
-                channel.close();
-                return path;
-            });
         }
     }
 }

@@ -1,0 +1,110 @@
+package wold.storage;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.lang.foreign.MemorySegment;
+import wold.runtime.KeyRange;
+import wold.runtime.KeyValueEngine;
+import wold.runtime.Row;
+
+/**
+ * One Bloom filter over all keys of the engine, which proves a key absent with one memory access where the engine needs
+ * several per sorted run. It is not stored: a background scan fills it after a start. Until then, and once it is
+ * saturated, the engine's own filters decide. Any thread may call it.
+ */
+final class KeyFilter {
+    private static final int BITS_PER_KEY = 5;
+    private static final int BIT_INDEX_BITS = 6;
+    private static final int SCAN_STEP_ROW_COUNT = 4096;
+    private static final long SCAN_STEP_BYTES = 4 << 20;
+    private static final byte[] END_KEY = {-1, -1, -1, -1, -1, -1};
+
+    private final StorageContext context;
+    private final KeyValueEngine engine;
+    private final Hasher64 hasher;
+    private final MemorySegment words;
+    private final long wordCount;
+    private long setBitCount;
+    private volatile boolean isComplete;
+    private volatile boolean isSaturated;
+
+    /** {@code hashSeed} is random, so that clients cannot choose keys that collide. */
+    KeyFilter(StorageContext context, KeyValueEngine engine, long hashSeed) {
+        this.context = context;
+        this.engine = engine;
+        this.hasher = Hashing.komihash5_0(hashSeed);
+        this.wordCount = context.settings().getKeyFilterBytes() / Long.BYTES;
+        this.words = context.environment().allocator().apply(wordCount * Long.BYTES);
+    }
+
+    long hashKey(byte[] engineKey, int length) {
+        return hasher.hashBytesToLong(engineKey, 0, length);
+    }
+
+    /** Returns false only if the engine lacks the key. */
+    boolean mayContain(LookupKey key) {
+        if (isComplete) {
+            long mask = createMask(key.getLongHash());
+            if ((words.getAtIndex(JAVA_LONG_UNALIGNED, getWordIndex(key.getLongHash())) & mask) != mask) {
+                return false;
+            }
+            if (!isSaturated) {
+                return true;
+            }
+        }
+        return engine.mayContain(key.getArray(), key.getLength());
+    }
+
+    /** Called before a loop can look for the keys in the engine. Adding many at once overlaps their cache misses. */
+    synchronized void addKeys(long[] hashes, int count) {
+        long newBitCount = 0;
+        for (int i = 0; i < count; i++) {
+            long index = getWordIndex(hashes[i]);
+            long word = words.getAtIndex(JAVA_LONG_UNALIGNED, index);
+            long mask = createMask(hashes[i]);
+            words.setAtIndex(JAVA_LONG_UNALIGNED, index, word | mask);
+            newBitCount += Long.bitCount(mask & ~word);
+        }
+        setBitCount += newBitCount;
+        // With 5/8 of the bits set, about one absent key in nine would cost a disk read.
+        isSaturated = setBitCount > wordCount * Long.SIZE * 5 / 8;
+    }
+
+    /** Adds the engine's keys from {@code startKey} on, in steps between which other maintenance runs. */
+    void scheduleScan(byte[] startKey) {
+        context.monitor().submitTask(context.environment().maintenanceExecutor(), () -> scanKeys(startKey));
+    }
+
+    private void scanKeys(byte[] startKey) {
+        long[] hashes = new long[(int) Math.min(SCAN_STEP_ROW_COUNT, wordCount)];
+        int count = 0;
+        Row row;
+        try (KeyValueEngine.Cursor cursor = engine.openCursor(new KeyRange(startKey, END_KEY), false)) {
+            long byteCount = 0;
+            for (row = cursor.readRow(); row != null && count < hashes.length && byteCount < SCAN_STEP_BYTES; row = cursor.readRow()) {
+                hashes[count++] = hashKey(row.key(), row.key().length);
+                byteCount += row.value().length;
+            }
+        }
+        addKeys(hashes, count);
+        if (row == null) {
+            isComplete = true;
+        } else if (!isSaturated) {
+            scheduleScan(row.key());
+        }
+    }
+
+    private long getWordIndex(long hash) {
+        return Math.unsignedMultiplyHigh(hash, wordCount);
+    }
+
+    private static long createMask(long hash) {
+        long mask = 0;
+        for (int i = 0; i < BITS_PER_KEY; i++) {
+            mask |= 1L << (hash >>> (i * BIT_INDEX_BITS));
+        }
+        return mask;
+    }
+}
