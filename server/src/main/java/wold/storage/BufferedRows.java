@@ -21,8 +21,7 @@ static final long CACHE_LINE_BYTES = 64;
     static final int MAX_PAGE_COUNT = 1 << (HASH_SHIFT - OFFSET_BITS);
     private static final ValueLayout.OfInt BIG_ENDIAN_INT = JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
-    static long createReference(int hash, int pageIndex, int offset) {
-        return (long) hash << HASH_SHIFT | (long) pageIndex << OFFSET_BITS | offset;
+    static long createAddress(int pageIndex, int offset) { return  (long) pageIndex << OFFSET_BITS | offset;
     }
 
     static int getPageIndex(long reference) {

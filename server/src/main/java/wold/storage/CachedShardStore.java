@@ -48,7 +48,7 @@ final class CachedShardStore implements ShardStore {
                     return row.value;
                 }
             }
-            if (rows.filter.mayContain(rows.lookupKey)) {
+            if (rows.filter.isSelective() || rows.engine.mayContain(rows.lookupKey.getArray(), rows.lookupKey.getLength())) {
                 return NOT_CACHED;
             }
             value = null;
@@ -57,11 +57,14 @@ final class CachedShardStore implements ShardStore {
         return value;
     }
 
-    /** Like {@link #get} without the key filter. Leaves {@code key} in the loop's lookup key. */
+    /** Like {@link #get} without the engine. Leaves {@code key} in the loop's lookup key. */
     byte @Nullable [] findInMemory(byte[] key) {
 rows.updateCache();
         LookupKey lookupKey = rows.lookupKey.assign(prefix, key, 0, key.length);
-        byte[] value = rows.cache.findValue(lookupKey);
+        if (rows.filter.excludesKey(lookupKey.getLongHash())) {
+return null;
+}
+byte[] value = rows.cache.findValue(lookupKey);
         if (value != NOT_CACHED) {
             return value;
         }
@@ -117,9 +120,7 @@ rows.updateCache();
             activeBuffer = rows.getActiveBuffer().addShardBuffer(prefix);
         }
         long reference = activeBuffer.appendRow(key, valueSource, valueOffset, valueLength);
-        if (!key.isInternal()) {
-            rows.deferCacheWrite(reference, key.getHash());
-        }
+        rows.deferCacheWrite(reference, key.getLongHash());
     }
 
     @Override

@@ -12,7 +12,7 @@ final class CheckpointWriter {
     private CheckpointWriter() {}
 
     /** Returns the number of rows written. Blocks. */
-    static long writeCheckpoint(KeyValueEngine engine, KeyFilter filter, List<WriteBuffer> buffers, EngineLayout.Checkpoint checkpoint) {
+    static long writeCheckpoint(KeyValueEngine engine,  List<WriteBuffer> buffers, EngineLayout.Checkpoint checkpoint) {
         List<ShardBuffer> shardBuffers = buffers.stream()
                 .flatMap(buffer -> buffer.getShardBuffers().stream())
                 .sorted(Comparator.comparing(ShardBuffer::getPrefix, Arrays::compareUnsigned))
@@ -23,8 +23,7 @@ final class CheckpointWriter {
             writer.put(ByteBuffer.wrap(checkpointRow.key()), ByteBuffer.wrap(checkpointRow.value()));
             for (ShardBuffer shardBuffer : shardBuffers) {
                 SortedRun run = shardBuffer.captureRows().get();
-                addKeys(filter, run);
-writeRun(writer, run);
+                writeRun(writer, shardBuffer.getWriteBuffer(), run);
                 rowCount += run.references().length;
             }
             writer.commit();
@@ -32,33 +31,19 @@ writeRun(writer, run);
         return rowCount;
     }
 
-    private static void addKeys(KeyFilter filter, SortedRun run) {
-LookupKey key = new LookupKey(filter);
-long[] hashes = new long[run.references().length];
-for (int i = 0; i < hashes.length; i++) {
-hashes[i] = key.assign(run.rows(), run.references()[i]).getLongHash();
-}
-filter.addKeys(hashes, hashes.length);
-}
-
-private static void writeRun(KeyValueEngine.BulkWriter writer, SortedRun run) {
+    private static void writeRun(KeyValueEngine.BulkWriter writer, WriteBuffer buffer, SortedRun run) {
         BufferedRows rows = run.rows();
-        ByteBuffer[] keyViews = new ByteBuffer[rows.pages().length];
-        ByteBuffer[] valueViews = new ByteBuffer[rows.pages().length];
+        
         for (long reference : run.references()) {
-            int pageIndex = BufferedRows.getPageIndex(reference);
-            if (keyViews[pageIndex] == null) {
-                keyViews[pageIndex] = rows.pages()[pageIndex].asByteBuffer();
-                valueViews[pageIndex] = keyViews[pageIndex].duplicate();
-            }
+            WriteBuffer.PageViews views = buffer.getPageViews(reference);
             int keyOffset = BufferedRows.getKeyOffset(reference);
             int valueOffset = keyOffset + rows.getKeyLength(reference);
             int valueLength = rows.getValueLength(reference);
             writer.put(
-                    keyViews[pageIndex].limit(valueOffset).position(keyOffset),
+                    views.key().limit(valueOffset).position(keyOffset),
                     valueLength < 0
                             ? null
-                            : valueViews[pageIndex]
+                            : views.value()
                                     .limit(valueOffset + valueLength)
                                     .position(valueOffset));
         }

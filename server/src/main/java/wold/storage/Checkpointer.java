@@ -26,7 +26,7 @@ final class Checkpointer {
 
     private final StorageContext context;
     private final RecoveredDisk disk;
-    private final KeyFilter filter;
+    
 private final PagePool pool;
     private final List<StorageLoop> loops = new ArrayList<>();
     private final List<WriteBuffer> frozenBuffers = new ArrayList<>();
@@ -42,8 +42,8 @@ private final PagePool pool;
     private long checkpointRowCount;
     private volatile Pressure pressure = Pressure.NONE;
 
-    Checkpointer(StorageContext context, RecoveredDisk disk, KeyFilter filter, PagePool pool) {
-this.filter = filter;
+    Checkpointer(StorageContext context, RecoveredDisk disk,  PagePool pool) {
+
         this.context = context;
         this.disk = disk;
         this.pool = pool;
@@ -121,7 +121,7 @@ this.filter = filter;
 
     private void writeCheckpoint(List<WriteBuffer> buffers, Checkpoint checkpoint) {
         context.faults().reach("storage.checkpointFrozen");
-        long rowCount = CheckpointWriter.writeCheckpoint(disk.engine(), filter, buffers, checkpoint);
+        long rowCount = CheckpointWriter.writeCheckpoint(disk.engine(), buffers, checkpoint);
         context.faults().reach("storage.checkpointCommitted");
         disk.segments().recycleBefore(checkpoint.replaySequence());
         if (buffers.stream().anyMatch(buffer -> !buffer.getDeletions().isEmpty())) {

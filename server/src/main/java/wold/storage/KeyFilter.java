@@ -10,13 +10,14 @@ import wold.runtime.KeyValueEngine;
 import wold.runtime.Row;
 
 /**
- * One Bloom filter over all keys of the engine, which proves a key absent with one memory access where the engine needs
+ * One Bloom filter over all keys that were written, which proves a key absent with one memory access where the engine needs
  * several per sorted run. It is not stored: a background scan fills it after a start. Until then, and once it is
  * saturated, the engine's own filters decide. Any thread may call it.
  */
 final class KeyFilter {
     private static final int BITS_PER_KEY = 5;
     private static final int BIT_INDEX_BITS = 6;
+private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
     private static final int SCAN_STEP_ROW_COUNT = 4096;
     private static final long SCAN_STEP_BYTES = 4 << 20;
     private static final byte[] END_KEY = {-1, -1, -1, -1, -1, -1};
@@ -39,25 +40,31 @@ final class KeyFilter {
         this.words = context.environment().allocator().apply(wordCount * Long.BYTES);
     }
 
-    long hashKey(byte[] engineKey, int length) {
-        return hasher.hashBytesToLong(engineKey, 0, length);
-    }
+    long hashKey(byte[] engineKey) {
+return hashKey(engineKey, engineKey, EngineLayout.PREFIX_BYTES, engineKey.length - EngineLayout.PREFIX_BYTES);
+}
 
-    /** Returns false only if the engine lacks the key. */
-    boolean mayContain(LookupKey key) {
-        if (isComplete) {
-            long mask = createMask(key.getLongHash());
-            if ((words.getAtIndex(JAVA_LONG_UNALIGNED, getWordIndex(key.getLongHash())) & mask) != mask) {
-                return false;
-            }
-            if (!isSaturated) {
-                return true;
-            }
-        }
-        return engine.mayContain(key.getArray(), key.getLength());
-    }
+/** Reads the key where it is, since loading bytes that were just copied stalls the processor. */
+long hashKey(byte[] prefix, byte[] source, int offset, int length) {
+long prefixValue = 0;
+for (int i = 0; i < EngineLayout.PREFIX_BYTES; i++) {
+prefixValue = prefixValue << Byte.SIZE | (prefix[i] & 0xFF);
+}
+return hasher.hashBytesToLong(source, offset, length) + prefixValue * GOLDEN_RATIO;
+}
 
-    /** Called before a loop can look for the keys in the engine. Adding many at once overlaps their cache misses. */
+    /** Returns true only if no layer holds the key. */
+boolean excludesKey(long hash) {
+long mask = createMask(hash);
+return isComplete && (words.getAtIndex(JAVA_LONG_UNALIGNED, getWordIndex(hash)) & mask) != mask;
+}
+
+/** Returns whether a key that is not excluded almost always exists, so that asking the engine's filters is wasted. */
+boolean isSelective() {
+return isComplete && !isSaturated;
+}
+
+    /** Called before a loop can look for the keys. Adding many at once overlaps their cache misses. */
     synchronized void addKeys(long[] hashes, int count) {
         long newBitCount = 0;
         for (int i = 0; i < count; i++) {
@@ -84,7 +91,7 @@ final class KeyFilter {
         try (KeyValueEngine.Cursor cursor = engine.openCursor(new KeyRange(startKey, END_KEY), false)) {
             long byteCount = 0;
             for (row = cursor.readRow(); row != null && count < hashes.length && byteCount < SCAN_STEP_BYTES; row = cursor.readRow()) {
-                hashes[count++] = hashKey(row.key(), row.key().length);
+                hashes[count++] = hashKey(row.key());
                 byteCount += row.value().length;
             }
         }

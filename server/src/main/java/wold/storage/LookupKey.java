@@ -24,14 +24,14 @@ this.filter = filter;
         setLength(EngineLayout.PREFIX_BYTES + keyLength);
         System.arraycopy(prefix, 0, array, 0, EngineLayout.PREFIX_BYTES);
         System.arraycopy(source, offset, array, EngineLayout.PREFIX_BYTES, keyLength);
-        hash = filter.hashKey(array, length);
+        hash = filter.hashKey(prefix, source, offset, keyLength);
 return this;
 }
 
-LookupKey assign(BufferedRows rows, long reference) {
+LookupKey assign(BufferedRows rows, long reference, long rowHash) {
 setLength(rows.getKeyLength(reference));
 MemorySegment.copy(rows.getPage(reference), JAVA_BYTE, BufferedRows.getKeyOffset(reference), array, 0, length);
-hash = filter.hashKey(array, length);
+hash = rowHash;
 return this;
 }
 

@@ -29,7 +29,7 @@ final RowCache cache;
 
 private final LookupKey deferredKey;
 private final long[] deferredReferences = new long[MAX_DEFERRED_WRITE_COUNT];
-private final int[] deferredHashes = new int[MAX_DEFERRED_WRITE_COUNT];
+private final long[] deferredHashes = new long[MAX_DEFERRED_WRITE_COUNT];
 private int deferredWriteCount;
 
 /** Never read; see {@link BufferedRows#prefetchRows}. */
@@ -58,7 +58,7 @@ this.filter = filter;
     }
 
     /** Notes a row of the active buffer for {@link #updateCache}, which overlaps the cache misses of several. */
-void deferCacheWrite(long reference, int hash) {
+void deferCacheWrite(long reference, long hash) {
 deferredReferences[deferredWriteCount] = reference;
 deferredHashes[deferredWriteCount++] = hash;
 if (deferredWriteCount == MAX_DEFERRED_WRITE_COUNT) {
@@ -66,18 +66,22 @@ updateCache();
 }
 }
 
-/** Applies the deferred writes. Called before the cache is read. */
+/** Applies the deferred writes. Called before the cache or the key filter is read. */
 void updateCache() {
 if (deferredWriteCount == 0) {
 return;
 }
 prefetchSum = cache.prefetchEntries(deferredHashes, deferredWriteCount);
 BufferedRows rows = activeBuffer.getRows();
+int newKeyCount = 0;
 for (int i = 0; i < deferredWriteCount; i++) {
 long reference = deferredReferences[i];
-long valueOffset = (long) BufferedRows.getKeyOffset(reference) + deferredKey.assign(rows, reference).getLength();
-cache.writeValue(deferredKey, rows.getPage(reference), valueOffset, rows.getValueLength(reference));
+long valueOffset = (long) BufferedRows.getKeyOffset(reference) + deferredKey.assign(rows, reference, deferredHashes[i]).getLength();
+if (deferredKey.isInternal() || !cache.writeValue(deferredKey, rows.getPage(reference), valueOffset, rows.getValueLength(reference))) {
+deferredHashes[newKeyCount++] = deferredHashes[i];
 }
+}
+filter.addKeys(deferredHashes, newKeyCount);
 deferredWriteCount = 0;
 }
 

@@ -27,7 +27,7 @@ private final PagePool pool;
         this.pool = new PagePool(
                 context.environment().allocator(), context.settings().getWriteBufferBytes());
         KeyFilter filter = new KeyFilter(context, disk.engine(), loopContexts.getFirst().random().nextLong());
-this.checkpointer = new Checkpointer(context, disk, filter, pool);
+this.checkpointer = new Checkpointer(context, disk, pool);
         this.committer = new InstallCommitter(context, disk);
         this.loops = loopContexts.stream()
                 .map(loop -> new StorageLoop(

@@ -73,10 +73,10 @@ final class RowCache {
 
     /**
      * Applies a write. An uncached row is admitted only while that evicts nothing, so that a stream of inserts that
-     * nobody reads cannot displace the rows in use.
+     * nobody reads cannot displace the rows in use. Returns whether the row was known to exist.
      */
-    void writeValue(LookupKey key, MemorySegment source, long valueOffset, int valueLength) {
-        long entry = findEntry(key);
+    boolean writeValue(LookupKey key, MemorySegment source, long valueOffset, int valueLength) { long entry = findEntry(key);
+boolean existed = entry >= 0 && ring.get(JAVA_INT_UNALIGNED, entry + VALUE_LENGTH_OFFSET) >= 0;
         if (entry < 0) {
             if (!hasWrapped && valueLength >= 0) {
                 insertEntry(key, source, valueOffset, valueLength);
@@ -85,9 +85,8 @@ final class RowCache {
             ring.set(JAVA_INT_UNALIGNED, entry + STATE_OFFSET, key.getLength() | USED_FLAG);
             copyValue(entry, key, source, valueOffset, valueLength);
         } else {
-            removeEntry(entry);
-            insertEntry(key, source, valueOffset, valueLength);
-        }
+            removeEntry(entry); insertEntry(key, source, valueOffset, valueLength); }
+return existed;
     }
 
     /** Admits the current value of a row that is not cached. */
@@ -96,15 +95,15 @@ final class RowCache {
     }
 
     /** Pulls the slots and then the entries of some keys into the processor's cache; see {@link BufferedRows#prefetchRows}. */
-    int prefetchEntries(int[] hashes, int count) {
+    int prefetchEntries(long[] hashes, int count) {
         int sum = 0;
         for (int i = 0; i < count; i++) {
-            sum += (int) getSlot(getHomeIndex(hashes[i]));
+            sum += (int) getSlot(getHomeIndex((int) hashes[i]));
         }
         for (int i = 0; i < count; i++) {
-            long index = getHomeIndex(hashes[i]);
+            long index = getHomeIndex((int) hashes[i]);
             long slot = getSlot(index);
-            while (slot != 0 && (int) (slot >>> Integer.SIZE) != hashes[i]) {
+            while (slot != 0 && (int) (slot >>> Integer.SIZE) != (int) hashes[i]) {
                 index = getNextIndex(index);
                 slot = getSlot(index);
             }

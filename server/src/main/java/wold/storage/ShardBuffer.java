@@ -9,13 +9,18 @@ import wold.runtime.ShardStore;
 final class ShardBuffer {
     private static final int INITIAL_CAPACITY = 8;
 
-    /** A follower rarely reads, so rows are indexed on demand; this bounds the work that one read can inherit. */
+    /** Few reads get past the cache and the key filter, so rows are indexed on demand; this bounds the work that one read can inherit. */
     private static final int MAX_UNINDEXED_ROW_COUNT = 1 << 14;
 
     private final WriteBuffer writeBuffer;
     private final byte[] prefix;
     private long[] references = new long[INITIAL_CAPACITY];
     private int rowCount;
+
+/** Rows lie in extents of this shard alone, so that a checkpoint reads memory in runs instead of row by row. */
+private long extentAddress;
+
+private int extentBytesLeft;
 
     /** Hash chains from the newest row to the oldest. Both arrays hold a row's index plus one, or 0 at the end. */
     private int[] chainHeads = new int[0];
@@ -31,15 +36,23 @@ final class ShardBuffer {
         this.prefix = prefix;
     }
 
-    byte[] getPrefix() {
-        return prefix;
-    }
+    byte[] getPrefix() { return prefix; }
+
+WriteBuffer getWriteBuffer() { return writeBuffer; }
 
     long appendRow(LookupKey key, byte[] valueSource, int valueOffset, int valueLength) {
         if (rowCount == references.length) {
             references = Arrays.copyOf(references, rowCount * 2);
         }
-        long reference = writeBuffer.appendRow(key, valueSource, valueOffset, valueLength);
+        int rowBytes = BufferedRows.HEADER_BYTES + key.getLength() + Math.max(valueLength, 0);
+if (rowBytes > extentBytesLeft) {
+extentBytesLeft = Math.max(rowBytes, writeBuffer.limitExtent(rowCount));
+extentAddress = writeBuffer.allocateExtent(extentBytesLeft);
+}
+long reference = (long) key.getHash() << BufferedRows.HASH_SHIFT | extentAddress;
+writeBuffer.writeRow(reference, key, valueSource, valueOffset, valueLength);
+extentAddress += rowBytes;
+extentBytesLeft -= rowBytes;
 references[rowCount++] = reference; if (rowCount - indexedRowCount > MAX_UNINDEXED_ROW_COUNT) { updateIndex(); }
 return reference;
     }

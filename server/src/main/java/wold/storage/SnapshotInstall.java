@@ -49,7 +49,7 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
 while (reader.hasRemaining()) {
 byte[] key = EngineLayout.prependPrefix(prefix, reader.readBytes());
 rows.engine.put(key, reader.readBytes());
-hashBuilder.add(rows.filter.hashKey(key, key.length));
+hashBuilder.add(rows.filter.hashKey(key));
 }
 long[] hashes = hashBuilder.build().toArray();
 rows.filter.addKeys(hashes, hashes.length);

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,17 +17,24 @@ final class WriteBuffer {
     /** The heap that a row takes in its {@link ShardBuffer}, with room for growth. */
     private static final int INDEX_BYTES_PER_ROW = 24;
 
-    private final PagePool pool;
+    private static final int EXTENT_BYTES_PER_ROW = 32;
+private static final int MAX_EXTENT_BYTES = 16384;
+
+private final PagePool pool;
+private final List<PageViews> pageViews = new ArrayList<>();
     private final List<ShardBuffer> shardBuffers = new ArrayList<>();
     private final List<Consumer<KeyValueEngine>> deletions = new ArrayList<>();
     private BufferedRows rows = new BufferedRows(new MemorySegment[8]);
     private MemorySegment page = MemorySegment.NULL;
-    private int pageCount;
+    
     private int offset;
     private int unchargedRowCount;
     private long chargedBytes;
 
-    WriteBuffer(PagePool pool) {
+    /** Two buffers over one page, with which the checkpoint passes a row to the engine without a copy. */
+record PageViews(ByteBuffer key, ByteBuffer value) {}
+
+WriteBuffer(PagePool pool) {
         this.pool = pool;
     }
 
@@ -44,7 +52,7 @@ final class WriteBuffer {
     }
 
     boolean isEmpty() {
-        return pageCount == 0 && deletions.isEmpty();
+        return pageViews.isEmpty() && deletions.isEmpty();
     }
 
     ShardBuffer addShardBuffer(byte[] prefix) {
@@ -53,35 +61,46 @@ final class WriteBuffer {
         return shardBuffer;
     }
 
-    /** Copies a row in and returns its reference. */
-    long appendRow(LookupKey key, byte[] valueSource, int valueOffset, int valueLength) {
-        int keyLength = key.getLength();
-        int rowBytes = BufferedRows.HEADER_BYTES + keyLength + Math.max(valueLength, 0);
-        if (rowBytes > page.byteSize() - offset) {
-            addPage(rowBytes);
-        }
-        long rowOffset = offset;
-        long keyOffset = rowOffset + BufferedRows.HEADER_BYTES;
-        page.set(JAVA_INT_UNALIGNED, rowOffset, keyLength);
-        page.set(JAVA_INT_UNALIGNED, rowOffset + Integer.BYTES, valueLength);
-        MemorySegment.copy(key.getArray(), 0, page, JAVA_BYTE, keyOffset, keyLength);
-        if (valueLength > 0) {
-            MemorySegment.copy(valueSource, valueOffset, page, JAVA_BYTE, keyOffset + keyLength, valueLength);
-        }
-        offset += rowBytes;
-        unchargedRowCount++;
-        return BufferedRows.createReference(key.getHash(), pageCount - 1, (int) rowOffset);
-    }
+/** Returns the extent size for a shard with {@code rowCount} rows, so that the unused part stays a small share. */
+int limitExtent(int rowCount) {
+return (int) Math.min(Math.min((long) rowCount * EXTENT_BYTES_PER_ROW, MAX_EXTENT_BYTES), page.byteSize() - offset);
+}
+
+/** Returns the address of {@code byteCount} bytes in one page: a reference without hash bits. */
+long allocateExtent(int byteCount) {
+if (byteCount > page.byteSize() - offset) {
+addPage(byteCount);
+}
+offset += byteCount;
+return BufferedRows.createAddress(pageViews.size() - 1, offset - byteCount);
+}
+
+void writeRow(long reference, LookupKey key, byte[] valueSource, int valueOffset, int valueLength) {
+MemorySegment target = rows.getPage(reference);
+long keyOffset = BufferedRows.getKeyOffset(reference);
+target.set(JAVA_INT_UNALIGNED, keyOffset - BufferedRows.HEADER_BYTES, key.getLength());
+target.set(JAVA_INT_UNALIGNED, keyOffset - Integer.BYTES, valueLength);
+MemorySegment.copy(key.getArray(), 0, target, JAVA_BYTE, keyOffset, key.getLength());
+if (valueLength > 0) {
+MemorySegment.copy(valueSource, valueOffset, target, JAVA_BYTE, keyOffset + key.getLength(), valueLength);
+}
+unchargedRowCount++;
+}
+
+PageViews getPageViews(long reference) {
+return pageViews.get(BufferedRows.getPageIndex(reference));
+}
 
     /** Returns the pages to the pool. No thread reads them any more. */
     void releasePages() {
-        for (int i = 0; i < pageCount; i++) {
+        for (int i = 0; i < pageViews.size(); i++) {
             pool.releasePage(rows.pages()[i]);
         }
         pool.addUsedBytes(-chargedBytes);
     }
 
     private void addPage(int minBytes) {
+int pageCount = pageViews.size();
         if (pageCount == BufferedRows.MAX_PAGE_COUNT) {
             throw Invariants.createViolation("a write buffer exceeds pageCount=%d", pageCount);
         }
@@ -89,7 +108,8 @@ final class WriteBuffer {
             rows = new BufferedRows(Arrays.copyOf(rows.pages(), pageCount * 2));
         }
         page = pool.acquirePage(minBytes);
-        rows.pages()[pageCount++] = page;
+        rows.pages()[pageCount] = page;
+pageViews.add(new PageViews(page.asByteBuffer(), page.asByteBuffer()));
         offset = 0;
         long byteCount = page.byteSize() + (long) unchargedRowCount * INDEX_BYTES_PER_ROW;
         unchargedRowCount = 0;
