@@ -16,12 +16,13 @@ import org.jspecify.annotations.Nullable;
 record BufferedRows(MemorySegment[] pages) {
     static final int HEADER_BYTES = 8;
     static final int HASH_SHIFT = 40;
-static final long CACHE_LINE_BYTES = 64;
+
     private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(PagePool.MAX_PAGE_BYTES);
     static final int MAX_PAGE_COUNT = 1 << (HASH_SHIFT - OFFSET_BITS);
     private static final ValueLayout.OfInt BIG_ENDIAN_INT = JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
-    static long createAddress(int pageIndex, int offset) { return  (long) pageIndex << OFFSET_BITS | offset;
+    static long createAddress(int pageIndex, int offset) {
+        return (long) pageIndex << OFFSET_BITS | offset;
     }
 
     static int getPageIndex(long reference) {
@@ -53,24 +54,6 @@ static final long CACHE_LINE_BYTES = 64;
             word = word << Byte.SIZE | (i < remaining ? page.get(JAVA_BYTE, offset + i) & 0xFF : 0);
         }
         return word;
-    }
-
-    /**
-     * Pulls the start of some rows into the processor's cache. Java has no prefetch instruction, but the loads of a
-     * short loop overlap. The caller keeps the result, so that the compiler keeps the loads.
-     */
-    int prefetchRows(long[] references, int fromIndex, int toIndex) {
-        int sum = 0;
-        for (int i = fromIndex; i < toIndex; i++) {
-            MemorySegment page = getPage(references[i]);
-            long offset = getKeyOffset(references[i]) - HEADER_BYTES;
-            long lastOffset = page.byteSize() - 1;
-            sum += page.get(JAVA_BYTE, offset)
-                    + page.get(JAVA_BYTE, Math.min(offset + CACHE_LINE_BYTES, lastOffset))
-                    + page.get(JAVA_BYTE, Math.min(offset + 2 * CACHE_LINE_BYTES, lastOffset))
-                    + page.get(JAVA_BYTE, Math.min(offset + 3 * CACHE_LINE_BYTES, lastOffset));
-        }
-        return sum;
     }
 
     byte[] copyKey(long reference) {

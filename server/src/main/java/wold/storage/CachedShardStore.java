@@ -48,7 +48,8 @@ final class CachedShardStore implements ShardStore {
                     return row.value;
                 }
             }
-            if (rows.filter.isSelective() || rows.engine.mayContain(rows.lookupKey.getArray(), rows.lookupKey.getLength())) {
+            if (rows.filter.isSelective()
+                    || rows.engine.mayContain(rows.lookupKey.getArray(), rows.lookupKey.getLength())) {
                 return NOT_CACHED;
             }
             value = null;
@@ -59,12 +60,12 @@ final class CachedShardStore implements ShardStore {
 
     /** Like {@link #get} without the engine. Leaves {@code key} in the loop's lookup key. */
     byte @Nullable [] findInMemory(byte[] key) {
-rows.updateCache();
+        rows.updateCache();
         LookupKey lookupKey = rows.lookupKey.assign(prefix, key, 0, key.length);
         if (rows.filter.excludesKey(lookupKey.getLongHash())) {
-return null;
-}
-byte[] value = rows.cache.findValue(lookupKey);
+            return null;
+        }
+        byte[] value = rows.cache.findValue(lookupKey);
         if (value != NOT_CACHED) {
             return value;
         }

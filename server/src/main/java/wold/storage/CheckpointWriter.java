@@ -12,7 +12,7 @@ final class CheckpointWriter {
     private CheckpointWriter() {}
 
     /** Returns the number of rows written. Blocks. */
-    static long writeCheckpoint(KeyValueEngine engine,  List<WriteBuffer> buffers, EngineLayout.Checkpoint checkpoint) {
+    static long writeCheckpoint(KeyValueEngine engine, List<WriteBuffer> buffers, EngineLayout.Checkpoint checkpoint) {
         List<ShardBuffer> shardBuffers = buffers.stream()
                 .flatMap(buffer -> buffer.getShardBuffers().stream())
                 .sorted(Comparator.comparing(ShardBuffer::getPrefix, Arrays::compareUnsigned))
@@ -33,7 +33,7 @@ final class CheckpointWriter {
 
     private static void writeRun(KeyValueEngine.BulkWriter writer, WriteBuffer buffer, SortedRun run) {
         BufferedRows rows = run.rows();
-        
+
         for (long reference : run.references()) {
             WriteBuffer.PageViews views = buffer.getPageViews(reference);
             int keyOffset = BufferedRows.getKeyOffset(reference);
@@ -43,9 +43,7 @@ final class CheckpointWriter {
                     views.key().limit(valueOffset).position(keyOffset),
                     valueLength < 0
                             ? null
-                            : views.value()
-                                    .limit(valueOffset + valueLength)
-                                    .position(valueOffset));
+                            : views.value().limit(valueOffset + valueLength).position(valueOffset));
         }
     }
 }

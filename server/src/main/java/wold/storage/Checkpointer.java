@@ -26,8 +26,8 @@ final class Checkpointer {
 
     private final StorageContext context;
     private final RecoveredDisk disk;
-    
-private final PagePool pool;
+
+    private final PagePool pool;
     private final List<StorageLoop> loops = new ArrayList<>();
     private final List<WriteBuffer> frozenBuffers = new ArrayList<>();
     private Phase phase = Phase.STARTING;
@@ -42,7 +42,7 @@ private final PagePool pool;
     private long checkpointRowCount;
     private volatile Pressure pressure = Pressure.NONE;
 
-    Checkpointer(StorageContext context, RecoveredDisk disk,  PagePool pool) {
+    Checkpointer(StorageContext context, RecoveredDisk disk, PagePool pool) {
 
         this.context = context;
         this.disk = disk;

@@ -17,7 +17,7 @@ import wold.runtime.Row;
 final class KeyFilter {
     private static final int BITS_PER_KEY = 5;
     private static final int BIT_INDEX_BITS = 6;
-private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+    private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
     private static final int SCAN_STEP_ROW_COUNT = 4096;
     private static final long SCAN_STEP_BYTES = 4 << 20;
     private static final byte[] END_KEY = {-1, -1, -1, -1, -1, -1};
@@ -41,28 +41,28 @@ private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
     }
 
     long hashKey(byte[] engineKey) {
-return hashKey(engineKey, engineKey, EngineLayout.PREFIX_BYTES, engineKey.length - EngineLayout.PREFIX_BYTES);
-}
+        return hashKey(engineKey, engineKey, EngineLayout.PREFIX_BYTES, engineKey.length - EngineLayout.PREFIX_BYTES);
+    }
 
-/** Reads the key where it is, since loading bytes that were just copied stalls the processor. */
-long hashKey(byte[] prefix, byte[] source, int offset, int length) {
-long prefixValue = 0;
-for (int i = 0; i < EngineLayout.PREFIX_BYTES; i++) {
-prefixValue = prefixValue << Byte.SIZE | (prefix[i] & 0xFF);
-}
-return hasher.hashBytesToLong(source, offset, length) + prefixValue * GOLDEN_RATIO;
-}
+    /** Reads the key where it is, since loading bytes that were just copied stalls the processor. */
+    long hashKey(byte[] prefix, byte[] source, int offset, int length) {
+        long prefixValue = 0;
+        for (int i = 0; i < EngineLayout.PREFIX_BYTES; i++) {
+            prefixValue = prefixValue << Byte.SIZE | (prefix[i] & 0xFF);
+        }
+        return hasher.hashBytesToLong(source, offset, length) + prefixValue * GOLDEN_RATIO;
+    }
 
     /** Returns true only if no layer holds the key. */
-boolean excludesKey(long hash) {
-long mask = createMask(hash);
-return isComplete && (words.getAtIndex(JAVA_LONG_UNALIGNED, getWordIndex(hash)) & mask) != mask;
-}
+    boolean excludesKey(long hash) {
+        long mask = createMask(hash);
+        return isComplete && (words.getAtIndex(JAVA_LONG_UNALIGNED, getWordIndex(hash)) & mask) != mask;
+    }
 
-/** Returns whether a key that is not excluded almost always exists, so that asking the engine's filters is wasted. */
-boolean isSelective() {
-return isComplete && !isSaturated;
-}
+    /** Returns whether a key that is not excluded almost always exists, so that asking the engine's filters is wasted. */
+    boolean isSelective() {
+        return isComplete && !isSaturated;
+    }
 
     /** Called before a loop can look for the keys. Adding many at once overlaps their cache misses. */
     synchronized void addKeys(long[] hashes, int count) {
@@ -90,7 +90,9 @@ return isComplete && !isSaturated;
         Row row;
         try (KeyValueEngine.Cursor cursor = engine.openCursor(new KeyRange(startKey, END_KEY), false)) {
             long byteCount = 0;
-            for (row = cursor.readRow(); row != null && count < hashes.length && byteCount < SCAN_STEP_BYTES; row = cursor.readRow()) {
+            for (row = cursor.readRow();
+                    row != null && count < hashes.length && byteCount < SCAN_STEP_BYTES;
+                    row = cursor.readRow()) {
                 hashes[count++] = hashKey(row.key());
                 byteCount += row.value().length;
             }

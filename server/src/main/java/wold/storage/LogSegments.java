@@ -18,7 +18,7 @@ final class LogSegments {
 
     private final Disk disk;
     private final StorageSettings settings;
-private final ByteBuffer zeros;
+    private final ByteBuffer zeros;
     private final List<Link> chain = new ArrayList<>();
     private final List<Disk.File> spares = new ArrayList<>();
     private int nextFileNumber;
@@ -28,8 +28,12 @@ private final ByteBuffer zeros;
 
     /** Opens every segment as a spare. */
     LogSegments(StorageContext context) {
-this.disk = context.environment().disk(); this.settings = context.settings();
-this.zeros = context.environment().allocator().apply(Math.min(settings.maxSegmentBytes(), ZERO_FILL_BYTES)).asByteBuffer();
+        this.disk = context.environment().disk();
+        this.settings = context.settings();
+        this.zeros = context.environment()
+                .allocator()
+                .apply(Math.min(settings.maxSegmentBytes(), ZERO_FILL_BYTES))
+                .asByteBuffer();
         for (String name : disk.listFiles()) {
             if (name.matches(PREFIX + "[0-9]{6}")) {
                 spares.add(disk.openFile(name));
@@ -76,7 +80,7 @@ this.zeros = context.environment().allocator().apply(Math.min(settings.maxSegmen
         Disk.File file = disk.openFile(name);
         boolean isFilled = false;
         try {
-            
+
             for (long offset = 0; offset < size; offset += zeros.capacity()) {
                 file.write(zeros.clear().limit((int) Math.min(zeros.capacity(), size - offset)), offset);
                 // Small steps, so that a log sync never queues behind a whole segment.

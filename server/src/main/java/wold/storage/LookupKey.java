@@ -2,7 +2,6 @@ package wold.storage;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
-
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
@@ -17,7 +16,7 @@ final class LookupKey {
     private long hash;
 
     LookupKey(KeyFilter filter) {
-this.filter = filter;
+        this.filter = filter;
     }
 
     LookupKey assign(byte[] prefix, byte[] source, int offset, int keyLength) {
@@ -25,20 +24,23 @@ this.filter = filter;
         System.arraycopy(prefix, 0, array, 0, EngineLayout.PREFIX_BYTES);
         System.arraycopy(source, offset, array, EngineLayout.PREFIX_BYTES, keyLength);
         hash = filter.hashKey(prefix, source, offset, keyLength);
-return this;
-}
+        return this;
+    }
 
-LookupKey assign(BufferedRows rows, long reference, long rowHash) {
-setLength(rows.getKeyLength(reference));
-MemorySegment.copy(rows.getPage(reference), JAVA_BYTE, BufferedRows.getKeyOffset(reference), array, 0, length);
-hash = rowHash;
-return this;
-}
+    LookupKey assign(BufferedRows rows, long reference, long rowHash) {
+        setLength(rows.getKeyLength(reference));
+        MemorySegment.copy(rows.getPage(reference), JAVA_BYTE, BufferedRows.getKeyOffset(reference), array, 0, length);
+        hash = rowHash;
+        return this;
+    }
 
-private void setLength(int newLength) {
-length = newLength;
-if (array.length < length) { array = new byte[length * 2]; comparisonArray = new byte[length * 2]; }
-}
+    private void setLength(int newLength) {
+        length = newLength;
+        if (array.length < length) {
+            array = new byte[length * 2];
+            comparisonArray = new byte[length * 2];
+        }
+    }
 
     byte[] getArray() {
         return array;
@@ -48,9 +50,13 @@ if (array.length < length) { array = new byte[length * 2]; comparisonArray = new
         return length;
     }
 
-    int getHash() { return (int) hash; }
+    int getHash() {
+        return (int) hash;
+    }
 
-long getLongHash() { return hash; }
+    long getLongHash() {
+        return hash;
+    }
 
     /** Returns whether the key belongs to table 0. */
     boolean isInternal() {

@@ -12,8 +12,8 @@ public final class NodeStorage implements AutoCloseable {
 
     private final StorageContext context;
     private final RecoveredDisk disk;
-    
-private final PagePool pool;
+
+    private final PagePool pool;
     private final Checkpointer checkpointer;
     private final InstallCommitter committer;
     private final List<StorageLoop> loops;
@@ -26,14 +26,15 @@ private final PagePool pool;
         this.disk = disk;
         this.pool = new PagePool(
                 context.environment().allocator(), context.settings().getWriteBufferBytes());
-        KeyFilter filter = new KeyFilter(context, disk.engine(), loopContexts.getFirst().random().nextLong());
-this.checkpointer = new Checkpointer(context, disk, pool);
+        KeyFilter filter = new KeyFilter(
+                context, disk.engine(), loopContexts.getFirst().random().nextLong());
+        this.checkpointer = new Checkpointer(context, disk, pool);
         this.committer = new InstallCommitter(context, disk);
         this.loops = loopContexts.stream()
                 .map(loop -> new StorageLoop(
                         loop, disk, checkpointer, committer, new LoopRows(context, loop, disk.engine(), filter, pool)))
                 .toList();
-filter.scheduleScan(EngineLayout.createPrefix(0, 0));
+        filter.scheduleScan(EngineLayout.createPrefix(0, 0));
     }
 
     /**

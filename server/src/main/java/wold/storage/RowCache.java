@@ -16,6 +16,7 @@ import wold.runtime.ShardStore;
  */
 final class RowCache {
     private static final int ALIGNMENT_BYTES = 16;
+    private static final int CACHE_LINE_BYTES = 64;
     private static final int HASH_OFFSET = 0;
     private static final int SIZE_OFFSET = 4;
     private static final int VALUE_LENGTH_OFFSET = 8;
@@ -75,8 +76,9 @@ final class RowCache {
      * Applies a write. An uncached row is admitted only while that evicts nothing, so that a stream of inserts that
      * nobody reads cannot displace the rows in use. Returns whether the row was known to exist.
      */
-    boolean writeValue(LookupKey key, MemorySegment source, long valueOffset, int valueLength) { long entry = findEntry(key);
-boolean existed = entry >= 0 && ring.get(JAVA_INT_UNALIGNED, entry + VALUE_LENGTH_OFFSET) >= 0;
+    boolean writeValue(LookupKey key, MemorySegment source, long valueOffset, int valueLength) {
+        long entry = findEntry(key);
+        boolean existed = entry >= 0 && ring.get(JAVA_INT_UNALIGNED, entry + VALUE_LENGTH_OFFSET) >= 0;
         if (entry < 0) {
             if (!hasWrapped && valueLength >= 0) {
                 insertEntry(key, source, valueOffset, valueLength);
@@ -85,16 +87,25 @@ boolean existed = entry >= 0 && ring.get(JAVA_INT_UNALIGNED, entry + VALUE_LENGT
             ring.set(JAVA_INT_UNALIGNED, entry + STATE_OFFSET, key.getLength() | USED_FLAG);
             copyValue(entry, key, source, valueOffset, valueLength);
         } else {
-            removeEntry(entry); insertEntry(key, source, valueOffset, valueLength); }
-return existed;
+            removeEntry(entry);
+            insertEntry(key, source, valueOffset, valueLength);
+        }
+        return existed;
     }
 
     /** Admits the current value of a row that is not cached. */
     void admitValue(LookupKey key, byte @Nullable [] value) {
-        insertEntry(key, MemorySegment.ofArray(value == null ? key.getArray() : value), 0, value == null ? -1 : value.length);
+        insertEntry(
+                key,
+                MemorySegment.ofArray(value == null ? key.getArray() : value),
+                0,
+                value == null ? -1 : value.length);
     }
 
-    /** Pulls the slots and then the entries of some keys into the processor's cache; see {@link BufferedRows#prefetchRows}. */
+    /**
+     * Pulls the slots and then the entries of some keys into the processor's cache. Java has no prefetch instruction,
+     * but the loads of a short loop overlap. The caller keeps the result, so that the compiler keeps the loads.
+     */
     int prefetchEntries(long[] hashes, int count) {
         int sum = 0;
         for (int i = 0; i < count; i++) {
@@ -109,7 +120,8 @@ return existed;
             }
             if (slot != 0) {
                 long entry = getEntry(slot);
-                sum += ring.get(JAVA_BYTE, entry) + ring.get(JAVA_BYTE, Math.min(entry + BufferedRows.CACHE_LINE_BYTES, ring.byteSize() - 1));
+                sum += ring.get(JAVA_BYTE, entry)
+                        + ring.get(JAVA_BYTE, Math.min(entry + CACHE_LINE_BYTES, ring.byteSize() - 1));
             }
         }
         return sum;

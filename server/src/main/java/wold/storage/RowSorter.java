@@ -14,9 +14,6 @@ final class RowSorter {
     private long[] result = new long[0];
     private int resultCount;
 
-/** Never read; see {@link BufferedRows#prefetchRows}. */
-int prefetchSum;
-
     RowSorter(BufferedRows rows, long[] writes) {
         this.rows = rows;
         this.writes = writes;
@@ -27,7 +24,7 @@ int prefetchSum;
         long[] items = new long[toIndex - fromIndex];
         Arrays.setAll(items, i -> (long) fromIndex + i);
         result = new long[items.length];
-prefetchSum = rows.prefetchRows(writes, fromIndex, toIndex);
+
         sortGroup(items, 0, items.length, EngineLayout.PREFIX_BYTES);
         return Arrays.copyOf(result, resultCount);
     }

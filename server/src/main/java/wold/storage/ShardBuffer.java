@@ -17,10 +17,10 @@ final class ShardBuffer {
     private long[] references = new long[INITIAL_CAPACITY];
     private int rowCount;
 
-/** Rows lie in extents of this shard alone, so that a checkpoint reads memory in runs instead of row by row. */
-private long extentAddress;
+    /** Rows lie in extents of this shard alone, so that a checkpoint reads memory in runs instead of row by row. */
+    private long extentAddress;
 
-private int extentBytesLeft;
+    private int extentBytesLeft;
 
     /** Hash chains from the newest row to the oldest. Both arrays hold a row's index plus one, or 0 at the end. */
     private int[] chainHeads = new int[0];
@@ -36,25 +36,32 @@ private int extentBytesLeft;
         this.prefix = prefix;
     }
 
-    byte[] getPrefix() { return prefix; }
+    byte[] getPrefix() {
+        return prefix;
+    }
 
-WriteBuffer getWriteBuffer() { return writeBuffer; }
+    WriteBuffer getWriteBuffer() {
+        return writeBuffer;
+    }
 
     long appendRow(LookupKey key, byte[] valueSource, int valueOffset, int valueLength) {
         if (rowCount == references.length) {
             references = Arrays.copyOf(references, rowCount * 2);
         }
         int rowBytes = BufferedRows.HEADER_BYTES + key.getLength() + Math.max(valueLength, 0);
-if (rowBytes > extentBytesLeft) {
-extentBytesLeft = Math.max(rowBytes, writeBuffer.limitExtent(rowCount));
-extentAddress = writeBuffer.allocateExtent(extentBytesLeft);
-}
-long reference = (long) key.getHash() << BufferedRows.HASH_SHIFT | extentAddress;
-writeBuffer.writeRow(reference, key, valueSource, valueOffset, valueLength);
-extentAddress += rowBytes;
-extentBytesLeft -= rowBytes;
-references[rowCount++] = reference; if (rowCount - indexedRowCount > MAX_UNINDEXED_ROW_COUNT) { updateIndex(); }
-return reference;
+        if (rowBytes > extentBytesLeft) {
+            extentBytesLeft = Math.max(rowBytes, writeBuffer.limitExtent(rowCount));
+            extentAddress = writeBuffer.allocateExtent(extentBytesLeft);
+        }
+        long reference = (long) key.getHash() << BufferedRows.HASH_SHIFT | extentAddress;
+        writeBuffer.writeRow(reference, key, valueSource, valueOffset, valueLength);
+        extentAddress += rowBytes;
+        extentBytesLeft -= rowBytes;
+        references[rowCount++] = reference;
+        if (rowCount - indexedRowCount > MAX_UNINDEXED_ROW_COUNT) {
+            updateIndex();
+        }
+        return reference;
     }
 
     /** Returns the newest value, null for a deletion, or {@link ShardStore#NOT_CACHED} if the key was not written. */

@@ -46,13 +46,13 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
         ByteReader reader =
                 new ByteReader(body.getArray()).wrap(body.getArray(), body.getPosition(), body.getRemaining());
         LongStream.Builder hashBuilder = LongStream.builder();
-while (reader.hasRemaining()) {
-byte[] key = EngineLayout.prependPrefix(prefix, reader.readBytes());
-rows.engine.put(key, reader.readBytes());
-hashBuilder.add(rows.filter.hashKey(key));
-}
-long[] hashes = hashBuilder.build().toArray();
-rows.filter.addKeys(hashes, hashes.length);
+        while (reader.hasRemaining()) {
+            byte[] key = EngineLayout.prependPrefix(prefix, reader.readBytes());
+            rows.engine.put(key, reader.readBytes());
+            hashBuilder.add(rows.filter.hashKey(key));
+        }
+        long[] hashes = hashBuilder.build().toArray();
+        rows.filter.addKeys(hashes, hashes.length);
         rows.context.faults().reach("storage.chunkWritten");
         return hashes.length;
     }

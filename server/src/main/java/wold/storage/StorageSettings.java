@@ -69,9 +69,9 @@ public record StorageSettings(
 
     long getEngineBytes() {
         return memoryBytes / 100 * 10;
-}
+    }
 
-long getKeyFilterBytes() {
-return memoryBytes / 100 * 5;
-}
+    long getKeyFilterBytes() {
+        return memoryBytes / 100 * 5;
+    }
 }

@@ -18,23 +18,23 @@ final class WriteBuffer {
     private static final int INDEX_BYTES_PER_ROW = 24;
 
     private static final int EXTENT_BYTES_PER_ROW = 32;
-private static final int MAX_EXTENT_BYTES = 16384;
+    private static final int MAX_EXTENT_BYTES = 16384;
 
-private final PagePool pool;
-private final List<PageViews> pageViews = new ArrayList<>();
+    private final PagePool pool;
+    private final List<PageViews> pageViews = new ArrayList<>();
     private final List<ShardBuffer> shardBuffers = new ArrayList<>();
     private final List<Consumer<KeyValueEngine>> deletions = new ArrayList<>();
     private BufferedRows rows = new BufferedRows(new MemorySegment[8]);
     private MemorySegment page = MemorySegment.NULL;
-    
+
     private int offset;
     private int unchargedRowCount;
     private long chargedBytes;
 
     /** Two buffers over one page, with which the checkpoint passes a row to the engine without a copy. */
-record PageViews(ByteBuffer key, ByteBuffer value) {}
+    record PageViews(ByteBuffer key, ByteBuffer value) {}
 
-WriteBuffer(PagePool pool) {
+    WriteBuffer(PagePool pool) {
         this.pool = pool;
     }
 
@@ -61,35 +61,36 @@ WriteBuffer(PagePool pool) {
         return shardBuffer;
     }
 
-/** Returns the extent size for a shard with {@code rowCount} rows, so that the unused part stays a small share. */
-int limitExtent(int rowCount) {
-return (int) Math.min(Math.min((long) rowCount * EXTENT_BYTES_PER_ROW, MAX_EXTENT_BYTES), page.byteSize() - offset);
-}
+    /** Returns the extent size for a shard with {@code rowCount} rows, so that the unused part stays a small share. */
+    int limitExtent(int rowCount) {
+        return (int)
+                Math.min(Math.min((long) rowCount * EXTENT_BYTES_PER_ROW, MAX_EXTENT_BYTES), page.byteSize() - offset);
+    }
 
-/** Returns the address of {@code byteCount} bytes in one page: a reference without hash bits. */
-long allocateExtent(int byteCount) {
-if (byteCount > page.byteSize() - offset) {
-addPage(byteCount);
-}
-offset += byteCount;
-return BufferedRows.createAddress(pageViews.size() - 1, offset - byteCount);
-}
+    /** Returns the address of {@code byteCount} bytes in one page: a reference without hash bits. */
+    long allocateExtent(int byteCount) {
+        if (byteCount > page.byteSize() - offset) {
+            addPage(byteCount);
+        }
+        offset += byteCount;
+        return BufferedRows.createAddress(pageViews.size() - 1, offset - byteCount);
+    }
 
-void writeRow(long reference, LookupKey key, byte[] valueSource, int valueOffset, int valueLength) {
-MemorySegment target = rows.getPage(reference);
-long keyOffset = BufferedRows.getKeyOffset(reference);
-target.set(JAVA_INT_UNALIGNED, keyOffset - BufferedRows.HEADER_BYTES, key.getLength());
-target.set(JAVA_INT_UNALIGNED, keyOffset - Integer.BYTES, valueLength);
-MemorySegment.copy(key.getArray(), 0, target, JAVA_BYTE, keyOffset, key.getLength());
-if (valueLength > 0) {
-MemorySegment.copy(valueSource, valueOffset, target, JAVA_BYTE, keyOffset + key.getLength(), valueLength);
-}
-unchargedRowCount++;
-}
+    void writeRow(long reference, LookupKey key, byte[] valueSource, int valueOffset, int valueLength) {
+        MemorySegment target = rows.getPage(reference);
+        long keyOffset = BufferedRows.getKeyOffset(reference);
+        target.set(JAVA_INT_UNALIGNED, keyOffset - BufferedRows.HEADER_BYTES, key.getLength());
+        target.set(JAVA_INT_UNALIGNED, keyOffset - Integer.BYTES, valueLength);
+        MemorySegment.copy(key.getArray(), 0, target, JAVA_BYTE, keyOffset, key.getLength());
+        if (valueLength > 0) {
+            MemorySegment.copy(valueSource, valueOffset, target, JAVA_BYTE, keyOffset + key.getLength(), valueLength);
+        }
+        unchargedRowCount++;
+    }
 
-PageViews getPageViews(long reference) {
-return pageViews.get(BufferedRows.getPageIndex(reference));
-}
+    PageViews getPageViews(long reference) {
+        return pageViews.get(BufferedRows.getPageIndex(reference));
+    }
 
     /** Returns the pages to the pool. No thread reads them any more. */
     void releasePages() {
@@ -100,7 +101,7 @@ return pageViews.get(BufferedRows.getPageIndex(reference));
     }
 
     private void addPage(int minBytes) {
-int pageCount = pageViews.size();
+        int pageCount = pageViews.size();
         if (pageCount == BufferedRows.MAX_PAGE_COUNT) {
             throw Invariants.createViolation("a write buffer exceeds pageCount=%d", pageCount);
         }
@@ -109,7 +110,7 @@ int pageCount = pageViews.size();
         }
         page = pool.acquirePage(minBytes);
         rows.pages()[pageCount] = page;
-pageViews.add(new PageViews(page.asByteBuffer(), page.asByteBuffer()));
+        pageViews.add(new PageViews(page.asByteBuffer(), page.asByteBuffer()));
         offset = 0;
         long byteCount = page.byteSize() + (long) unchargedRowCount * INDEX_BYTES_PER_ROW;
         unchargedRowCount = 0;

@@ -58,7 +58,8 @@ final class ChannelFile implements Disk.File {
 
     private FileChannel chooseChannel(ByteBuffer source, long position) throws IOException {
         if (!source.isDirect()
-                || (position | source.remaining() | source.alignmentOffset(source.position(), blockBytes)) % blockBytes != 0) {
+                || (position | source.remaining() | source.alignmentOffset(source.position(), blockBytes)) % blockBytes
+                        != 0) {
             return channel;
         }
         if (directChannel == null) {

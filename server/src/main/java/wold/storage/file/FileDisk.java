@@ -75,7 +75,9 @@ public final class FileDisk implements Disk {
     public File openFile(String name) {
         Path path = stateDirectory.resolve(name);
         return perform("open", path, () -> {
-            File file = new ChannelFile(path); syncDirectory(stateDirectory); return file;
+            File file = new ChannelFile(path);
+            syncDirectory(stateDirectory);
+            return file;
         });
     }
 

@@ -11,6 +11,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import wold.runtime.KeyRange;
 import wold.runtime.KeyValueEngine;
@@ -94,6 +95,12 @@ final class RocksEngine implements KeyValueEngine {
 
     @Override
     public BulkWriter beginBulkWrite() {
+        // Ingestion ignores write stalls, so an empty write waits here while compaction is too far behind.
+        try (WriteBatch emptyBatch = new WriteBatch()) {
+            database.write(writeOptions, emptyBatch);
+        } catch (RocksDBException e) {
+            throw translateFailure(e);
+        }
         return new RocksBulkWriter(database, options.getOptions(), stagingDirectory);
     }
 
@@ -109,7 +116,7 @@ final class RocksEngine implements KeyValueEngine {
         Status status = cause.getStatus();
         String message = String.valueOf(cause.getMessage());
         StorageException.Kind kind;
-        if (status != null && (status.getSubCode() == Status.SubCode.NoSpace || status.getCode() == Status.Code.Busy)) {
+        if (status != null && status.getSubCode() == Status.SubCode.NoSpace) {
             kind = StorageException.Kind.FULL;
         } else if ((status != null && status.getCode() == Status.Code.Corruption) || message.contains("No such file")) {
             kind = StorageException.Kind.CORRUPT;
