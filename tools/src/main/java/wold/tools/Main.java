@@ -9,7 +9,10 @@ import wold.tools.cluster.CommandException;
 import wold.tools.command.ClusterCommand;
 import wold.tools.command.DemoCommand;
 import wold.tools.command.DeployCommand;
+import wold.tools.command.KeyCommand;
 import wold.tools.command.ServerCommand;
+import wold.tools.command.StatusPageCommand;
+import wold.tools.command.TransactionCommand;
 
 /** The command line. The {@code wold} script chooses the JVM, and handles the commands that the footer lists. */
 @Command(
@@ -27,7 +30,7 @@ import wold.tools.command.ServerCommand;
             ClusterCommand.class,
             ServerCommand.class,
             DeployCommand.class,
-            BenchCommand.class
+            BenchCommand.class, StatusPageCommand.class, TransactionCommand.class, KeyCommand.class
         })
 public final class Main {
     private Main() {}

@@ -1,5 +1,6 @@
 package wold.node.monitoring;
 
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -13,7 +14,7 @@ import wold.runtime.LoopStorage;
 import wold.transaction.TransactionStatistics;
 
 /**
- * The response of {@code DescribeNode}. Counts run from the start of the process.
+ * The response of {@code DescribeNode}. Counts run from {@code startMillis}, the start of the process.
  *
  * @param unreadyReason null if the node is ready
  * @param ledShards the shards that this node serves as leader
@@ -21,6 +22,7 @@ import wold.transaction.TransactionStatistics;
  */
 public record NodeReport(
         int id,
+        long startMillis,
         @Nullable String unreadyReason,
         long mapVersion,
         int replicaCount,
@@ -47,6 +49,7 @@ public record NodeReport(
         NodeStatus status = snapshot.status();
         return new NodeReport(
                 status.self().id(),
+ ManagementFactory.getRuntimeMXBean().getStartTime(),
                 snapshot.findUnreadyReason(),
                 status.map().version(),
                 status.replicas().size(),

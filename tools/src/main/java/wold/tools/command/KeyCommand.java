@@ -1,0 +1,45 @@
+package wold.tools.command;
+
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import wold.tools.cluster.CommandException;
+
+@Command(name = "key", description = "Manage access keys.")
+public final class KeyCommand {
+    enum Rights {
+        DATA,
+        ADMIN,
+        ALL
+    }
+
+    @Command(name = "add", description = "Create a key and print it as JSON. Its secret is never shown again.")
+    void addKey(
+            @Mixin ClusterFileOption cluster,
+            @Option(
+                            names = "--rights",
+                            paramLabel = "data|admin|all",
+                            defaultValue = "data",
+                            description = "data: items (default). admin: tables, keys and nodes.")
+                    Rights rights) {
+        cluster.printResponse(
+                "CreateAccessKey", Map.of("DataRights", rights != Rights.ADMIN, "AdminRights", rights != Rights.DATA));
+    }
+
+    @Command(name = "list", description = "Print the id and rights of every key, as JSON.")
+    void listKeys(@Mixin ClusterFileOption cluster) {
+        cluster.printResponse("ListAccessKeys", Map.of());
+    }
+
+    @Command(name = "revoke", description = "Delete a key.")
+    void revokeKey(@Mixin ClusterFileOption cluster, @Parameters(paramLabel = "ACCESS_KEY_ID") String id) {
+        if (id.equals(cluster.readFile().accessKeyId())) {
+            throw new CommandException(
+                    cluster.path + " uses key " + id + "; first put another key with admin rights into that file");
+        }
+        cluster.callCluster("DeleteAccessKey", Map.of("AccessKeyId", id));
+        System.out.println("Revoked " + id + ".");
+    }
+}
