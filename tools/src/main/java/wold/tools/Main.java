@@ -30,7 +30,10 @@ import wold.tools.command.TransactionCommand;
             ClusterCommand.class,
             ServerCommand.class,
             DeployCommand.class,
-            BenchCommand.class, StatusPageCommand.class, TransactionCommand.class, KeyCommand.class
+            BenchCommand.class,
+            StatusPageCommand.class,
+            TransactionCommand.class,
+            KeyCommand.class
         })
 public final class Main {
     private Main() {}

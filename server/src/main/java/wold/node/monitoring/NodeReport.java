@@ -5,9 +5,12 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
+import wold.item.Items;
 import wold.item.KeyLayout;
+import wold.item.KeySchema;
 import wold.node.NodeStatus;
 import wold.raft.ReplicaStatus;
 import wold.runtime.LoopStorage;
@@ -49,7 +52,7 @@ public record NodeReport(
         NodeStatus status = snapshot.status();
         return new NodeReport(
                 status.self().id(),
- ManagementFactory.getRuntimeMXBean().getStartTime(),
+                ManagementFactory.getRuntimeMXBean().getStartTime(),
                 snapshot.findUnreadyReason(),
                 status.map().version(),
                 status.replicas().size(),
@@ -76,8 +79,19 @@ public record NodeReport(
                 .flatMap(contended -> status.map().tables().values().stream()
                         .filter(table -> table.id() == KeyLayout.getTableId(contended.key()))
                         .map(table -> new ContendedKey(
-                                table.name(), HexFormat.of().formatHex(contended.key()), contended.conflictCount())))
+                                table.name(),
+                                formatKey(new KeySchema(table), contended.key()),
+                                contended.conflictCount())))
                 .toList();
+    }
+
+    private static String formatKey(KeySchema schema, byte[] key) {
+        return Items.decode(schema.decodeKey(key)).entrySet().stream()
+                .map(attribute -> attribute.getKey() + " = "
+                        + (attribute.getValue() instanceof byte[] bytes
+                                ? "0x" + HexFormat.of().formatHex(bytes)
+                                : attribute.getValue()))
+                .collect(Collectors.joining(", "));
     }
 
     private static byte[] encodeHistogram(Histogram histogram) {

@@ -7,22 +7,17 @@ import java.util.concurrent.Callable;
 import org.agrona.IoUtil;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 import wold.tools.bench.BenchCommand;
+import wold.tools.cluster.FreePorts;
 import wold.tools.cluster.LocalCluster;
 import wold.tools.cluster.LocalClusterOptions;
 
 @Command(name = "demo", description = "Start three sites, run purchases, audit them, and stop.")
 public final class DemoCommand implements Callable<Integer> {
     private static final int NODE_MEMORY_MIB = 1024;
+    private static final int PORT_COUNT = 6;
     private static final int RATE_PER_CORE = 250;
     private static final int MAX_RATE = 2000;
-
-    @Option(
-            names = "--base-port",
-            paramLabel = "PORT",
-            description = "The first of six ports. Default: ${DEFAULT-VALUE}.")
-    int basePort = 7900;
 
     @Override
     public Integer call() throws IOException {
@@ -30,7 +25,7 @@ public final class DemoCommand implements Callable<Integer> {
         LocalCluster cluster = LocalCluster.create(
                 directory,
                 LocalClusterOptions.DEFAULT
-                        .withBasePort(basePort)
+                        .withBasePort(FreePorts.findRange(PORT_COUNT))
                         .withNodesPerSite(1)
                         .withMemoryMib(NODE_MEMORY_MIB));
         // A hook also covers Ctrl-C, which does not reach the nodes.

@@ -18,7 +18,12 @@ record PageModel(
     private static final int MAX_PROBLEMS = 20;
 
     /** {@code figures} is null if the node does not answer. */
-    record Node(String name, String site, String state, boolean ready, @Nullable Figures figures) {}
+    record Node(
+            String name,
+            String site,
+            String state,
+            boolean ready,
+            @Nullable Figures figures) {}
 
     record Figures(
             int replicaCount,

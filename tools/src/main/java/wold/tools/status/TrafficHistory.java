@@ -17,7 +17,11 @@ final class TrafficHistory {
 
     /** The percentiles are null for an interval without requests. */
     record Sample(
-            long timeMillis, double goodput, double conflictRate, @Nullable Double p50Millis, @Nullable Double p99Millis) {}
+            long timeMillis,
+            double goodput,
+            double conflictRate,
+            @Nullable Double p50Millis,
+            @Nullable Double p99Millis) {}
 
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
     private Map<Integer, NodeReport> previousById = Map.of();
