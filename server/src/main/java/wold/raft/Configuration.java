@@ -14,11 +14,18 @@ import wold.runtime.ByteWriter;
  * @param index the index of its entry; 0 for the initial configuration
  * @param voters node ids in ascending order
  * @param learners node ids in ascending order
+ * @param exchangedVoters empty, or two voters of which one replaces the other. A quorum is then a majority both without
+ *     the first and without the second (joint consensus), so it survives the loss of a site that holds the two.
  */
-public record Configuration(long term, long index, List<Integer> voters, List<Integer> learners) {
+public record Configuration(
+        long term, long index, List<Integer> voters, List<Integer> learners, List<Integer> exchangedVoters) {
     public Configuration {
         voters = voters.stream().sorted().toList();
         learners = learners.stream().sorted().toList();
+    }
+
+    public Configuration(long term, long index, List<Integer> voters, List<Integer> learners) {
+        this(term, index, voters, learners, List.of());
     }
 
     public boolean isVoter(int nodeId) {
@@ -36,25 +43,40 @@ public record Configuration(long term, long index, List<Integer> voters, List<In
 
     /** Orders configurations as Raft orders logs: by term, then by index. */
     public boolean isNewerThan(Configuration other) {
-        return term != other.term ? term > other.term : index > other.index;
+        return isAfter(other.term, other.index);
+    }
+
+    boolean isAfter(long otherTerm, long otherIndex) {
+        return term != otherTerm ? term > otherTerm : index > otherIndex;
     }
 
     static Configuration createInitial(int[] voters) {
         return new Configuration(0, 0, Arrays.stream(voters).boxed().toList(), List.of());
     }
 
-    int getMajority() {
-        return voters.size() / 2 + 1;
+    /** Half weights for the exchanged voters make a majority by weight the joint quorum. */
+    int getWeight(int nodeId) {
+        return exchangedVoters.contains(nodeId) ? 1 : isVoter(nodeId) ? 2 : 0;
+    }
+
+    int getQuorumWeight() {
+        return (2 * voters.size() - exchangedVoters.size()) / 2 + 1;
     }
 
     void writeTo(ByteWriter writer) {
         writer.writeVarint(term).writeVarint(index);
         writeNodeIds(writer, voters);
         writeNodeIds(writer, learners);
+        writeNodeIds(writer, exchangedVoters);
     }
 
     static Configuration readFrom(ByteReader reader) {
-        return new Configuration(reader.readVarlong(), reader.readVarlong(), readNodeIds(reader), readNodeIds(reader));
+        return new Configuration(
+                reader.readVarlong(),
+                reader.readVarlong(),
+                readNodeIds(reader),
+                readNodeIds(reader),
+                readNodeIds(reader));
     }
 
     private static void writeNodeIds(ByteWriter writer, List<Integer> nodeIds) {

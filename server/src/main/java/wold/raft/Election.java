@@ -217,13 +217,13 @@ final class Election {
     /** A recovering replica may have lost committed entries, so its vote proves nothing unless every voter agrees. */
     private boolean hasWon(Map<Integer, Ballot> ballots) {
         Configuration configuration = group.configuration;
-        int regularCount = 0;
+        int regularWeight = 0;
         for (int nodeId : configuration.voters()) {
             Ballot ballot = ballots.get(nodeId);
-            regularCount += ballot != null && !ballot.isRecovering() ? 1 : 0;
+            regularWeight += ballot != null && !ballot.isRecovering() ? configuration.getWeight(nodeId) : 0;
         }
         return ballots.keySet().containsAll(configuration.voters())
-                || (group.recovery == null && regularCount >= configuration.getMajority());
+                || (group.recovery == null && regularWeight >= configuration.getQuorumWeight());
     }
 
     private void becomeLeader(Map<Integer, Ballot> ballots) {

@@ -32,8 +32,8 @@ final class Leader {
     private long sentRound;
     private long confirmedRound;
     private long lazyDeadlineNanos;
-    /** How many other voters form a majority with the leader, or without it if it is no voter. */
-    private int requiredVoterCount;
+    /** The weight that the other members must add to the leader's for a quorum. */
+    private int requiredWeight;
 
     private boolean isServing;
     /** False while the reachable voters are a majority only with some that are recovering. */
@@ -142,8 +142,9 @@ final class Leader {
         return index;
     }
 
-    void appendConfiguration(List<Integer> voters, List<Integer> learners) {
-        new Configuration(group.term, log.getLastIndex() + 1, voters, learners).writeTo(log.beginEntry());
+    void appendConfiguration(List<Integer> voters, List<Integer> learners, List<Integer> exchangedVoters) {
+        new Configuration(group.term, log.getLastIndex() + 1, voters, learners, exchangedVoters)
+                .writeTo(log.beginEntry());
         endEntry(RaftLog.CONFIGURATION, true);
         group.refreshConfiguration();
         updateMembers();
@@ -187,7 +188,7 @@ final class Leader {
             // Entries that are being synced will carry the round.
             if (syncedIndex == writtenIndex) {
                 for (Progress member : members) {
-                    if (member.isVoter) {
+                    if (member.isVoter()) {
                         member.sendHeartbeatIfStreaming();
                     }
                 }
@@ -252,22 +253,22 @@ final class Leader {
     }
 
     void sweep() {
-        int reachableVoterCount = 0;
-        int countedVoterCount = 0;
+        int reachableWeight = 0;
+        int countedWeight = 0;
         retainedIndex = group.applier.getCommitIndex();
         for (Progress member : members) {
             member.sweep();
-            if (member.isVoter && member.isReachable()) {
-                reachableVoterCount++;
-                countedVoterCount += member.isRecovering() ? 0 : 1;
+            if (member.isReachable()) {
+                reachableWeight += member.weight;
+                countedWeight += member.isRecovering() ? 0 : member.weight;
             }
             if (member.retainedIndex >= log.getBaseIndex()) {
                 retainedIndex = Math.min(retainedIndex, member.retainedIndex);
             }
         }
-        canCommit = countedVoterCount >= requiredVoterCount;
+        canCommit = countedWeight >= requiredWeight;
         // Recovering voters need this leader to catch up with, so they prevent a step-down.
-        if (reachableVoterCount < requiredVoterCount) {
+        if (reachableWeight < requiredWeight) {
             group.forgetLeader();
         } else if (isServing && !transfer.isActive() && group.isConfigurationCommitted()) {
             Reconciler.reconcile(group, this);
@@ -306,11 +307,11 @@ final class Leader {
                 .map(nodeId -> {
                     Progress existing = findMember(nodeId);
                     Progress member = existing != null ? existing : new Progress(group, this, nodeId);
-                    member.isVoter = configuration.isVoter(nodeId);
+                    member.weight = configuration.getWeight(nodeId);
                     return member;
                 })
                 .toArray(Progress[]::new);
-        requiredVoterCount = configuration.getMajority() - (configuration.isVoter(loop.nodeId) ? 1 : 0);
+        requiredWeight = configuration.getQuorumWeight() - configuration.getWeight(loop.nodeId);
     }
 
     private void advanceCommitIndex() {
@@ -322,7 +323,7 @@ final class Leader {
         group.applier.commitThrough(index);
         boolean canVotersInfer = group.formsMajorityWithLeader();
         for (Progress member : members) {
-            if (!canVotersInfer || !member.isVoter || member.isRecovering()) {
+            if (!canVotersInfer || !member.isVoter() || member.isRecovering()) {
                 member.sendHeartbeatIfStreaming();
             }
         }
@@ -339,11 +340,11 @@ final class Leader {
         long result = 0;
         for (Progress candidate : members) {
             long value = isRound ? candidate.quorumRound : candidate.quorumIndex;
-            int voterCount = 0;
+            int weight = 0;
             for (Progress member : members) {
-                voterCount += member.isVoter && (isRound ? member.quorumRound : member.quorumIndex) >= value ? 1 : 0;
+                weight += (isRound ? member.quorumRound : member.quorumIndex) >= value ? member.weight : 0;
             }
-            if (voterCount >= requiredVoterCount) {
+            if (weight >= requiredWeight) {
                 result = Math.max(result, value);
             }
         }

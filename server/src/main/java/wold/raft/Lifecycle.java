@@ -57,7 +57,7 @@ final class Lifecycle {
 
     void handleRemoval(Message.Removal removal) {
         // A later configuration in the log means that this node was added again.
-        if (group.configuration.index() > removal.commitIndex()) {
+        if (group.configuration.isAfter(removal.term(), removal.commitIndex())) {
             return;
         }
         group.stopLeading();

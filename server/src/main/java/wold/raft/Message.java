@@ -133,8 +133,8 @@ sealed interface Message {
         }
     }
 
-    /** As of {@code commitIndex}, the configuration is the given one, which excludes the receiver. */
-    record Removal(long commitIndex, Configuration configuration) implements Message {
+    /** As of the committed entry at {@code term} and {@code commitIndex}, the configuration is the given one, which excludes the receiver. */
+    record Removal(long term, long commitIndex, Configuration configuration) implements Message {
         @Override
         public int getType() {
             return REMOVAL;
@@ -142,7 +142,7 @@ sealed interface Message {
 
         @Override
         public void writeTo(ByteWriter writer) {
-            configuration.writeTo(writer.writeVarint(commitIndex));
+            configuration.writeTo(writer.writeVarint(term).writeVarint(commitIndex));
         }
     }
 
@@ -209,7 +209,7 @@ sealed interface Message {
                         Configuration.readFrom(body),
                         body.readVarlong(),
                         body.readBoolean());
-            case REMOVAL -> new Removal(body.readVarlong(), Configuration.readFrom(body));
+            case REMOVAL -> new Removal(body.readVarlong(), body.readVarlong(), Configuration.readFrom(body));
             case SNAPSHOT_CHUNK ->
                 new SnapshotChunk(
                         body.readVarlong(),

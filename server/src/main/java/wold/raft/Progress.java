@@ -22,7 +22,8 @@ final class Progress {
 
     final Peer peer;
     final int nodeId;
-    boolean isVoter;
+    /** The weight in quorums; 0 for a learner. */
+    int weight;
     /** The highest index acknowledged while not recovering. */
     long quorumIndex;
     /** The highest round acknowledged while not recovering. */
@@ -66,6 +67,10 @@ final class Progress {
         return matchIndex;
     }
 
+    boolean isVoter() {
+        return weight > 0;
+    }
+
     boolean isRecovering() {
         return (flags & Message.RECOVERING_FLAG) != 0;
     }
@@ -89,7 +94,7 @@ final class Progress {
     }
 
     boolean canLead() {
-        return isVoter && flags == 0 && isCaughtUp();
+        return isVoter() && flags == 0 && isCaughtUp();
     }
 
     void streamEntries() {
@@ -215,7 +220,7 @@ final class Progress {
         }
         boolean isAwaitingReply = mode == Mode.PROBING
                 || (mode != Mode.SNAPSHOT && matchIndex < sentIndex)
-                || (isVoter && quorumRound < leader.getSentRound());
+                || (isVoter() && quorumRound < leader.getSentRound());
         long idleNanos = loop.nowNanos - sendNanos;
         if (idleNanos >= heartbeatNanos
                 || (isAwaitingReply && !peer.isSuspected() && idleNanos >= peer.getReplyTimeoutNanos())) {

@@ -175,7 +175,7 @@ final class RaftGroup implements Replica {
     /** Tells {@code nodeId} to drop its replica, if this replica knows for certain that it is no member. */
     void notifyIfRemoved(int nodeId) {
         if (leader != null && leader.isServing() && isConfigurationCommitted() && !configuration.isMember(nodeId)) {
-            sendMessage(nodeId, new Message.Removal(applier.getCommitIndex(), configuration));
+            sendMessage(nodeId, new Message.Removal(term, applier.getCommitIndex(), configuration));
         }
     }
 

@@ -51,6 +51,12 @@ final class Reconciler {
     }
 
     private boolean changeMembers() {
+        List<Integer> exchangedVoters = group.configuration.exchangedVoters();
+        if (!exchangedVoters.isEmpty()) {
+            // Only the two halves of a joint configuration are certain to intersect its quorums.
+            List<Integer> undesired = listUndesiredNodes(exchangedVoters);
+            return demoteVoter(undesired.isEmpty() ? exchangedVoters : undesired);
+        }
         if (learners.isEmpty() && voters.equals(desiredVoters)) {
             return false;
         }
@@ -59,19 +65,22 @@ final class Reconciler {
                 .sorted()
                 .toList();
         if (!learners.equals(desiredLearners)) {
-            leader.appendConfiguration(voters, desiredLearners);
+            leader.appendConfiguration(voters, desiredLearners, List.of());
             return true;
         }
-        return (voters.size() > desiredVoters.size() && demoteVoter()) || promoteLearner();
+        List<Integer> removableVoters = listUndesiredNodes(voters).stream()
+                .filter(nodeId -> isAllowed(removeNode(voters, nodeId)))
+                .toList();
+        return (voters.size() > desiredVoters.size() && demoteVoter(removableVoters)) || promoteLearner();
     }
 
-    private boolean demoteVoter() {
-        List<Integer> candidates = voters.stream()
-                .filter(nodeId -> !desiredVoters.contains(nodeId) && isAvailable(removeNode(voters, nodeId)))
+    private boolean demoteVoter(List<Integer> nodeIds) {
+        List<Integer> candidates = nodeIds.stream()
+                .filter(nodeId -> canCommit(removeNode(voters, nodeId)))
                 .toList();
         for (int nodeId : candidates) {
             if (nodeId != loop.nodeId) {
-                leader.appendConfiguration(removeNode(voters, nodeId), addNode(learners, nodeId));
+                leader.appendConfiguration(removeNode(voters, nodeId), addNode(learners, nodeId), List.of());
                 return true;
             }
         }
@@ -81,12 +90,32 @@ final class Reconciler {
 
     private boolean promoteLearner() {
         for (int nodeId : learners) {
-            if (isCaughtUp(nodeId) && isAvailable(addNode(voters, nodeId))) {
-                leader.appendConfiguration(addNode(voters, nodeId), removeNode(learners, nodeId));
+            List<Integer> newVoters = addNode(voters, nodeId);
+            if (isCaughtUp(nodeId) && isAllowed(newVoters) && canCommit(newVoters)) {
+                leader.appendConfiguration(newVoters, removeNode(learners, nodeId), findExchangedVoters(nodeId));
                 return true;
             }
         }
         return false;
+    }
+
+    /** Returns the voter that {@code learnerId} replaces, and the learner; or nothing if it is an addition. */
+    private List<Integer> findExchangedVoters(int learnerId) {
+        if (voters.size() == desiredVoters.size() && voters.size() % 2 == 1) {
+            for (int nodeId : listUndesiredNodes(voters)) {
+                List<Integer> newVoters = addNode(removeNode(voters, nodeId), learnerId);
+                if (isAllowed(newVoters) && canCommit(newVoters)) {
+                    return List.of(nodeId, learnerId);
+                }
+            }
+        }
+        return List.of();
+    }
+
+    private List<Integer> listUndesiredNodes(List<Integer> nodeIds) {
+        return nodeIds.stream()
+                .filter(nodeId -> !desiredVoters.contains(nodeId))
+                .toList();
     }
 
     /** Unless {@code isRequired}, transfers only to a desired voter of a better rank whose node has been stable. */
@@ -119,10 +148,9 @@ final class Reconciler {
         return member == null ? nodeId == loop.nodeId : member.isCaughtUp();
     }
 
-    /** Returns whether {@code nodeIds} are allowed as voters and could commit right now. */
-    private boolean isAvailable(List<Integer> nodeIds) {
-        return isAllowed(nodeIds)
-                && 2 * nodeIds.stream().filter(this::isCaughtUp).count() > nodeIds.size();
+    /** Returns whether a majority of {@code nodeIds} is caught up. */
+    private boolean canCommit(List<Integer> nodeIds) {
+        return 2 * nodeIds.stream().filter(this::isCaughtUp).count() > nodeIds.size();
     }
 
     /** No site may hold a majority. A node of an unknown site is counted in every site. */

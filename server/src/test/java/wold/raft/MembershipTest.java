@@ -35,6 +35,47 @@ class MembershipTest {
     }
 
     @Test
+    void survivesTheLossOfTheSiteInWhichAReplicaIsMoving() {
+        cluster.desiredVoters = new int[] {4, 2, 3};
+        cluster.runUntil(
+                3_000,
+                () -> cluster.getNode(2).getStatus(0).configuration().voters().size() == 4);
+        cluster.getNode(1).crash();
+        cluster.getNode(4).crash();
+
+        cluster.runUntil(700, () -> cluster.isEveryShardServedBy(2, 3));
+    }
+
+    @Test
+    void jointQuorumsAreMajoritiesOfBothHalves() {
+        var joint = new Configuration(1, 1, List.of(1, 2, 3, 4, 5, 6), List.of(), List.of(1, 2));
+        for (int mask = 0; mask < 64; mask++) {
+            int nodes = mask;
+            int weight = joint.voters().stream()
+                    .filter(nodeId -> ((nodes >> (nodeId - 1)) & 1) != 0)
+                    .mapToInt(joint::getWeight)
+                    .sum();
+            assertThat(weight >= joint.getQuorumWeight())
+                    .isEqualTo(Integer.bitCount(nodes & ~1) >= 3 && Integer.bitCount(nodes & ~2) >= 3);
+        }
+    }
+
+    @Test
+    void dropsAReplicaWhoseUncommittedConfigurationLiesBeyondTheCommittedLog() {
+        cluster.isolatedNodeIds.add(1);
+        cluster.appendCommands(50);
+        cluster.desiredVoters = new int[] {4, 2, 3};
+        cluster.runFor(200);
+        assertThat(cluster.getNode(1).getStatus(0).configuration().index()).isGreaterThan(50);
+        cluster.getNode(1).crash();
+        cluster.isolatedNodeIds.clear();
+        moveVoters(4, 2, 3);
+        cluster.getNode(1).start();
+
+        cluster.runUntil(2_000, cluster::hasConverged);
+    }
+
+    @Test
     void growsToFiveVotersAndShrinksToThree() {
         moveVoters(1, 2, 3, 4, 5);
         moveVoters(3, 4, 5);
