@@ -4,6 +4,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStopStyle;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
@@ -42,10 +43,10 @@ final class RocksOptions implements AutoCloseable {
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinTopLevelIndexAndFilter(true);
-        compaction.setMaxSizeAmplificationPercent(200).setMinMergeWidth(4).setSizeRatio(50);
+        compaction.setMaxSizeAmplificationPercent(200).setStopStyle(CompactionStopStyle.CompactionStopStyleSimilarSize).setMinMergeWidth(4).setSizeRatio(100);
         options.setCreateIfMissing(true)
                 .setTableFormatConfig(table)
-                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
                 .setCompactionOptionsUniversal(compaction)
                 .setLevel0FileNumCompactionTrigger(COMPACTION_TRIGGER_RUN_COUNT)
