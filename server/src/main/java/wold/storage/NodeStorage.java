@@ -57,6 +57,11 @@ public final class NodeStorage implements AutoCloseable {
         }
     }
 
+    /** Returns whether the operator vouches for the disk, and this start found nothing that contradicts it. */
+    public boolean isDiskTrusted() {
+        return context.settings().trustDisk() && disk.isIdentityKept();
+    }
+
     public LoopStorage getLoopStorage(int loopIndex) {
         return loops.get(loopIndex);
     }

@@ -20,7 +20,8 @@ record RecoveredDisk(
         RecoveredLog recoveredLog,
         WriteAheadLog log,
         Map<Integer, Integer> liveGenerations,
-        long installCount) {
+        long installCount,
+        boolean isIdentityKept) {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveredDisk.class);
 
     /** Opens the disk. If it is empty or damaged, quarantines what it holds and formats it first. */
@@ -29,7 +30,7 @@ record RecoveredDisk(
         OptionalLong lineage = OwnerFile.readLineage(disk, clusterId, loop.nodeId());
         if (lineage.isPresent()) {
             try {
-                return recover(context, lineage.getAsLong(), loop.random());
+                return recover(context, lineage.getAsLong(), loop.random(), false);
             } catch (StorageException e) {
                 if (e.getKind() != StorageException.Kind.CORRUPT) {
                     throw e;
@@ -44,7 +45,7 @@ record RecoveredDisk(
         formatDisk(context, newLineage, createRandomId(loop.random()));
         context.faults().reach("storage.diskFormatted");
         OwnerFile.write(disk, clusterId, loop.nodeId(), newLineage);
-        return recover(context, newLineage, loop.random());
+        return recover(context, newLineage, loop.random(), true);
     }
 
     private static void formatDisk(StorageContext context, long lineage, long diskIdentity) {
@@ -62,7 +63,8 @@ record RecoveredDisk(
         }
     }
 
-    private static RecoveredDisk recover(StorageContext context, long lineage, RandomGenerator random) {
+    private static RecoveredDisk recover(
+            StorageContext context, long lineage, RandomGenerator random, boolean isFormatted) {
         Disk disk = context.environment().disk();
         KeyValueEngine engine = disk.openEngine();
         LogSegments segments = new LogSegments(context);
@@ -88,7 +90,14 @@ record RecoveredDisk(
             // This frame makes the identity durable before the marker names it, and overwrites a torn tail.
             long lastSequence = frameWriter.writeFrame(List.of(), installCount).sequence();
             WriteAheadLog log = new WriteAheadLog(context, frameWriter, lastSequence, installCount);
-            return new RecoveredDisk(engine, segments, recoveredLog, log, liveGenerations, installCount);
+            return new RecoveredDisk(
+                    engine,
+                    segments,
+                    recoveredLog,
+                    log,
+                    liveGenerations,
+                    installCount,
+                    !isFormatted && diskIdentity == last.diskIdentity());
         } catch (StorageException | IllegalStateException e) {
             segments.close();
             engine.close();

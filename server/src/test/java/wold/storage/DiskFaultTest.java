@@ -59,10 +59,16 @@ class DiskFaultTest {
         Files.delete(root.resolve("marker"));
         try (TestNode node = new TestNode(root, settings, "cluster", 1, 100)) {
             assertThat(node.getDiskIdentity()).isEqualTo(diskIdentity);
+            assertThat(node.storage.isDiskTrusted()).isTrue();
         }
         restoreCopy("data");
         try (TestNode node = new TestNode(root, settings, "cluster", 1, 101)) {
             assertThat(node.getDiskIdentity()).isNotEqualTo(diskIdentity);
+            assertThat(node.storage.isDiskTrusted()).isFalse();
+        }
+        Files.move(root.resolve("data"), root.resolve("emptied"));
+        try (TestNode node = new TestNode(root, settings, "cluster", 1, 102)) {
+            assertThat(node.storage.isDiskTrusted()).isFalse();
         }
     }
 

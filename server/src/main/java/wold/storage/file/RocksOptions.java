@@ -43,7 +43,11 @@ final class RocksOptions implements AutoCloseable {
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinTopLevelIndexAndFilter(true);
-        compaction.setMaxSizeAmplificationPercent(200).setStopStyle(CompactionStopStyle.CompactionStopStyleSimilarSize).setMinMergeWidth(4).setSizeRatio(100);
+        compaction
+                .setMaxSizeAmplificationPercent(200)
+                .setStopStyle(CompactionStopStyle.CompactionStopStyleSimilarSize)
+                .setMinMergeWidth(4)
+                .setSizeRatio(100);
         options.setCreateIfMissing(true)
                 .setTableFormatConfig(table)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
