@@ -41,7 +41,7 @@ final class Controller {
         this.metadata = metadata;
         this.dropper = dropper;
         this.term = term;
-        liveness = new LivenessTracker(context.settings());
+        liveness = new LivenessTracker(context.settings(), context.getNanos());
         siteSelector = new LeaderSiteSelector(context.settings().leaderSiteDelayNanos());
         // The last writer may have stopped before it told any node of its map.
         updateTopology();
@@ -87,9 +87,13 @@ final class Controller {
         Topology current = liveness.updateStates(removeFinishedMoves(map.topology()), nowNanos);
         Topology topology = removeDrainedNodes(Rebalancer.startMoves(
                 current, liveness::isLive, context.settings().maxMovesPerNode(), map.version() + 1));
+        if (!liveness.isComplete()) {
+            return topology;
+        }
         List<String> leaderSites = siteSelector.selectOrder(
                 topology.getLeaderSites(),
                 (site, otherSite) -> liveness.getRoundTripNanos(topology, site, otherSite),
+                site -> liveness.getUnavailableFraction(topology, site),
                 nowNanos);
         return leaderSites.equals(topology.getLeaderSites()) ? topology : topology.withLeaderSites(leaderSites);
     }

@@ -4,16 +4,21 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongBiFunction;
 
 /**
  * Orders the sites by the round trip of their quorum. That is the round trip to the nearest other site, so the two
- * nearest sites always tie: they come first, in name order, and the only choice is which site comes last.
+ * nearest sites always tie and come first, in name order. They are swapped while the first lacks the replicas of many
+ * shards, because those lead from the second anyway, and a transaction with leaders in two sites holds its marks longer.
  */
 final class LeaderSiteSelector {
     private static final long TIE_NANOS = MILLISECONDS.toNanos(3);
     private static final long MIN_GAIN_NANOS = MILLISECONDS.toNanos(5);
     private static final int MIN_GAIN_PERCENT = 15;
+
+    /** Below this share of the shards, moving every leader costs more than it gains. */
+    private static final double MIN_UNAVAILABLE_FRACTION = 0.05;
 
     private final long delayNanos;
     private List<String> proposal = List.of();
@@ -27,9 +32,14 @@ final class LeaderSiteSelector {
      * Returns {@code current} unless another order has been clearly better for the whole delay.
      *
      * @param roundTripNanos between two sites; 0 if it is not known, as when one of them is down
+     * @param unavailableFraction the share of the shards that have no live replica in a site
      */
-    List<String> selectOrder(List<String> current, ToLongBiFunction<String, String> roundTripNanos, long nowNanos) {
-        List<String> best = findBestOrder(current, roundTripNanos);
+    List<String> selectOrder(
+            List<String> current,
+            ToLongBiFunction<String, String> roundTripNanos,
+            ToDoubleFunction<String> unavailableFraction,
+            long nowNanos) {
+        List<String> best = orderPair(findNearestPair(current, roundTripNanos), unavailableFraction);
         if (!best.equals(proposal)) {
             proposal = best;
             proposalSinceNanos = nowNanos;
@@ -37,7 +47,15 @@ final class LeaderSiteSelector {
         return nowNanos - proposalSinceNanos >= delayNanos ? best : current;
     }
 
-    private static List<String> findBestOrder(List<String> current, ToLongBiFunction<String, String> roundTripNanos) {
+    private static List<String> orderPair(List<String> order, ToDoubleFunction<String> unavailableFraction) {
+        String first = order.get(0);
+        String second = order.get(1);
+        double excess = unavailableFraction.applyAsDouble(first) - unavailableFraction.applyAsDouble(second);
+        boolean swap = excess > MIN_UNAVAILABLE_FRACTION || (excess >= 0 && second.compareTo(first) < 0);
+        return swap ? List.of(second, first, order.get(2)) : order;
+    }
+
+    private static List<String> findNearestPair(List<String> current, ToLongBiFunction<String, String> roundTripNanos) {
         List<String> best = current;
         long bestNanos = Long.MAX_VALUE;
         // The last site is tried in descending name order, so a tie puts the first names in front.

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import wold.placement.ControlMessage.Heartbeat;
+import wold.routing.Move;
 import wold.routing.NodeEntry;
 import wold.routing.NodeEntry.State;
 import wold.routing.Topology;
@@ -22,10 +23,34 @@ final class LivenessTracker {
     /** Since when a node has been silent while its site had a live node to take over. */
     private final Map<Integer, Long> replaceableSinceNanosByNodeId = new HashMap<>();
 
+    private final long startNanos;
     private long liveThresholdNanos;
 
-    LivenessTracker(PlacementSettings settings) {
+    LivenessTracker(PlacementSettings settings, long startNanos) {
         this.settings = settings;
+        this.startNanos = startNanos;
+    }
+
+    /** Returns whether every running node has had the time to be heard. */
+    boolean isComplete() {
+        return liveThresholdNanos >= startNanos;
+    }
+
+    /** Returns the share of the shards that have no live voter in {@code site}. */
+    double getUnavailableFraction(Topology topology, String site) {
+        int[][] voterIdsByShard = topology.copyReplicas();
+        for (Move move : topology.getMoves().reversed()) {
+            voterIdsByShard[move.shard()][move.slot()] = move.sourceId();
+        }
+        int unavailableCount = 0;
+        for (int[] voterIds : voterIdsByShard) {
+            boolean available = false;
+            for (int slot = 0; slot < voterIds.length; slot++) {
+                available |= topology.getSlotSite(slot).equals(site) && isLive(voterIds[slot]);
+            }
+            unavailableCount += available ? 0 : 1;
+        }
+        return (double) unavailableCount / voterIdsByShard.length;
     }
 
     void recordHeartbeat(int nodeId, Heartbeat heartbeat, long nowNanos) {

@@ -33,7 +33,7 @@ public record PlacementSettings(
             MILLISECONDS.toNanos(200),
             SECONDS.toNanos(5),
             SECONDS.toNanos(30),
-            SECONDS.toNanos(5),
+            SECONDS.toNanos(1),
             64,
             5_000,
             SECONDS.toNanos(10));

@@ -49,7 +49,7 @@ class NodeTest {
     }
 
     @Test
-    void failsOverToSecondSiteAndReturnsWithoutMetadataWrite() {
+    void failsOverToSecondSiteAndReturns() {
         incrementCounters(3, 1);
         cluster.stopNode(1);
         waitUntilLeading(2, SHARD_COUNT + 1);
@@ -57,7 +57,6 @@ class NodeTest {
         cluster.startNode(createMember("a", 0));
         waitUntilLeading(1, SHARD_COUNT + 1);
         assertThat(readCounters(1)).containsOnly(2L);
-        assertThat(cluster.getStatus(1).map().version()).isEqualTo(1);
     }
 
     @Test

@@ -44,6 +44,16 @@ class ControllerTest {
     }
 
     @Test
+    void gathersLeadersInSecondSiteUntilDeadNodeIsReplaced() {
+        cluster.stopNode(1);
+        cluster.runUntil(4_000, () -> getTopology().getLeaderSites().equals(List.of("b", "a", "c")));
+        cluster.runFor(20_000);
+        assertThat(cluster.getHost(2).getMap().version()).isEqualTo(1);
+        cluster.runUntil(20_000, () -> getTopology().getLeaderSites().equals(List.of("a", "b", "c")));
+        assertThat(countReplicas(4)).isEqualTo(256);
+    }
+
+    @Test
     void rebuildsDestroyedSiteOnNewNodes() {
         cluster.stopNode(1);
         cluster.stopNode(4);

@@ -39,12 +39,29 @@ class LeaderSiteSelectorTest {
         assertThat(selectOrder("abc", 80, 60, 40, 200)).isEqualTo("bca");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "abc, 0.5, 0, bac",
+        "abc, 0.04, 0, abc",
+        "abc, 0.5, 0.5, abc",
+        "bac, 0.04, 0, bac",
+        "bac, 0, 0, abc",
+        "bac, 0.1, 0.5, abc"
+    })
+    void swapsPairWhileFirstSiteLacksManyReplicas(String current, double aFraction, double bFraction, String expected) {
+        List<String> order = new LeaderSiteSelector(0)
+                .selectOrder(
+                        List.of(current.split("", 3)), (_, _) -> 0, Map.of("a", aFraction, "b", bFraction)::get, 0);
+        assertThat(String.join("", order)).isEqualTo(expected);
+    }
+
     private String selectOrder(String current, int abMillis, int acMillis, int bcMillis, long nowNanos) {
         Map<String, Integer> millisByPair = Map.of("ab", abMillis, "ac", acMillis, "bc", bcMillis);
         List<String> order = selector.selectOrder(
                 List.of(current.split("", 3)),
                 (site, other) ->
                         MILLISECONDS.toNanos(millisByPair.get(site.compareTo(other) < 0 ? site + other : other + site)),
+                _ -> 0,
                 nowNanos);
         return String.join("", order);
     }

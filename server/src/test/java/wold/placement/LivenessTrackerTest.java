@@ -11,7 +11,7 @@ import wold.routing.Topology;
 
 /** Site a has the nodes 1 and 4. */
 class LivenessTrackerTest {
-    private final LivenessTracker tracker = new LivenessTracker(PlacementSettings.DEFAULT);
+    private final LivenessTracker tracker = new LivenessTracker(PlacementSettings.DEFAULT, 0);
     private Topology topology = Topologies.createTopology(2, 4, 3);
     private long nowNanos;
 
