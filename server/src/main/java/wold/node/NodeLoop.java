@@ -80,6 +80,9 @@ public final class NodeLoop {
 
     /** Replays the log, which blocks, and starts the replicas. */
     public void start() {
+        if (nodeStorage.isDiskTrusted()) {
+            raft.trustDisk();
+        }
         raft.start();
     }
 
