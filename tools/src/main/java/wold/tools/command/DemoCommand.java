@@ -16,7 +16,7 @@ import wold.tools.cluster.LocalClusterOptions;
 public final class DemoCommand implements Callable<Integer> {
     private static final int NODE_MEMORY_MIB = 1024;
     private static final int PORT_COUNT = 6;
-    private static final int RATE_PER_CORE = 250;
+    private static final int RATE_PER_CORE = 100;
     private static final int MAX_RATE = 2000;
 
     @Override
@@ -41,8 +41,8 @@ public final class DemoCommand implements Callable<Integer> {
                         "--cluster=" + cluster.getClusterFilePath(),
                         "--rate=" + rate,
                         "--seconds=10",
-                        "--warmup-seconds=10",
-                        "--members=20000",
+                        "--warmup-seconds=5",
+                        "--members=10000",
                         "--merchants=2000");
     }
 }

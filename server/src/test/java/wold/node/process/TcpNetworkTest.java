@@ -1,0 +1,213 @@
+package wold.node.process;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import wold.runtime.Network;
+import wold.transport.netty.InjectedConditions;
+import wold.transport.netty.PeerIdentity;
+import wold.transport.netty.TcpNetwork;
+import wold.transport.netty.TcpSettings;
+
+/** Real loops and sockets on loopback. */
+@Timeout(60)
+class TcpNetworkTest {
+    private final List<Peer> peers = new ArrayList<>();
+
+    private record Arrival(int senderId, byte[] frame, String threadName) {}
+
+    private final class Peer implements Network.Receiver, LoopThread.Work {
+        final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
+        final BlockingQueue<Integer> failedNodeIds = new LinkedBlockingQueue<>();
+        final List<LoopThread> loops = List.of(new LoopThread("loop-0", 400_000), new LoopThread("loop-1", 0));
+        final InjectedConditions conditions;
+        final TcpNetwork network;
+        final int nodeId;
+        final int port;
+
+        Peer(int nodeId, String clusterId, Map<String, Long> delayNanosBySite) {
+            this.nodeId = nodeId;
+            conditions = new InjectedConditions(delayNanosBySite);
+            loops.forEach(loop -> loop.start(this));
+            AtomicReference<TcpNetwork> acceptor = new AtomicReference<>();
+            Channel listener = Listener.bindSocket(
+                    loops.getFirst().getEventLoop(),
+                    new InetSocketAddress("127.0.0.1", 0),
+                    channel -> acceptor.get().acceptConnection(channel));
+            port = ((InetSocketAddress) listener.localAddress()).getPort();
+            var self = new PeerIdentity(nodeId, "node" + nodeId, "site" + nodeId, "127.0.0.1:" + port);
+            network = new TcpNetwork(
+                    new TcpSettings(clusterId, self, null, conditions),
+                    loops.stream().map(LoopThread::getEventLoop).toList());
+            network.setReceiver(this);
+            acceptor.set(network);
+            peers.add(this);
+        }
+
+        Peer(int nodeId) {
+            this(nodeId, "cluster", Map.of());
+        }
+
+        void registerPeer(Peer peer) {
+            network.registerPeer(peer.nodeId, "127.0.0.1:" + peer.port);
+        }
+
+        void sendFrame(int lane, int receiverId, byte... frame) {
+            loops.get(Math.max(lane, 0)).execute(() -> network.sendFrame(lane, receiverId, frame, frame.length));
+        }
+
+        void stopLoops() {
+            loops.forEach(LoopThread::stop);
+        }
+
+        @Override
+        public void receiveFrame(int senderId, byte[] frame) {
+            arrivals.add(new Arrival(senderId, frame, Thread.currentThread().getName()));
+        }
+
+        @Override
+        public void onConnectionFailed(int failedNodeId) {
+            failedNodeIds.add(failedNodeId);
+        }
+
+        @Override
+        public void start() {}
+
+        @Override
+        public void tick(long lagNanos) {}
+
+        @Override
+        public void finishIteration() {}
+    }
+
+    @AfterEach
+    void stopPeers() {
+        peers.forEach(Peer::stopLoops);
+    }
+
+    @Test
+    void carriesLargeFrameBetweenSameLoopsAndAnswersUnregisteredPeerOnSameConnection() throws InterruptedException {
+        Peer first = new Peer(1);
+        Peer second = new Peer(2);
+        first.registerPeer(second);
+        byte[] frame = new byte[50 << 20];
+        new Random(1).nextBytes(frame);
+        first.sendFrame(1, 2, frame);
+        Arrival arrival = second.arrivals.take();
+        assertThat(Arrays.equals(arrival.frame(), frame)).isTrue();
+        assertThat(arrival.threadName()).isEqualTo("loop-1");
+        second.sendFrame(1, 1, (byte) 4);
+        assertThat(first.arrivals.take().senderId()).isEqualTo(2);
+        assertThat(first.network.getConnectionCount()).isEqualTo(1);
+    }
+
+    @Test
+    void reportsClosedAndThenRefusedProbeConnection() throws InterruptedException {
+        Peer first = new Peer(1);
+        Peer second = new Peer(2);
+        first.registerPeer(second);
+        first.sendFrame(Network.PROBE_LANE, 2, (byte) 1);
+        second.arrivals.take();
+        second.stopLoops();
+        assertThat(first.failedNodeIds.take()).isEqualTo(2);
+        do {
+            first.sendFrame(Network.PROBE_LANE, 2, (byte) 1);
+        } while (first.failedNodeIds.poll(50, MILLISECONDS) == null);
+    }
+
+    @Test
+    void refusesPeerOfAnotherClusterOrWithAnotherId() throws InterruptedException {
+        Peer first = new Peer(1);
+        Peer stranger = new Peer(2, "other", Map.of());
+        Peer third = new Peer(3);
+        first.registerPeer(stranger);
+        first.network.registerPeer(4, "127.0.0.1:" + third.port);
+        first.sendFrame(Network.PROBE_LANE, 2, (byte) 1);
+        first.sendFrame(Network.PROBE_LANE, 4, (byte) 1);
+        assertThat(List.of(first.failedNodeIds.take(), first.failedNodeIds.take()))
+                .containsExactlyInAnyOrder(2, 4);
+        assertThat(stranger.arrivals).isEmpty();
+        assertThat(third.arrivals).isEmpty();
+    }
+
+    @Test
+    void closesConnectionThatSpeaksAnotherProtocolAndKeepsServing() throws IOException, InterruptedException {
+        Peer first = new Peer(1);
+        Peer second = new Peer(2);
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), second.port)) {
+            socket.getOutputStream().write("GET /health HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+        first.registerPeer(second);
+        first.sendFrame(0, 2, (byte) 1);
+        assertThat(second.arrivals.take().frame()).containsExactly(1);
+    }
+
+    @Test
+    void delaysFramesAndKeepsTheirOrder() throws InterruptedException {
+        long delayNanos = MILLISECONDS.toNanos(200);
+        Peer first = new Peer(1, "cluster", Map.of("site2", delayNanos));
+        Peer second = new Peer(2, "cluster", Map.of("site1", delayNanos));
+        first.registerPeer(second);
+        long startNanos = System.nanoTime();
+        for (byte i = 0; i < 100; i++) {
+            first.sendFrame(0, 2, i);
+        }
+        for (byte i = 0; i < 100; i++) {
+            assertThat(second.arrivals.take().frame()).containsExactly(i);
+            assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(delayNanos);
+        }
+    }
+
+    @Test
+    void dropsFramesOnlyAcrossIsolationBoundary() throws InterruptedException {
+        Peer first = new Peer(1);
+        Peer second = new Peer(2);
+        Peer third = new Peer(3);
+        second.conditions.setIsolatedNames(Set.of("site1"));
+        first.registerPeer(second);
+        third.registerPeer(second);
+        first.sendFrame(0, 2, (byte) 1);
+        third.sendFrame(0, 2, (byte) 3);
+        assertThat(second.arrivals.take().senderId()).isEqualTo(3);
+        assertThat(second.arrivals.poll(1, SECONDS)).isNull();
+        second.conditions.setIsolatedNames(Set.of());
+        first.sendFrame(0, 2, (byte) 2);
+        assertThat(second.arrivals.take().senderId()).isEqualTo(1);
+    }
+
+    @Test
+    void dropsFramesOnceSendQueueIsFull() {
+        Peer first = new Peer(1);
+        first.registerPeer(new Peer(2));
+        CompletableFuture<Long> droppedCount = new CompletableFuture<>();
+        // The socket cannot connect while this task occupies its loop.
+        first.loops.getFirst().execute(() -> {
+            for (int i = 0; i < 40; i++) {
+                first.network.sendFrame(0, 2, new byte[1 << 20], 1 << 20);
+            }
+            droppedCount.complete(first.network.getDroppedFrameCount());
+        });
+        assertThat(droppedCount.join()).isEqualTo(8);
+    }
+}

@@ -1,0 +1,86 @@
+package wold.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FailureDetectorTest {
+    private final TransportPair pair = new TransportPair();
+
+    @BeforeEach
+    void establishMonitoring() {
+        pair.advanceMillis(1000, this::assertNeitherSuspects);
+    }
+
+    @Test
+    void suspectsSilentPeerAfterAbout300MillisUntilItAnswers() {
+        pair.second.paused = true;
+        pair.advanceMillis(240, this::assertNeitherSuspects);
+        pair.advanceMillis(100, pair.first::suspectsPeer);
+        assertThat(pair.first.suspectsPeer()).isTrue();
+        pair.second.paused = false;
+        pair.advanceMillis(30, pair.first::suspectsPeer);
+        assertThat(pair.first.suspectsPeer()).isFalse();
+    }
+
+    @Test
+    void suspectsNobodyAfterOwnPause() {
+        pair.first.paused = true;
+        pair.second.paused = true;
+        pair.advanceMillis(3000, this::assertNeitherSuspects);
+        pair.first.paused = false;
+        pair.advanceMillis(100, this::assertNeitherSuspects);
+        pair.second.paused = false;
+        pair.advanceMillis(1000, this::assertNeitherSuspects);
+    }
+
+    @Test
+    void bothSidesDetectOneWayLoss() {
+        pair.first.outboundLost = true;
+        pair.advanceMillis(600, () -> {
+            pair.first.suspectsPeer();
+            pair.second.suspectsPeer();
+            pair.second.sendMessage(1, 0, new byte[0]);
+        });
+        assertThat(pair.first.suspectsPeer()).isTrue();
+        assertThat(pair.second.suspectsPeer()).isTrue();
+    }
+
+    @Test
+    void suspectsAtOnceAfterConnectionFailureDespitePongsInFlight() {
+        pair.advanceMillis(30, this::assertNeitherSuspects);
+        pair.second.paused = true;
+        pair.first.transport.onConnectionFailed(2);
+        pair.advanceMillis(5);
+        pair.advanceMillis(200, () -> assertThat(pair.first.suspectsPeer()).isTrue());
+    }
+
+    @Test
+    void measuresRoundTripAndNoticesRestart() {
+        assertThat(pair.first.transport.getPeerStatus().getRoundTripNanos(2)).isEqualTo(40 * TransportPair.MILLISECOND);
+        long oldIncarnation = pair.first.transport.getPeerStatus().getIncarnation(2);
+        pair.second = pair.new Endpoint(2, 1, 3);
+        pair.advanceMillis(200, pair.first::suspectsPeer);
+        assertThat(pair.first.transport.getPeerStatus().getIncarnation(2))
+                .isNotEqualTo(oldIncarnation)
+                .isEqualTo(pair.second.transport.getPeerStatus().getIncarnation(2));
+    }
+
+    @Test
+    void pingsRarelyAndThenNeverWithoutQueries() {
+        int initialCount = pair.first.probeFrameCount;
+        pair.advanceMillis(6000);
+        int idleCount = pair.first.probeFrameCount;
+        assertThat(idleCount - initialCount).isBetween(4, 14);
+        pair.second.paused = true;
+        pair.advanceMillis(6000);
+        assertThat(pair.first.probeFrameCount).isEqualTo(idleCount);
+        assertThat(pair.first.suspectsPeer()).isFalse();
+    }
+
+    private void assertNeitherSuspects() {
+        assertThat(pair.first.suspectsPeer()).isFalse();
+        assertThat(pair.second.suspectsPeer()).isFalse();
+    }
+}

@@ -1,0 +1,72 @@
+package wold.tools.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import wold.node.config.NodeConfig;
+
+class DeploymentTest {
+    private static final String HOSTS =
+            "\uFEFF# site a\r\n127.0.0.1\ta  2\r\n\r\n127.0.0.2 b\r\n127.0.0.3 c # last\r\n";
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void generatesPrivateFilesThatNodesCanLoad() throws IOException {
+        assertThat(generateFiles(HOSTS)).extracting(ClusterFile.Node::name).containsExactly("a0", "a1", "b0", "c0");
+        Path hostDirectory = directory.resolve("out/hosts/127.0.0.1");
+        NodeConfig config = NodeConfig.readFile(hostDirectory.resolve("a1.toml"));
+        assertThat(config.identity().self().endpoint()).isEqualTo("https://127.0.0.1:8002");
+        assertThat(config.cluster().isolationFile()).isNull();
+        assertThat(config.tls().privateKeyFile()).exists();
+        assertThat(hostDirectory.resolve("ca-key.pem")).doesNotExist();
+        assertThat(Path.of(
+                        ClusterFile.read(directory.resolve("out/cluster.json")).caFile()))
+                .exists();
+        try (Stream<Path> paths = Files.walk(directory.resolve("out"))) {
+            assertThat(paths)
+                    .allSatisfy(path -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                            .endsWith("------"));
+        }
+    }
+
+    @Test
+    void addsOnlyNewHostsAndKeepsFounders() throws IOException {
+        generateFiles(HOSTS);
+        assertThat(generateFiles(HOSTS + "127.0.0.4 b\n"))
+                .extracting(ClusterFile.Node::id)
+                .containsExactly(5);
+        NodeConfig config = NodeConfig.readFile(directory.resolve("out/hosts/127.0.0.4/b1.toml"));
+        assertThat(config.identity().founders()).hasSize(4);
+        assertThat(config.identity().seeds()).hasSize(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            127.0.0.4       | hosts.txt:6: expected HOST SITE
+            127.0.0.4 a 0   | hosts.txt:6: node count is 0
+            127.0.0.2 a     | hosts.txt:6: host 127.0.0.2 is listed twice
+            ../up a         | hosts.txt:6: "../up" is not a host name
+            127.0.0.4 d     | cannot create the cluster
+            """)
+    void refusesWrongHostAndWritesNothing(String line, String expectedMessage) {
+        assertThatThrownBy(() -> generateFiles(HOSTS + line)).hasMessageContaining(expectedMessage);
+        assertThat(directory.resolve("out")).doesNotExist();
+    }
+
+    private List<ClusterFile.Node> generateFiles(String hosts) throws IOException {
+        return new Deployment(new ClusterDirectory(directory.resolve("out")), 8000, 16, 3, "/var/lib/wold")
+                .generateFiles(Files.writeString(directory.resolve("hosts.txt"), hosts));
+    }
+}

@@ -1,0 +1,120 @@
+package wold.tools.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real node processes, with TLS. */
+class LocalClusterTest {
+    private static final LocalClusterOptions OPTIONS = LocalClusterOptions.DEFAULT
+            .withNodesPerSite(1)
+            .withLoopCount(2)
+            .withMemoryMib(512)
+            .withShardCount(16)
+            .withProfile(NetworkProfile.NONE)
+            .withTls(true);
+    private static final Map<String, String> TOKEN = Map.of("ClientRequestToken", "token-1");
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void keepsOutcomeThroughIsolationDrainRestartAndReplacement() throws IOException {
+        try (LocalCluster cluster = LocalCluster.start(directory, OPTIONS.withBasePort(FreePorts.findRange(8)))) {
+            assertThat(callCluster(cluster, "CancelTransaction")).isEqualTo("CANCELLED");
+
+            cluster.isolate("a");
+            waitForStatus(
+                    cluster, status -> status.isServing() && status.formatText().contains("cut off"));
+            cluster.heal();
+            cluster.waitUntilServing();
+
+            cluster.stopNode("a0");
+            assertThat(Files.readString(cluster.getLogFile("a0")))
+                    .endsWith("stopped\n")
+                    .doesNotContain("leaders left");
+            cluster.stop();
+            assertThat(cluster.getClusterFile().nodes()).noneMatch(node -> cluster.isRunning(node.name()));
+            LocalCluster.start(directory, LocalClusterOptions.DEFAULT);
+
+            assertThatThrownBy(() -> cluster.removeNode("b0")).hasMessageContaining("no other active node");
+            assertThat(cluster.addNode("b")).isEqualTo("b1");
+            cluster.removeNode("b0");
+            cluster.waitUntilServing();
+            assertThat(cluster.getClusterFile().nodes())
+                    .extracting(ClusterFile.Node::name)
+                    .containsExactly("a0", "c0", "b1");
+            assertThat(callCluster(cluster, "DescribeTransaction")).isEqualTo("CANCELLED");
+            assertThat(Files.readString(cluster.getLogFile("c0")))
+                    .doesNotContain(cluster.getClusterFile().secretAccessKey());
+        }
+    }
+
+    @Test
+    void refusesPeerWithCertificateOfAnotherAuthority(@TempDir Path otherDirectory) throws IOException {
+        try (LocalCluster cluster = LocalCluster.create(directory, OPTIONS.withBasePort(FreePorts.findRange(6)))) {
+            CertificateAuthority.createAuthority(otherDirectory, "other");
+            CertificateAuthority.issueCertificate(otherDirectory, "127.0.0.1", otherDirectory.resolve("host"));
+            for (String name : List.of(CertificateAuthority.CERTIFICATE_FILE, CertificateAuthority.PRIVATE_KEY_FILE)) {
+                Files.writeString(
+                        directory.resolve("b0").resolve(name),
+                        Files.readString(otherDirectory.resolve("host").resolve(name)));
+            }
+            cluster.startNode("a0");
+            cluster.launchNode("b0", false);
+            assertThat(Polling.waitUntil(
+                            Duration.ofMinutes(1),
+                            Duration.ofMillis(100),
+                            () -> PrivateFiles.readText(cluster.getLogFile("a0"))
+                                    .contains("SSLHandshakeException")))
+                    .isTrue();
+            assertThat(Files.readString(cluster.getLogFile("a0"))).doesNotContain("ping answered");
+            waitForStatus(cluster, status -> status.formatText().contains("a0 cannot prove that its disk is current"));
+        }
+    }
+
+    @Test
+    void namesOccupiedPortAndLeavesNothingRunning() throws IOException {
+        int basePort = FreePorts.findRange(6);
+        try (var _ = new ServerSocket(basePort, 1, InetAddress.getLoopbackAddress());
+                LocalCluster cluster = LocalCluster.create(directory, OPTIONS.withBasePort(basePort))) {
+            assertThatThrownBy(() -> cluster.startNodes(false))
+                    .hasMessageContaining("cannot listen on /127.0.0.1:" + basePort);
+            assertThat(cluster.getClusterFile().nodes()).noneMatch(node -> cluster.isRunning(node.name()));
+        }
+    }
+
+    @Test
+    void doesNotMistakeAnotherProcessForNode() {
+        assertThat(new NodeProcess(ProcessHandle.current().pid(), directory.resolve("node.toml")).isRunning())
+                .isFalse();
+    }
+
+    private static String callCluster(LocalCluster cluster, String operation) {
+        try (AdminClient client = new AdminClient(cluster.getClusterFile())) {
+            return client.callCluster(operation, TOKEN).path("Status").stringValue();
+        }
+    }
+
+    private static void waitForStatus(LocalCluster cluster, Predicate<ClusterStatus> isExpected) {
+        try (AdminClient client = new AdminClient(cluster.getClusterFile())) {
+            assertThat(Polling.waitUntil(
+                            Duration.ofMinutes(1),
+                            Duration.ofMillis(100),
+                            () -> isExpected.test(ClusterStatus.fetchStatus(client))))
+                    .as(() -> ClusterStatus.fetchStatus(client).formatText())
+                    .isTrue();
+        }
+    }
+}
