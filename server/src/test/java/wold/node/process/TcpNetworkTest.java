@@ -52,7 +52,7 @@ class TcpNetworkTest {
             AtomicReference<TcpNetwork> acceptor = new AtomicReference<>();
             Channel listener = Listener.bindSocket(
                     loops.getFirst().getEventLoop(),
-                    new InetSocketAddress("127.0.0.1", 0),
+                    new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                     channel -> acceptor.get().acceptConnection(channel));
             port = ((InetSocketAddress) listener.localAddress()).getPort();
             var self = new PeerIdentity(nodeId, "node" + nodeId, "site" + nodeId, "127.0.0.1:" + port);
