@@ -20,7 +20,7 @@ final class RocksOptions implements AutoCloseable {
     static final long TARGET_FILE_BYTES = 256 << 20;
     private static final int BLOCK_BYTES = 8192;
     private static final int FILTER_BITS_PER_KEY = 14;
-    private static final int COMPACTION_TRIGGER_RUN_COUNT = 12;
+    private static final int COMPACTION_TRIGGER_RUN_COUNT = 24;
     private static final long MIN_MEMTABLE_BYTES = 1 << 20;
     private static final long MAX_MEMTABLE_BYTES = 64 << 20;
 
@@ -54,8 +54,8 @@ final class RocksOptions implements AutoCloseable {
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
                 .setCompactionOptionsUniversal(compaction)
                 .setLevel0FileNumCompactionTrigger(COMPACTION_TRIGGER_RUN_COUNT)
-                .setLevel0SlowdownWritesTrigger(4 * COMPACTION_TRIGGER_RUN_COUNT)
-                .setLevel0StopWritesTrigger(8 * COMPACTION_TRIGGER_RUN_COUNT)
+                .setLevel0SlowdownWritesTrigger(2 * COMPACTION_TRIGGER_RUN_COUNT)
+                .setLevel0StopWritesTrigger(3 * COMPACTION_TRIGGER_RUN_COUNT)
                 .setSoftPendingCompactionBytesLimit(0)
                 .setHardPendingCompactionBytesLimit(0)
                 .setTargetFileSizeBase(TARGET_FILE_BYTES)

@@ -1,0 +1,44 @@
+# Write-ahead log
+
+## Problem
+
+About 100 MB/s per node, from several loops, with the sync on the commit path twice. Recovery must tell a torn tail from
+damage, and notice an old disk or an old store.
+
+## Design
+
+- **One frame per group commit, with one checksum.** A frame is written only after its predecessor is synced, so a valid
+  later header proves that an unreadable frame was once durable. With a checksum per record this fails, because the
+  sectors of one write persist in any order. Damage to the very last frame looks torn; the marker tells them apart.
+- **Headers start with a random lineage**, so a stored value cannot imitate one during the search for later frames.
+- **A segment's first frame gives its order.** Recycling needs no rename and no directory sync on the commit path.
+- **Segments double from 1 MiB to 64 MiB** and are zero-filled in the background. Without a spare, the current segment
+  grows instead of waiting.
+- **The disk identity and the count of snapshot installs are in every header.** Replacing the identity is one empty
+  frame. A store that lacks a checkpoint is harmless while the log reaches back to its own, and is noticed otherwise; a
+  store that lacks an install is noticed by the count.
+- **A failed sync clears the marker**, since the page cache can show the next process a frame that the disk never got.
+- **`trustDisk` applies only to a missing marker.** It spares a rebooted node the wait for all other replicas. It is off
+  because it loses acknowledged writes on a restored disk; turn it on for one start when a site is gone for good and
+  the disk is known to be current.
+
+## Measurements
+
+One loop, 140,000 records of 700 bytes a second, recycled segments, 7 to 10 s per run. A 32-core AMD EPYC guest with ext4
+on virtio, shared with other jobs (load average 20 to 50). Single runs; differences under 30% are noise.
+
+| option | log thread, CPU µs per record | syncs/s | mean write + sync |
+| --- | --- | --- | --- |
+| direct writes, syncs back to back | 2.02 | 2,200 | 415 µs |
+| direct writes, at least 1 ms between starts | 1.38 | 850 | 523 µs |
+| direct writes, 2 ms | 0.87 | 440 | 922 µs |
+| **page cache, 1 ms** | 1.57 | 800 | 629 µs |
+
+- A sync cost 130 to 280 µs of CPU with its bytes, not the 50 µs of the roofline. Doubling the interval to 2 ms would save
+  about 1.5 µs per transaction over three sites, and add about 1 ms to a commit. An idle log syncs at once.
+- Direct writes (commit 0a489ff) gained less than the noise and need an internal JDK option, so they were removed.
+- Restart with 700 MB of log in the page cache: 1.6 s to open and verify, JVM warm-up included, and 0.17 s to replay to a
+  listener that does nothing.
+
+On a real full file system (a 400 MB tmpfs, filled and freed three times during writes, checkpoints and an install),
+writes were refused and resumed each time, and all 429,800 rows were present afterwards.
