@@ -184,46 +184,54 @@ class DiskFaultTest {
     }
 
     @Test
-void keepsAllDataOrReplacesIdentityAfterAnyDamageToOneFile() throws IOException {
-runNode(node -> {
-node.getStore(0).put(KEY, new byte[] {1});
-node.completeCheckpoint();
-installSnapshot(node, 0, 1);
-});
-Path original = Files.move(root.resolve("data"), root.resolve("original"));
-Path originalMarker = root.resolve("marker");
-long originalIdentity = diskIdentity;
-List<Path> files = listTree(original).stream().filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0).sorted().toList();
-SplittableRandom random = new SplittableRandom(1);
-for (int trial = 0; trial < files.size() * Integer.getInteger("wold.seedCount", 4); trial++) {
-Path trialRoot = Files.createDirectory(root.resolve("trial" + trial));
-copyTree(original, trialRoot.resolve("data"));
-Files.copy(originalMarker, trialRoot.resolve("marker"));
-Path file = trialRoot.resolve("data").resolve(original.relativize(files.get(trial % files.size())));
-byte[] content = Files.readAllBytes(file);
-int index = random.nextInt(content.length);
-content[index] ^= (byte) (1 << random.nextInt(Byte.SIZE));
-switch (trial / files.size()) {
-case 0 -> Files.delete(file);
-case 1 -> Files.write(file, Arrays.copyOf(content, index));
-default -> Files.write(file, content);
-}
-try (TestNode node = new TestNode(trialRoot, 1000 + trial)) {
-if (node.getDiskIdentity() == originalIdentity) {
-for (int shard = 0; shard < 2; shard++) {
-assertThat(node.readRows(shard)).as("%s", file).extracting(Row::value).containsExactly(new byte[] {1});
-}
-}
-} catch (StorageException e) {
-try (TestNode node = new TestNode(trialRoot, 0)) {
-assertThat(node.getDiskIdentity()).as("%s after %s", file, e).isNotEqualTo(originalIdentity);
-}
-}
-}
-}
+    void keepsAllDataOrReplacesIdentityAfterAnyDamageToOneFile() throws IOException {
+        runNode(node -> {
+            node.getStore(0).put(KEY, new byte[] {1});
+            node.completeCheckpoint();
+            installSnapshot(node, 0, 1);
+        });
+        Path original = Files.move(root.resolve("data"), root.resolve("original"));
+        Path originalMarker = root.resolve("marker");
+        long originalIdentity = diskIdentity;
+        List<Path> files = listTree(original).stream()
+                .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
+                .sorted()
+                .toList();
+        SplittableRandom random = new SplittableRandom(1);
+        for (int trial = 0; trial < files.size() * Integer.getInteger("wold.seedCount", 4); trial++) {
+            Path trialRoot = Files.createDirectory(root.resolve("trial" + trial));
+            copyTree(original, trialRoot.resolve("data"));
+            Files.copy(originalMarker, trialRoot.resolve("marker"));
+            Path file = trialRoot.resolve("data").resolve(original.relativize(files.get(trial % files.size())));
+            byte[] content = Files.readAllBytes(file);
+            int index = random.nextInt(content.length);
+            content[index] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+            switch (trial / files.size()) {
+                case 0 -> Files.delete(file);
+                case 1 -> Files.write(file, Arrays.copyOf(content, index));
+                default -> Files.write(file, content);
+            }
+            try (TestNode node = new TestNode(trialRoot, 1000 + trial)) {
+                if (node.getDiskIdentity() == originalIdentity) {
+                    for (int shard = 0; shard < 2; shard++) {
+                        assertThat(node.readRows(shard))
+                                .as("%s", file)
+                                .extracting(Row::value)
+                                .containsExactly(new byte[] {1});
+                    }
+                }
+            } catch (StorageException e) {
+                try (TestNode node = new TestNode(trialRoot, 0)) {
+                    assertThat(node.getDiskIdentity())
+                            .as("%s after %s", file, e)
+                            .isNotEqualTo(originalIdentity);
+                }
+            }
+        }
+    }
 
-@Test
-void stopsOnFailedSyncAndReplacesIdentity() {
+    @Test
+    void stopsOnFailedSyncAndReplacesIdentity() {
         runNode(node -> {
             node.runSteps(100);
             node.disk.isSyncFailing = true;
@@ -410,10 +418,11 @@ void stopsOnFailedSyncAndReplacesIdentity() {
 
     private void saveCopy(String directory) throws IOException {
         copyTree(root.resolve(directory), root.resolve("copy"));
-}
+    }
 
-private static void copyTree(Path source, Path target) throws IOException {
-for (Path path : listTree(source)) { Files.copy(path, target.resolve(source.relativize(path)));
+    private static void copyTree(Path source, Path target) throws IOException {
+        for (Path path : listTree(source)) {
+            Files.copy(path, target.resolve(source.relativize(path)));
         }
     }
 
