@@ -31,16 +31,28 @@ final class ClusterInspector {
 
     private final SimulatedCluster cluster;
     private final Map<ShardTerm, Integer> leaderIdByTerm = new HashMap<>();
+ private final Map<Integer, long[]> requiredIndexesByNodeId = new HashMap<>();
+ private final long[] appliedIndexByShard;
 
     ClusterInspector(SimulatedCluster cluster) {
         this.cluster = cluster;
+        this.appliedIndexByShard = new long[cluster.settings.shardCount() + 1];
     }
 
-    /** Checks, from now on, that a term has one leader and that no site holds the majority of a configuration. */
+    /** From now on, a replica of this machine may leave recovery only with all entries that have been applied so far. */
+    void recordErasedDisk(SimulatedMachine machine) {
+        requiredIndexesByNodeId.put(machine.getId(), appliedIndexByShard.clone());
+    }
+
+    /**
+     * Checks, from now on, that a term has one leader, that no site holds the majority of a configuration, and that a
+     * replica with an erased disk catches up before it counts.
+     */
     void scheduleInvariantChecks() {
         for (SimulatedLoop loop : cluster.listLoops()) {
             for (ReplicaStatus status : loop.getNodeLoop().getRaft().listStatuses()) {
-                if (status.role() == ReplicaStatus.Role.LEADER) {
+                checkRecovery(loop.process.machine, status);
+ if (status.role() == ReplicaStatus.Role.LEADER) {
                     checkLeader(loop.process.machine, status);
                 }
             }
@@ -156,6 +168,14 @@ final class ClusterInspector {
                         .filter(SimulatedMachine::isDestroyed)
                         .toList())
                 .toString();
+    }
+
+    private void checkRecovery(SimulatedMachine machine, ReplicaStatus status) {
+        appliedIndexByShard[status.shard()] = Math.max(appliedIndexByShard[status.shard()], status.appliedIndex());
+        long[] requiredIndexes = requiredIndexesByNodeId.get(machine.getId());
+        if (requiredIndexes != null && !status.isRecovering() && status.waitReason() != ReplicaStatus.WaitReason.LOADING_STATE && status.lastIndex() < requiredIndexes[status.shard()]) {
+            throw new SimulationFailure("node=%s left recovery before index=%d: %s".formatted(machine, requiredIndexes[status.shard()], status));
+        }
     }
 
     private void checkLeader(SimulatedMachine machine, ReplicaStatus status) {

@@ -19,6 +19,8 @@ import wold.simulation.FaultPlan.Fault;
  */
 final class FaultDriver {
     private static final long MIN_DURATION_NANOS = 10 * MILLISECOND;
+    private static final long FOCUSED_ODDS = 8;
+    private static final double FOLLOW_UP_PROBABILITY = 0.25;
     private static final long MAX_CLOCK_JUMP_MILLIS = 3_600_000;
 
     private final SimulatedCluster cluster;
@@ -51,8 +53,9 @@ final class FaultDriver {
             Fault fault = scheduler.drawElement(plan.faults());
             if (scheduler.drawChance(plan.faultPointProbability()) && !cluster.faultPoints.isArmed()) {
                 // The chance falls with the hits, so that frequent points do not take all faults.
-                cluster.faultPoints.armFault(
-                        (_, _, hitCount) -> scheduler.random.nextLong(2 * hitCount) == 0,
+                long maxOdds = plan.faultPointPrefix().isEmpty() ? Long.MAX_VALUE : FOCUSED_ODDS;
+ cluster.faultPoints.armFault(
+                        (_, name, hitCount) -> name.startsWith(plan.faultPointPrefix()) && scheduler.random.nextLong(Math.min(2 * hitCount, maxOdds)) == 0,
                         machine -> injectFault(fault, machine));
             } else {
                 injectFault(fault, drawMachine());
@@ -84,6 +87,14 @@ final class FaultDriver {
         }
         scheduler.recordEvent("fault." + fault, machine + " for " + durationNanos / MILLISECOND + " ms");
         injectFault(fault, machine, durationNanos);
+        if (scheduler.drawChance(FOLLOW_UP_PROBABILITY)) {
+            // A second fault while the machine still recovers from the first.
+            scheduler.scheduleTask(durationNanos + scheduler.drawLogUniform(MILLISECOND, 200 * MILLISECOND), () -> {
+                if (active && !machine.isDestroyed()) {
+                    injectFault(scheduler.drawElement(plan.faults()), machine);
+                }
+            });
+        }
     }
 
     private void injectFault(Fault fault, SimulatedMachine machine, long durationNanos) {
@@ -101,12 +112,13 @@ final class FaultDriver {
             case NETWORK_NOISE -> scheduleRepair(2 * durationNanos, networkFaults.addNoise());
             case MESSAGE_TYPE_FILTER -> scheduleRepair(2 * durationNanos, networkFaults.filterMessageTypes());
             case SHARD_FILTER -> filterShard(machine, durationNanos);
-            case SLOW_DISK -> drawGroup(machine).forEach(target -> slowDownDisk(target, durationNanos));
+            case STALE_LEADER -> cutOffLeader(machine, 2 * durationNanos);
+ case SLOW_DISK -> drawGroup(machine).forEach(target -> slowDownDisk(target, durationNanos));
             case FULL_DISK -> drawGroup(machine).forEach(target -> fillDisk(target, durationNanos));
             case FAILED_SYNC -> machine.disk.failNextSync = mayLoseMarker(machine);
             case OLD_DISK -> copyOrRestoreDisk(machine, durationNanos);
-            case EMPTY_DISK -> damageDisk(machine, durationNanos, SimulatedDisk::eraseContents);
-            case CORRUPT_DISK -> damageDisk(machine, durationNanos, SimulatedDisk::corruptContents);
+            case EMPTY_DISK -> damageDisk(machine, durationNanos, this::eraseDisk);
+            case CORRUPT_DISK -> damageDisk(machine, durationNanos, target -> target.disk.corruptContents());
             case CLOCK_JUMP ->
                 machine.wallOffsetMillis += scheduler.random.nextLong(-MAX_CLOCK_JUMP_MILLIS, MAX_CLOCK_JUMP_MILLIS);
             case ADD_NODE -> operator.addNode(machine.site);
@@ -126,6 +138,19 @@ final class FaultDriver {
         scheduleRepair(
                 durationNanos + (outlastsWindow ? cluster.settings.getTokenWindowNanos() : 0),
                 networkFaults.filterShard(machine));
+    }
+
+    /** Cuts one shard's leader off from its followers only, so that it keeps answering while they elect another. */
+    private void cutOffLeader(SimulatedMachine machine, long durationNanos) {
+        int groupCount = cluster.settings.shardCount() + 1;
+        int firstShard = scheduler.random.nextInt(groupCount);
+        for (int offset = 0; offset < groupCount; offset++) {
+            int shard = (firstShard + offset) % groupCount;
+            if (machine.equals(inspector.findLeader(shard))) {
+                scheduleRepair(durationNanos, networkFaults.cutOffLeader(machine, shard));
+                return;
+            }
+        }
     }
 
     private void pauseProcess(SimulatedMachine machine, long durationNanos) {
@@ -148,7 +173,7 @@ final class FaultDriver {
     private void copyOrRestoreDisk(SimulatedMachine machine, long durationNanos) {
         SimulatedDisk.Image image = imageByNodeId.get(machine.getId());
         if (image != null) {
-            damageDisk(machine, durationNanos, disk -> disk.restoreImage(image));
+            damageDisk(machine, durationNanos, target -> target.disk.restoreImage(image));
         }
         for (SimulatedMachine other : cluster.listMachines(ANY_MACHINE)) {
             if (!other.disk.isDamaged() && (!imageByNodeId.containsKey(other.getId()) || scheduler.drawChance(0.3))) {
@@ -157,7 +182,12 @@ final class FaultDriver {
         }
     }
 
-    private void damageDisk(SimulatedMachine machine, long downtimeNanos, Consumer<SimulatedDisk> damage) {
+    private void eraseDisk(SimulatedMachine machine) {
+        machine.disk.eraseContents();
+        inspector.recordErasedDisk(machine);
+    }
+
+    private void damageDisk(SimulatedMachine machine, long downtimeNanos, Consumer<SimulatedMachine> damage) {
         if (plan.losesMachines() && !plan.losesSite()) {
             return;
         }
@@ -172,7 +202,7 @@ final class FaultDriver {
         if (scheduler.random.nextBoolean()) {
             machine.cutPower(downtimeNanos);
         }
-        damage.accept(machine.disk);
+        damage.accept(machine);
     }
 
     /** Prefers leaders, whose failures matter most. */

@@ -11,6 +11,7 @@ import java.util.List;
  * many times reach deeper states than all kinds at once.
  *
  * @param faultPointProbability the chance that a fault waits for a named protocol step and hits the node that takes it
+ * @param faultPointPrefix selects the fault points that a fault may wait for
  * @param hasDuplicates whether the network may deliver a frame twice
  * @param losesMachines whether machines are destroyed for good. A replica that cannot trust its disk then waits for
  *     them forever, by design, so such a seed keeps the other sites' markers and disks intact
@@ -22,6 +23,7 @@ record FaultPlan(
         long meanGapNanos,
         long maxDurationNanos,
         double faultPointProbability,
+        String faultPointPrefix,
         boolean hasDuplicates,
         boolean losesMachines,
         boolean losesSite,
@@ -38,6 +40,7 @@ record FaultPlan(
         NETWORK_NOISE,
         MESSAGE_TYPE_FILTER,
         SHARD_FILTER,
+        STALE_LEADER,
         SLOW_DISK,
         FULL_DISK,
         FAILED_SYNC,
@@ -67,6 +70,7 @@ record FaultPlan(
                 scheduler.drawLogUniform(80 * MILLISECOND, SECOND),
                 scheduler.drawLogUniform(300 * MILLISECOND, 4 * SECOND),
                 scheduler.drawElement(List.of(0.0, 0.5, 0.9)),
+ scheduler.drawElement(List.of("", "", "raft.", "coordinator.", "participant.", "storage.", "client.")),
                 scheduler.drawChance(0.6),
                 losesMachines,
                 losesMachines && !changesMembers,

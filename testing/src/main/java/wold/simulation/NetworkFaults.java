@@ -66,6 +66,17 @@ final class NetworkFaults {
                 && (everywhere || sender.equals(machine) || receiver.equals(machine)));
     }
 
+    /** Drops one shard's replication to and from its leader; sometimes also its pongs, which speeds up the election. */
+    Runnable cutOffLeader(SimulatedMachine leader, int shard) {
+        boolean suspected = scheduler.random.nextBoolean();
+        scheduler.printTrace(() -> "cut off the leader of shard=" + shard + " suspected=" + suspected);
+        return network.addFilter((sender, receiver, type, address) -> {
+            boolean isReplication = address == shard && type >= RaftHost.FIRST_MESSAGE_TYPE && type <= RaftHost.LAST_MESSAGE_TYPE;
+            boolean isDropped = isReplication ? sender.equals(leader) || receiver.equals(leader) : suspected && type == SimulatedNetwork.PONG_TYPE && sender.equals(leader) && receiver.site != leader.site;
+            return isDropped ? MessageFilter.DROP : MessageFilter.PASS;
+        });
+    }
+
     private interface MessageSelector {
         boolean isSelected(SimulatedMachine sender, SimulatedMachine receiver, int type, int address);
     }
@@ -73,14 +84,12 @@ final class NetworkFaults {
     private Runnable addFilter(MessageSelector selector) {
         double probability = scheduler.drawElement(List.of(0.3, 0.7, 1.0, 1.0));
         boolean dropping = scheduler.random.nextBoolean();
-        MessageFilter filter = (sender, receiver, type, address) -> {
+        return network.addFilter((sender, receiver, type, address) -> {
             if (!selector.isSelected(sender, receiver, type, address) || !scheduler.drawChance(probability)) {
                 return MessageFilter.PASS;
             }
             return dropping ? MessageFilter.DROP : network.drawLongDelay();
-        };
-        network.filters.add(filter);
-        return () -> network.filters.remove(filter);
+        });
     }
 
     private BitSet drawSubset(int size, double probability) {

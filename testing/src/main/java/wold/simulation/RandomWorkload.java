@@ -23,6 +23,10 @@ final class RandomWorkload {
     private static final int MAX_ITEM_COUNT = 5;
     private static final int MAX_BACKOFF_FACTOR = 8;
 
+    /** Bounds the backlog, so that the liveness timeout measures a stall and not the throughput of tiny limits. */
+    private static final int MAX_UNRESOLVED_COUNT = 100;
+
+
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final RecordingClient client;
@@ -106,7 +110,9 @@ final class RandomWorkload {
     }
 
     private void scheduleNextOperation() {
-        if (active) {
+        if (active && unresolvedCount > MAX_UNRESOLVED_COUNT) {
+            cluster.connectClient(maxThinkNanos, ANY_MACHINE, this::startItemRead);
+        } else if (active) {
             cluster.connectClient(
                     scheduler.random.nextLong(maxThinkNanos), ANY_MACHINE, scheduler.drawElement(weightedOperations));
         } else {

@@ -23,6 +23,9 @@ final class SimulatedNetwork {
 
     static final int MAX_NODE_COUNT = 32;
 
+/** The last of the failure detector's message types, which the trace omits. */
+ static final int PONG_TYPE = 1;
+
     private static final long IN_SITE_NANOS = 100 * MICROSECOND;
     private static final List<String> FAULT_POINT_BY_TYPE =
             IntStream.range(0, 256).mapToObj(type -> "message." + type).toList();
@@ -80,6 +83,12 @@ final class SimulatedNetwork {
         };
     }
 
+    /** Returns the action that removes the filter. */
+    Runnable addFilter(MessageFilter filter) {
+        filters.add(filter);
+        return () -> filters.remove(filter);
+    }
+
     /** The operating system of a machine whose process has died resets its connections. */
     void resetConnections(SimulatedMachine machine) {
         for (SimulatedMachine peer : machines) {
@@ -101,7 +110,7 @@ final class SimulatedNetwork {
             for (int index = 0; index < filters.size() && delayNanos == MessageFilter.PASS; index++) {
                 delayNanos = filters.get(index).getDelayNanos(sender, receiver, lastType, cursor.getAddress());
             }
-            if (scheduler.isTracing() && lastType > 1) {
+            if (scheduler.isTracing() && lastType > PONG_TYPE) {
                 traceMessage(sender, receiver, cursor, delayNanos);
             }
             if (delayNanos > 0) {

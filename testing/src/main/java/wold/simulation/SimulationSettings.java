@@ -4,6 +4,7 @@ import static wold.simulation.Scheduler.MICROSECOND;
 import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 
+import java.util.Collections;
 import java.util.List;
 import wold.node.NodeLoop;
 import wold.node.NodeSettings;
@@ -131,9 +132,7 @@ record SimulationSettings(
                 expiring ? SHORT_RETENTION_MILLIS : standard.tokenRetentionMillis(),
                 expiring || scheduler.drawChance(0.5) ? 1_000 : standard.requestTimeoutMillis(),
                 scheduler.drawElement(List.of(60, 200, standard.resendMillis())),
-                scheduler.random.nextBoolean() && maxDelayNanos <= 40 * MILLISECOND
-                        ? 300
-                        : standard.voteTimeoutMillis(),
+                scheduler.drawElement(List.of(maxDelayNanos <= 40 * MILLISECOND ? 300 : 500, standard.voteTimeoutMillis(), 5_000)),
                 scheduler.drawElement(List.of(20, standard.markWaitMillis())),
                 scheduler.drawChance(0.1) ? 8 : standard.maxAttempts(),
                 standard.maxLedgerBytes());
@@ -150,9 +149,9 @@ record SimulationSettings(
                 false);
     }
 
-    private static RaftSettings drawRaftSettings(Scheduler scheduler) {
+    private RaftSettings drawRaftSettings(Scheduler scheduler) {
         RaftSettings standard = RaftSettings.DEFAULT;
-        long heartbeatNanos = standard.heartbeatNanos() / 4;
+        long heartbeatNanos = 100 * MILLISECOND + 2 * Collections.max(siteDelayNanos);
         return new RaftSettings(
                 scheduler.drawLogUniform(MILLISECOND, 100 * MILLISECOND),
                 standard.retryNanos(),

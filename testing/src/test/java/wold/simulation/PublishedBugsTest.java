@@ -40,7 +40,7 @@ class PublishedBugsTest {
         SimulatedMachine participant = scenario.getLeader(REMOTE_SHARD);
         scenario.sendUntilFault(SITE_A, write, "coordinator.afterVotesDurable", _ -> {
             participant.maxDiskLatencyNanos = 3 * SECOND;
-            scenario.addFilter((sender, receiver, type, _) -> (sender == participant || receiver == participant)
+            cluster.network.addFilter((sender, receiver, type, _) -> (sender == participant || receiver == participant)
                             && type >= RaftHost.FIRST_MESSAGE_TYPE
                             && type <= RaftHost.LAST_MESSAGE_TYPE
                     ? MessageFilter.DROP

@@ -158,13 +158,10 @@ final class Scenario {
 
     /** Drops the messages of these types between nodes, and returns the action that lets them pass again. */
     Runnable dropMessages(Integer... types) {
-        return addFilter((_, _, type, _) -> List.of(types).contains(type) ? MessageFilter.DROP : MessageFilter.PASS);
+        return cluster.network.addFilter((_, _, type, _) -> List.of(types).contains(type) ? MessageFilter.DROP : MessageFilter.PASS);
     }
 
-    Runnable addFilter(MessageFilter filter) {
-        cluster.network.filters.add(filter);
-        return () -> cluster.network.filters.remove(filter);
-    }
+    
 
     /** Sends the request, and runs until a node has reached {@code faultPoint} and suffered {@code fault}. */
     void sendUntilFault(int site, Write write, String faultPoint, Consumer<SimulatedMachine> fault) {

@@ -72,6 +72,14 @@ class SiteFailureTest {
     }
 
     @Test
+    void readsSeveralShardsWhenAQuorumTakesLongerThanAResend() {
+        List<String> keys = List.of(key, scenario.createKey(Scenario.NEIGHBOR_SHARD));
+        cluster.network.addFilter((sender, receiver, _, _) -> sender.site == receiver.site ? 0 : 210 * Scheduler.MILLISECOND);
+        scenario.simulation.repeatUntil(Result.Items.class, Scenario.selectSite(SITE_A), (loop, answer) -> scenario.client.readItems(loop, keys, false, answer));
+        assertThat(scenario.client.getLastSeen(key).isAbsent()).isTrue();
+    }
+
+    @Test
     void refusesWritesOnFullDisksAndResumesWhenSpaceReturns() {
         cluster.machines.forEach(machine -> machine.disk.space = SimulatedDisk.Space.LOW);
         scenario.scheduler.runFor(3 * SECOND);
