@@ -48,14 +48,11 @@ final class SimulatedOperator {
         }
     }
 
-    /**
-     * Destroys the machine first, so that its replicas are rebuilt from the other sites. One at a time: during a move a
-     * shard has four voters, two of them in one site, and has no majority without both.
-     */
+    /** Destroys the machine first, so that its replicas are rebuilt from the other sites. */
     void replaceNode(SimulatedMachine machine) {
         if (addedCount < MAX_ADDED_COUNT
                 && !leavingMachines.contains(machine)
-                && leavingMachines.stream().noneMatch(SimulatedMachine::isDestroyed)
+                
                 && inspector.hasJoined(machine)) {
             scheduler.recordEvent("node.replace", machine);
             machine.destroyMachine();
