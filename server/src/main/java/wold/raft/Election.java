@@ -101,6 +101,10 @@ final class Election {
                 member.sendHeartbeat();
             }
         }
+        if (group.recovery != null && !canVote()) {
+            // An old disk may name only members that are gone. The candidate's answer has the current ones.
+            group.recovery.sendQuery(candidateId);
+        }
         if (!canVote() || (request.isPreVote() && group.leaderId != NO_NODE)) {
             return;
         }

@@ -31,8 +31,8 @@ final class ClusterInspector {
 
     private final SimulatedCluster cluster;
     private final Map<ShardTerm, Integer> leaderIdByTerm = new HashMap<>();
- private final Map<Integer, long[]> requiredIndexesByNodeId = new HashMap<>();
- private final long[] appliedIndexByShard;
+    private final Map<Integer, long[]> requiredIndexesByNodeId = new HashMap<>();
+    private final long[] appliedIndexByShard;
 
     ClusterInspector(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -52,7 +52,7 @@ final class ClusterInspector {
         for (SimulatedLoop loop : cluster.listLoops()) {
             for (ReplicaStatus status : loop.getNodeLoop().getRaft().listStatuses()) {
                 checkRecovery(loop.process.machine, status);
- if (status.role() == ReplicaStatus.Role.LEADER) {
+                if (status.role() == ReplicaStatus.Role.LEADER) {
                     checkLeader(loop.process.machine, status);
                 }
             }
@@ -173,8 +173,12 @@ final class ClusterInspector {
     private void checkRecovery(SimulatedMachine machine, ReplicaStatus status) {
         appliedIndexByShard[status.shard()] = Math.max(appliedIndexByShard[status.shard()], status.appliedIndex());
         long[] requiredIndexes = requiredIndexesByNodeId.get(machine.getId());
-        if (requiredIndexes != null && !status.isRecovering() && status.waitReason() != ReplicaStatus.WaitReason.LOADING_STATE && status.lastIndex() < requiredIndexes[status.shard()]) {
-            throw new SimulationFailure("node=%s left recovery before index=%d: %s".formatted(machine, requiredIndexes[status.shard()], status));
+        if (requiredIndexes != null
+                && !status.isRecovering()
+                && status.waitReason() != ReplicaStatus.WaitReason.LOADING_STATE
+                && status.lastIndex() < requiredIndexes[status.shard()]) {
+            throw new SimulationFailure("node=%s left recovery before index=%d: %s"
+                    .formatted(machine, requiredIndexes[status.shard()], status));
         }
     }
 

@@ -54,8 +54,9 @@ final class FaultDriver {
             if (scheduler.drawChance(plan.faultPointProbability()) && !cluster.faultPoints.isArmed()) {
                 // The chance falls with the hits, so that frequent points do not take all faults.
                 long maxOdds = plan.faultPointPrefix().isEmpty() ? Long.MAX_VALUE : FOCUSED_ODDS;
- cluster.faultPoints.armFault(
-                        (_, name, hitCount) -> name.startsWith(plan.faultPointPrefix()) && scheduler.random.nextLong(Math.min(2 * hitCount, maxOdds)) == 0,
+                cluster.faultPoints.armFault(
+                        (_, name, hitCount) -> name.startsWith(plan.faultPointPrefix())
+                                && scheduler.random.nextLong(Math.min(2 * hitCount, maxOdds)) == 0,
                         machine -> injectFault(fault, machine));
             } else {
                 injectFault(fault, drawMachine());
@@ -113,7 +114,7 @@ final class FaultDriver {
             case MESSAGE_TYPE_FILTER -> scheduleRepair(2 * durationNanos, networkFaults.filterMessageTypes());
             case SHARD_FILTER -> filterShard(machine, durationNanos);
             case STALE_LEADER -> cutOffLeader(machine, 2 * durationNanos);
- case SLOW_DISK -> drawGroup(machine).forEach(target -> slowDownDisk(target, durationNanos));
+            case SLOW_DISK -> drawGroup(machine).forEach(target -> slowDownDisk(target, durationNanos));
             case FULL_DISK -> drawGroup(machine).forEach(target -> fillDisk(target, durationNanos));
             case FAILED_SYNC -> machine.disk.failNextSync = mayLoseMarker(machine);
             case OLD_DISK -> copyOrRestoreDisk(machine, durationNanos);

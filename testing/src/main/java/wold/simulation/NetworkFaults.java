@@ -71,8 +71,14 @@ final class NetworkFaults {
         boolean suspected = scheduler.random.nextBoolean();
         scheduler.printTrace(() -> "cut off the leader of shard=" + shard + " suspected=" + suspected);
         return network.addFilter((sender, receiver, type, address) -> {
-            boolean isReplication = address == shard && type >= RaftHost.FIRST_MESSAGE_TYPE && type <= RaftHost.LAST_MESSAGE_TYPE;
-            boolean isDropped = isReplication ? sender.equals(leader) || receiver.equals(leader) : suspected && type == SimulatedNetwork.PONG_TYPE && sender.equals(leader) && receiver.site != leader.site;
+            boolean isReplication =
+                    address == shard && type >= RaftHost.FIRST_MESSAGE_TYPE && type <= RaftHost.LAST_MESSAGE_TYPE;
+            boolean isDropped = isReplication
+                    ? sender.equals(leader) || receiver.equals(leader)
+                    : suspected
+                            && type == SimulatedNetwork.PONG_TYPE
+                            && sender.equals(leader)
+                            && receiver.site != leader.site;
             return isDropped ? MessageFilter.DROP : MessageFilter.PASS;
         });
     }

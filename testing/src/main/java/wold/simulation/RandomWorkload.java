@@ -26,7 +26,6 @@ final class RandomWorkload {
     /** Bounds the backlog, so that the liveness timeout measures a stall and not the throughput of tiny limits. */
     private static final int MAX_UNRESOLVED_COUNT = 100;
 
-
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final RecordingClient client;

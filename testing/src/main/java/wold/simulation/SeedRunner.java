@@ -64,7 +64,8 @@ final class SeedRunner {
         var faults = new FaultDriver(cluster, plan, simulation.inspector, operator);
         workload.startClients();
         faults.scheduleNextFault();
-        scheduler.runFor(plan.safetyPhaseNanos() + (cluster.settings.hasShortTokenWindow() ? cluster.settings.getTokenWindowNanos() : 0));
+        scheduler.runFor(plan.safetyPhaseNanos()
+                + (cluster.settings.hasShortTokenWindow() ? cluster.settings.getTokenWindowNanos() : 0));
 
         scheduler.printTrace(() -> "== liveness phase");
         faults.stopFaults();

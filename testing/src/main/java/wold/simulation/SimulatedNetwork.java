@@ -23,8 +23,8 @@ final class SimulatedNetwork {
 
     static final int MAX_NODE_COUNT = 32;
 
-/** The last of the failure detector's message types, which the trace omits. */
- static final int PONG_TYPE = 1;
+    /** The last of the failure detector's message types, which the trace omits. */
+    static final int PONG_TYPE = 1;
 
     private static final long IN_SITE_NANOS = 100 * MICROSECOND;
     private static final List<String> FAULT_POINT_BY_TYPE =

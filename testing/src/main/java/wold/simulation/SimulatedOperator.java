@@ -50,10 +50,8 @@ final class SimulatedOperator {
 
     /** Destroys the machine first, so that its replicas are rebuilt from the other sites. */
     void replaceNode(SimulatedMachine machine) {
-        if (addedCount < MAX_ADDED_COUNT
-                && !leavingMachines.contains(machine)
-                
-                && inspector.hasJoined(machine)) {
+        if (addedCount < MAX_ADDED_COUNT && !leavingMachines.contains(machine) && inspector.hasJoined(machine)) {
+
             scheduler.recordEvent("node.replace", machine);
             machine.destroyMachine();
             addNode(machine.site);

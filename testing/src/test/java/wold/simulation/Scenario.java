@@ -158,10 +158,9 @@ final class Scenario {
 
     /** Drops the messages of these types between nodes, and returns the action that lets them pass again. */
     Runnable dropMessages(Integer... types) {
-        return cluster.network.addFilter((_, _, type, _) -> List.of(types).contains(type) ? MessageFilter.DROP : MessageFilter.PASS);
+        return cluster.network.addFilter(
+                (_, _, type, _) -> List.of(types).contains(type) ? MessageFilter.DROP : MessageFilter.PASS);
     }
-
-    
 
     /** Sends the request, and runs until a node has reached {@code faultPoint} and suffered {@code fault}. */
     void sendUntilFault(int site, Write write, String faultPoint, Consumer<SimulatedMachine> fault) {

@@ -74,9 +74,29 @@ class SiteFailureTest {
     @Test
     void readsSeveralShardsWhenAQuorumTakesLongerThanAResend() {
         List<String> keys = List.of(key, scenario.createKey(Scenario.NEIGHBOR_SHARD));
-        cluster.network.addFilter((sender, receiver, _, _) -> sender.site == receiver.site ? 0 : 210 * Scheduler.MILLISECOND);
-        scenario.simulation.repeatUntil(Result.Items.class, Scenario.selectSite(SITE_A), (loop, answer) -> scenario.client.readItems(loop, keys, false, answer));
+        cluster.network.addFilter(
+                (sender, receiver, _, _) -> sender.site == receiver.site ? 0 : 210 * Scheduler.MILLISECOND);
+        scenario.simulation.repeatUntil(
+                Result.Items.class,
+                Scenario.selectSite(SITE_A),
+                (loop, answer) -> scenario.client.readItems(loop, keys, false, answer));
         assertThat(scenario.client.getLastSeen(key).isAbsent()).isTrue();
+    }
+
+    @Test
+    void electsALeaderWhenAnOldDiskKnowsOnlyMembersThatAreGone() {
+        String movedKey = scenario.createKey(Scenario.NEIGHBOR_SHARD);
+        Write movedWrite = scenario.createTransaction(movedKey);
+        SimulatedMachine restored = cluster.listSite(SITE_C).getFirst();
+        SimulatedDisk.Image image = restored.disk.createImage();
+        var operator = new SimulatedOperator(cluster, scenario.simulation.inspector);
+        operator.removeNode(cluster.listSite(SITE_A).getFirst());
+        operator.removeNode(cluster.listSite(SITE_B).getFirst());
+        scenario.waitUntil("both nodes are removed", operator.getLeavingMachines()::isEmpty);
+        scenario.commitWrite(SITE_A, movedWrite);
+        cluster.machines.forEach(machine -> machine.cutPower(SECOND));
+        restored.disk.restoreImage(image);
+        scenario.assertApplied(movedKey, movedWrite);
     }
 
     @Test
