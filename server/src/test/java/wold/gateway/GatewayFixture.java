@@ -1,0 +1,141 @@
+package wold.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import wold.gateway.api.Api;
+import wold.gateway.api.ApiRequest;
+import wold.gateway.http.Response;
+import wold.item.TableDefinition;
+import wold.item.TableDefinition.KeyAttribute;
+import wold.item.TableDefinition.KeyType;
+import wold.placement.AccessKey;
+import wold.runtime.Clock;
+import wold.runtime.LoopContext;
+
+/** The purchase's tables, a manual clock and the API over in-memory state. JSON in tests uses single quotes. */
+final class GatewayFixture implements Clock {
+    static final String REGION = "wold-1";
+    static final AccessKey ROOT_KEY = new AccessKey("ROOT", "root-secret", true, true);
+
+    final InMemoryCatalog catalog = new InMemoryCatalog();
+    final InMemoryDatabase database;
+    volatile long nanos;
+    AccessKey accessKey = ROOT_KEY;
+    String invocationId;
+    int maxResponseBytes = Integer.MAX_VALUE;
+
+    private final Api api;
+
+    record Reply(Response response) {
+        JsonNode getJson() {
+            return JsonMapper.shared().readTree(response.body());
+        }
+
+        String getText() {
+            return new String(response.body(), UTF_8);
+        }
+
+        String getErrorType() {
+            return getJson().path("__type").asString("").replaceFirst(".*#", "");
+        }
+    }
+
+    GatewayFixture() {
+        this(new InMemoryDatabase());
+    }
+
+    GatewayFixture(InMemoryDatabase database) {
+        this.database = database;
+        catalog.addAccessKey(ROOT_KEY, _ -> {});
+        catalog.createTable(defineTable("accounts", "member_id", null), _ -> {});
+        catalog.createTable(defineTable("events", "member_id", "event_id"), _ -> {});
+        catalog.createTable(defineTable("merchants", "merchant_id", null), _ -> {});
+        catalog.createTable(defineTable("merchant_counters", "merchant_id", null), _ -> {});
+        api = new Api(createContext(Runnable::run), database, catalog, REGION);
+    }
+
+    static TableDefinition defineTable(String name, String partitionKey, String sortKey) {
+        return new TableDefinition(0, name, new KeyAttribute(partitionKey, KeyType.S), sortKey == null ? null : new KeyAttribute(sortKey, KeyType.S), 0, false, null, false);
+    }
+
+    static byte[] readPurchase() {
+        try (InputStream input = GatewayFixture.class.getResourceAsStream("purchase.json")) {
+            return input.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static byte[] encodeJson(String singleQuoted) {
+        return singleQuoted.replace('\'', '"').getBytes(UTF_8);
+    }
+
+    static JsonNode parseJson(String singleQuoted) {
+        return JsonMapper.shared().readTree(encodeJson(singleQuoted));
+    }
+
+    LoopContext createContext(Executor executor) {
+        return new LoopContext(0, 0, 1, this, new SplittableRandom(1), executor, _ -> {});
+    }
+
+    Gateway createGateway(Executor executor, GatewayExtensions extensions, GatewaySettings settings) {
+        return new Gateway(createContext(executor), database, catalog, REGION, extensions, settings);
+    }
+
+    Reply call(String operation, String singleQuotedBody) {
+        return call(operation, encodeJson(singleQuotedBody));
+    }
+
+    Reply call(String operation, byte[] body) {
+        List<Response> responses = new ArrayList<>();
+        api.execute("DynamoDB_20120810." + operation, accessKey, new ApiRequest() {
+            @Override
+            public byte[] getBody() {
+                return body;
+            }
+
+            @Override
+            public int getBodyLength() {
+                return body.length;
+            }
+
+            @Override
+            public CharSequence getInvocationId() {
+                return invocationId;
+            }
+
+            @Override
+            public boolean canBuffer(int byteCount) {
+                return byteCount <= maxResponseBytes;
+            }
+
+            @Override
+            public void respond(Response response) {
+                responses.add(response);
+            }
+        });
+        if (responses.size() != 1) {
+            throw new AssertionError("expected one response, got " + responses.size());
+        }
+        return new Reply(responses.getFirst());
+    }
+
+    @Override
+    public long getNanos() {
+        return nanos;
+    }
+
+    @Override
+    public long getWallMillis() {
+        return 1_799_213_811_000L + nanos / 1_000_000;
+    }
+}

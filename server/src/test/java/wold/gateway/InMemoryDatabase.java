@@ -1,0 +1,113 @@
+package wold.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import wold.expression.Evaluation;
+import wold.expression.WritePrograms;
+import wold.item.Digest;
+import wold.runtime.KeyRange;
+import wold.runtime.Row;
+import wold.transaction.Database;
+import wold.transaction.Operation;
+import wold.transaction.Reason;
+import wold.transaction.Result;
+
+/** A sorted map without a ledger. A test can script results, and hold answers back. */
+class InMemoryDatabase implements Database {
+    /** Each one answers a request in place of the map. */
+    final ArrayDeque<Result> scriptedResults = new ArrayDeque<>();
+
+    final List<Digest> requestIds = new ArrayList<>();
+    final List<Operation> operations = new ArrayList<>();
+    final List<Runnable> heldAnswers = new ArrayList<>();
+    boolean holding;
+
+    private final NavigableMap<byte[], byte[]> items = new TreeMap<>(Arrays::compareUnsigned);
+
+    @Override
+    public void writeTransaction(Digest token, List<Operation> writes, Consumer<Result> callback) {
+        requestIds.add(token);
+        operations.addAll(writes);
+        answer(callback, () -> applyWrites(writes));
+    }
+
+    @Override
+    public void writeItem(Digest requestId, Operation operation, Consumer<Result> callback) {
+        requestIds.add(requestId);
+        operations.add(operation);
+        answer(callback, () -> {
+            byte[] oldItem = items.get(operation.key());
+            Result result = applyWrites(List.of(operation));
+            return result instanceof Result.Committed ? new Result.Written(oldItem, items.get(operation.key())) : result;
+        });
+    }
+
+    @Override
+    public void readItems(List<byte[]> keys, boolean allowSubset, Consumer<Result> callback) {
+        answer(callback, () -> new Result.Items(keys.stream().map(items::get).toList(), new BitSet()));
+    }
+
+    @Override
+    public void readRange(KeyRange range, boolean descending, int maxRows, Consumer<Result> callback) {
+        NavigableMap<byte[], byte[]> covered = items.subMap(range.start(), true, range.end(), false);
+        List<Row> rows = (descending ? covered.descendingMap() : covered)
+                .entrySet().stream().limit(maxRows).map(entry -> new Row(entry.getKey(), entry.getValue())).toList();
+        answer(callback, () -> new Result.Page(rows, rows.size() == covered.size()));
+    }
+
+    @Override
+    public void describeTransaction(Digest token, Consumer<Result> callback) {
+        requestIds.add(token);
+        answer(callback, Result.Absent::new);
+    }
+
+    @Override
+    public void cancelTransaction(Digest token, Consumer<Result> callback) {
+        answer(callback, Result.Revoked::new);
+    }
+
+    @Override
+    public void dropTable(int tableId, int shard, Consumer<Result> callback) {
+        throw new AssertionError("the gateway deletes tables through the catalog");
+    }
+
+    private void answer(Consumer<Result> callback, Supplier<Result> execution) {
+        Result result = scriptedResults.isEmpty() ? execution.get() : scriptedResults.remove();
+        if (holding) {
+            heldAnswers.add(() -> callback.accept(result));
+        } else {
+            callback.accept(result);
+        }
+    }
+
+    private Result applyWrites(List<Operation> writes) {
+        List<Reason> reasons = new ArrayList<>();
+        List<Runnable> changes = new ArrayList<>();
+        for (Operation operation : writes) {
+            reasons.add(
+                    switch (WritePrograms.evaluate(operation.program(), items.get(operation.key()))) {
+                        case Evaluation.Write(byte[] newItem) -> {
+                            changes.add(() -> items.compute(operation.key(), (_, _) -> newItem));
+                            yield Reason.NONE;
+                        }
+                        case Evaluation.Unchanged _ -> Reason.NONE;
+                        case Evaluation.ConditionFailed(byte[] oldItem) -> new Reason(Reason.Code.CONDITION_FAILED, oldItem);
+                        case Evaluation.Invalid(String message) -> new Reason(Reason.Code.INVALID, message.getBytes(UTF_8));
+                    });
+        }
+        if (!reasons.stream().allMatch(Reason.NONE::equals)) {
+            return new Result.Cancelled(reasons, -1);
+        }
+        changes.forEach(Runnable::run);
+        return new Result.Committed();
+    }
+}
