@@ -1,5 +1,7 @@
 package wold.gateway.http;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -14,6 +16,7 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure of a channel ends in channelInactive.
 final class Connection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+    private static final int INITIAL_OUTPUT_BYTES = 2048;
 
     private final HttpServer server;
     private final Channel channel;
@@ -51,20 +54,26 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     void flush() {
         flushScheduled = false;
-        if (protocol != null && channel.isActive()) {
+        if (protocol != null) {
             protocol.flush();
-            updateBackpressure();
         }
+        updateBackpressure();
     }
 
-    /** Counts {@code byteCount} against the memory budget until {@code write} ends. */
-    void trackWrite(ChannelFuture write, int byteCount) {
+    ByteBuf allocateOutput() {
+        return channel.alloc().ioBuffer(INITIAL_OUTPUT_BYTES);
+    }
+
+    /** Writes and releases {@code output}, which counts against the memory budget until it is sent. */
+    @CanIgnoreReturnValue
+    ChannelFuture send(ByteBuf output) {
+        int byteCount = output.readableBytes();
         if (unsentBytes == 0) {
             progressNanos = server.getNanos();
         }
         unsentBytes += byteCount;
         server.addBufferedBytes(byteCount);
-        write.addListener(_ -> {
+        return channel.writeAndFlush(output).addListener(_ -> {
             unsentBytes -= byteCount;
             server.addBufferedBytes(-byteCount);
             progressNanos = server.getNanos();
@@ -87,9 +96,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (protocol != null) {
             protocol.expireRequests(transferCutoffNanos);
         }
-        if (progressNanos < idleCutoffNanos && !flushScheduled && (protocol == null || !protocol.isBusy())) {
-            channel.close();
-        }
+        if (progressNanos < idleCutoffNanos) {
+ if (protocol == null) { close(); } else { protocol.closeIfIdle(); }
+}
     }
 
     /** Closes the socket without the exchange of closing messages, which a stalled client would never take. */
@@ -104,7 +113,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        scheduleFlush();
         updateBackpressure();
     }
 

@@ -51,7 +51,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     private Http1Protocol(Connection connection) {
         this.connection = connection;
         server = connection.getServer();
-        heads = new HeadCache(server.getResponseHeaders(), Http1Protocol::encodeHead);
+        heads = new HeadCache(server.getResponseHeaders(), this::encodeHead);
     }
 
     static Protocol install(Connection connection, ChannelHandlerContext predecessor) {
@@ -125,7 +125,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     @Override
     public void flush() {
         Channel channel = connection.getChannel();
-        ByteBuf output = channel.alloc().ioBuffer();
+        ByteBuf output = connection.allocateOutput();
         boolean closing = false;
         Http1Exchange first;
         while ((first = exchanges.peek()) != null && first.response != null) {
@@ -144,13 +144,11 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
             first.expectsContinue = false;
             output.writeBytes(CONTINUE);
         }
-        int byteCount = output.readableBytes();
-        if (byteCount == 0) {
+        if (!output.isReadable()) {
             output.release();
             return;
         }
-        ChannelFuture write = channel.writeAndFlush(output);
-        connection.trackWrite(write, byteCount);
+        ChannelFuture write = connection.send(output);
         if (closing) {
             // Closing with unread input would reset the connection, and the client could lose the response.
             write.addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
@@ -158,9 +156,9 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     }
 
     /** Returns the status line and headers, up to the value of the request id. */
-    private static byte[] encodeHead(Response response, ResponseHeaders headers) {
+    private byte[] encodeHead(Response response) {
         var head = new StringBuilder(256).append("HTTP/1.1 ").append(HttpResponseStatus.valueOf(response.status()));
-        headers.listHeaders(
+        server.getResponseHeaders().listHeaders(
                 response,
                 (name, value) ->
                         head.append("\r\n").append(name.toString()).append(": ").append(value));
@@ -184,9 +182,9 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     }
 
     @Override
-    public boolean isBusy() {
-        return !exchanges.isEmpty() || receiveStartNanos != NEVER;
-    }
+    public void closeIfIdle() {
+ if (exchanges.isEmpty() && receiveStartNanos == NEVER) { connection.getChannel().close(); }
+}
 
     @Override
     public boolean canReceive() {

@@ -1,125 +1,107 @@
 package wold.gateway.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFuture;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http2.DefaultHttp2Connection;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
-import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
-import io.netty.handler.codec.http2.Http2ConnectionAdapter;
-import io.netty.handler.codec.http2.Http2ConnectionHandler;
-import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
+import io.netty.handler.codec.http2.Http2FrameReader;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
-import io.netty.handler.codec.http2.Http2Stream;
-import io.netty.handler.codec.http2.UniformStreamByteDistributor;
-import io.netty.util.AsciiString;
-import io.netty.util.collection.IntObjectHashMap;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
-/** HTTP/2 on Netty's connection handler, without a child channel for each stream. */
-@SuppressWarnings("FutureReturnValueIgnored") // Every failure of a channel ends in channelInactive.
-final class Http2Protocol extends Http2FrameAdapter implements Protocol {
+/**
+ * An HTTP/2 connection. Netty parses and validates frames and decodes headers; {@link Http2Streams} replaces its stream
+ * objects, promises and per-frame buffers (journal/gateway.md has the measurement).
+ */
+final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
+    /** The memory budget and TCP limit what a client sends, so the receive windows are too large to matter. */
+    private static final int RECEIVE_WINDOW_BYTES = 1 << 30;
+
     private final Connection connection;
-    private final HttpServer server;
-    private final Http2ConnectionHandler handler;
-    private final ChannelHandlerContext handlerContext;
-    private final IntObjectHashMap<Http2Exchange> receiving = new IntObjectHashMap<>();
+    private final Http2Output output;
+    private final Http2Streams streams;
+    private final Http2FrameReader reader = new DefaultHttp2FrameReader(new DefaultHttp2HeadersDecoder(true, HttpSettings.MAX_HEADER_BYTES));
+    private final Listener listener = new Listener();
+    private int unacknowledgedBytes;
+    private State state = State.AWAITING_PREFACE;
 
-    private Http2Protocol(Connection connection, ChannelHandlerContext predecessor) {
+    private enum State {
+        AWAITING_PREFACE,
+        OPEN,
+        CLOSED
+    }
+
+    private Http2Protocol(Connection connection) {
         this.connection = connection;
-        server = connection.getServer();
-        var state = new DefaultHttp2Connection(true);
-        state.remote()
-                .flowController(new DefaultHttp2RemoteFlowController(state, new UniformStreamByteDistributor(state)));
-        state.addListener(new Http2ConnectionAdapter() {
-            @Override
-            public void onStreamClosed(Http2Stream stream) {
-                Http2Exchange exchange = receiving.remove(stream.id());
-                if (exchange != null) {
-                    exchange.abandon();
-                }
-            }
-        });
-        handler = new Http2ConnectionHandlerBuilder()
-                .connection(state)
-                .frameListener(this)
-                .initialSettings(new Http2Settings()
-                        .maxConcurrentStreams(server.getSettings().maxStreamsPerConnection())
-                        .initialWindowSize(HttpSettings.MAX_BODY_BYTES)
-                        .maxHeaderListSize(HttpSettings.MAX_HEADER_BYTES))
-                .build();
-        predecessor.pipeline().addAfter(predecessor.name(), null, handler);
-        handlerContext = predecessor.pipeline().context(handler);
-        try {
-            state.local().flowController().incrementWindowSize(state.connectionStream(), HttpSettings.MAX_BODY_BYTES);
-        } catch (Http2Exception e) {
-            throw new AssertionError("a new connection's window can grow", e);
-        }
+        output = new Http2Output(connection);
+        streams = new Http2Streams(connection, output);
     }
 
     static Protocol install(Connection connection, ChannelHandlerContext predecessor) {
-        return new Http2Protocol(connection, predecessor);
+        var protocol = new Http2Protocol(connection);
+        predecessor.pipeline().addAfter(predecessor.name(), null, protocol);
+        protocol.output.writeSettings(new Http2Settings()
+                .maxConcurrentStreams(connection.getServer().getSettings().maxStreamsPerConnection())
+                .initialWindowSize(RECEIVE_WINDOW_BYTES)
+                .maxHeaderListSize(HttpSettings.MAX_HEADER_BYTES));
+        protocol.output.writeConnectionWindowUpdate(RECEIVE_WINDOW_BYTES);
+        return protocol;
     }
 
     @Override
-    public void onHeadersRead(
-            ChannelHandlerContext context,
-            int streamId,
-            Http2Headers headers,
-            int dependency,
-            short weight,
-            boolean exclusive,
-            int padding,
-            boolean endOfStream) {
-        Http2Exchange exchange = receiving.get(streamId);
-        if (exchange == null) {
-            exchange = new Http2Exchange(streamId, headers);
-            receiving.put(streamId, exchange);
-            exchange.checkContentLength(headers.getLong(HttpHeaderNames.CONTENT_LENGTH, 0));
-        }
-        if (endOfStream) {
-            receiving.remove(streamId);
-            exchange.dispatch();
-        }
-    }
-
-    @Override
-    public int onDataRead(ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endOfStream) {
-        Http2Exchange exchange = endOfStream ? receiving.remove(streamId) : receiving.get(streamId);
-        if (exchange != null) {
-            exchange.appendBody(data);
-            if (endOfStream) {
-                exchange.dispatch();
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+        try {
+            switch (state) {
+                case AWAITING_PREFACE -> readPreface(input);
+                case OPEN -> reader.readFrame(context, input, listener);
+                case CLOSED -> input.skipBytes(input.readableBytes());
             }
+        } catch (Http2Exception.StreamException e) {
+            streams.failStream(e);
+        } catch (Http2Exception e) {
+            closeWithError(e.error());
         }
-        return data.readableBytes() + padding;
+    }
+
+    private void readPreface(ByteBuf input) throws Http2Exception {
+        ByteBuf preface = Http2CodecUtil.connectionPrefaceBuf();
+        if (input.readableBytes() >= preface.readableBytes()) {
+            if (!ByteBufUtil.equals(input.readSlice(preface.readableBytes()), preface)) {
+                throw Http2Exception.connectionError(Http2Error.PROTOCOL_ERROR, "invalid connection preface");
+            }
+            state = State.OPEN;
+        }
+    }
+
+    private void closeWithError(Http2Error error) {
+        state = State.CLOSED;
+        output.writeGoAway(streams.getLastStreamId(), error);
+        output.flush();
+        connection.close();
     }
 
     @Override
     public void flush() {
-        handler.flush(handlerContext);
+        streams.resumeBlockedResponses();
+        output.flush();
     }
 
     @Override
     public void expireRequests(long cutoffNanos) {
-        for (Http2Exchange exchange : List.copyOf(receiving.values())) {
-            if (exchange.getStartNanos() < cutoffNanos) {
-                exchange.failByTimeout();
-            }
-        }
+        streams.expireStreams(cutoffNanos);
     }
 
     @Override
-    public boolean isBusy() {
-        return handler.connection().numActiveStreams() > 0;
+    public void closeIfIdle() {
+        if (streams.isEmpty()) {
+            closeWithError(Http2Error.NO_ERROR);
+        }
     }
 
     @Override
@@ -129,59 +111,61 @@ final class Http2Protocol extends Http2FrameAdapter implements Protocol {
 
     @Override
     public void release() {
-        receiving.values().forEach(Exchange::abandon);
+        streams.closeAll();
+        output.flush();
+        reader.close();
     }
 
-    private final class Http2Exchange extends Exchange {
-        private final int streamId;
-        private final Http2Headers headers;
-
-        Http2Exchange(int streamId, Http2Headers headers) {
-            super(Http2Protocol.this.server);
-            this.streamId = streamId;
-            this.headers = headers;
+    private final class Listener extends Http2FrameAdapter {
+        @Override
+        public void onHeadersRead(ChannelHandlerContext context, int streamId, Http2Headers headers, int padding, boolean endOfStream) throws Http2Exception {
+            streams.receiveHeaders(streamId, headers, endOfStream);
         }
 
         @Override
-        public CharSequence getMethod() {
-            return Objects.requireNonNullElse(headers.method(), "");
+        public void onHeadersRead(ChannelHandlerContext context, int streamId, Http2Headers headers, int dependency, short weight, boolean exclusive, int padding, boolean endOfStream) throws Http2Exception {
+            streams.receiveHeaders(streamId, headers, endOfStream);
         }
 
         @Override
-        public CharSequence getPath() {
-            return Objects.requireNonNullElse(headers.path(), "");
-        }
-
-        @Override
-        public @Nullable CharSequence getHeader(AsciiString lowercaseName) {
-            CharSequence value = super.getHeader(lowercaseName);
-            return value == null && lowercaseName.equals(HttpHeaderNames.HOST) ? headers.authority() : value;
-        }
-
-        @Override
-        Iterator<? extends CharSequence> iterateHeaderValues(AsciiString lowercaseName) {
-            return headers.valueIterator(lowercaseName);
-        }
-
-        @Override
-        void writeResponse(Response response) {
-            if (handler.connection().stream(streamId) == null) {
-                return;
+        public int onDataRead(ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endOfStream) throws Http2Exception {
+            int byteCount = data.readableBytes() + padding;
+            unacknowledgedBytes += byteCount;
+            if (unacknowledgedBytes >= HttpSettings.MAX_BODY_BYTES) {
+                output.writeConnectionWindowUpdate(unacknowledgedBytes);
+                unacknowledgedBytes = 0;
             }
-            Http2Headers head = new DefaultHttp2Headers(false).status(Integer.toString(response.status()));
-            server.getResponseHeaders().listHeaders(response, head::add);
-            head.add(ResponseHeaders.REQUEST_ID, server.getResponseHeaders().createRequestId());
-            handler.encoder().writeHeaders(handlerContext, streamId, head, 0, false, handlerContext.newPromise());
-            ChannelFuture write = handler.encoder()
-                    .writeData(
-                            handlerContext,
-                            streamId,
-                            Unpooled.wrappedBuffer(response.body()),
-                            0,
-                            true,
-                            handlerContext.newPromise());
-            connection.trackWrite(write, response.body().length);
-            connection.scheduleFlush();
+            streams.receiveData(streamId, data, endOfStream);
+            return byteCount;
+        }
+
+        @Override
+        public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
+            streams.closeStream(streamId);
+        }
+
+        @Override
+        public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings) {
+            Integer initialWindow = settings.initialWindowSize();
+            if (initialWindow != null) {
+                streams.setInitialWindow(initialWindow);
+            }
+            output.acknowledgeSettings(settings);
+        }
+
+        @Override
+        public void onPingRead(ChannelHandlerContext context, long data) {
+            output.acknowledgePing(data);
+        }
+
+        @Override
+        public void onWindowUpdateRead(ChannelHandlerContext context, int streamId, int increment) throws Http2Exception {
+            streams.increaseWindow(streamId, increment);
+        }
+
+        @Override
+        public void onPushPromiseRead(ChannelHandlerContext context, int streamId, int promisedStreamId, Http2Headers headers, int padding) throws Http2Exception {
+            throw Http2Exception.connectionError(Http2Error.PROTOCOL_ERROR, "a client cannot push");
         }
     }
 }

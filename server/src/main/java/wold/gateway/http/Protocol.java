@@ -8,8 +8,8 @@ interface Protocol {
     /** Refuses each request that started before {@code cutoffNanos} and is still incomplete. */
     void expireRequests(long cutoffNanos);
 
-    /** Returns whether a request is being received or awaits its response. */
-    boolean isBusy();
+    /** Closes the connection unless a request is being received or awaits its response. */
+ void closeIfIdle();
 
     /** Returns whether the connection has room for more requests. */
     boolean canReceive();

@@ -1,0 +1,126 @@
+package wold.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Flags;
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2HeadersEncoder;
+import io.netty.handler.codec.http2.Http2Settings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the outgoing HTTP/2 frames of one loop iteration in one buffer. Headers never use HPACK's dynamic table, so
+ * their encoding depends on no connection and can be cached.
+ */
+final class Http2Output {
+    private static final int TABLE_SIZE_ZERO = 0x20;
+
+    private final Connection connection;
+    private final ResponseHeaders headers;
+    private final HeadCache heads;
+    private final Http2HeadersEncoder encoder = new DefaultHttp2HeadersEncoder(Http2HeadersEncoder.ALWAYS_SENSITIVE);
+    private @Nullable ByteBuf buffer;
+    private boolean tableSizeUpdateDue;
+
+    /** Counted at once, so that the large responses of one iteration cannot exceed the memory budget together. */
+    private int bodyBytes;
+
+    Http2Output(Connection connection) {
+        this.connection = connection;
+        headers = connection.getServer().getResponseHeaders();
+        heads = new HeadCache(headers, this::encodeHead);
+    }
+
+    void writeSettings(Http2Settings settings) {
+        ByteBuf frame = beginFrame(settings.size() * Http2CodecUtil.SETTING_ENTRY_LENGTH, Http2FrameTypes.SETTINGS, 0, 0);
+        settings.forEach((key, value) -> frame.writeChar(key).writeInt(value.intValue()));
+    }
+
+    void acknowledgeSettings(Http2Settings settings) {
+        // HPACK requires the next header block to confirm a smaller table.
+        tableSizeUpdateDue |= settings.headerTableSize() != null;
+        beginFrame(0, Http2FrameTypes.SETTINGS, Http2Flags.ACK, 0);
+    }
+
+    void acknowledgePing(long data) {
+        beginFrame(Long.BYTES, Http2FrameTypes.PING, Http2Flags.ACK, 0).writeLong(data);
+    }
+
+    void writeConnectionWindowUpdate(int increment) {
+        beginFrame(Integer.BYTES, Http2FrameTypes.WINDOW_UPDATE, 0, 0).writeInt(increment);
+    }
+
+    void writeReset(int streamId, Http2Error error) {
+        beginFrame(Integer.BYTES, Http2FrameTypes.RST_STREAM, 0, streamId).writeInt((int) error.code());
+    }
+
+    void writeGoAway(int lastStreamId, Http2Error error) {
+        beginFrame(2 * Integer.BYTES, Http2FrameTypes.GO_AWAY, 0, 0).writeInt(lastStreamId).writeInt((int) error.code());
+    }
+
+    void writeHeaders(int streamId, Response response, boolean endOfStream) {
+        byte[] head = heads.getHead(response);
+        int length = (tableSizeUpdateDue ? 1 : 0) + head.length + ResponseHeaders.REQUEST_ID_CHARS;
+        int flags = Http2Flags.END_HEADERS | (endOfStream ? Http2Flags.END_STREAM : 0);
+        ByteBuf frame = beginFrame(length, Http2FrameTypes.HEADERS, flags, streamId);
+        if (tableSizeUpdateDue) {
+            tableSizeUpdateDue = false;
+            frame.writeByte(TABLE_SIZE_ZERO);
+        }
+        ByteBufUtil.writeAscii(frame.writeBytes(head), headers.createRequestId());
+    }
+
+    /** Writes the body from {@code offset} to {@code end}, and ends the stream if that is the end of the body. */
+    void writeData(int streamId, byte[] body, int offset, int end) {
+        bodyBytes += end - offset;
+ connection.getServer().addBufferedBytes(end - offset);
+        for (int position = offset; position < end; ) {
+            int length = Math.min(end - position, Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE);
+            int flags = position + length == body.length ? Http2Flags.END_STREAM : 0;
+            beginFrame(length, Http2FrameTypes.DATA, flags, streamId).writeBytes(body, position, length);
+            position += length;
+        }
+    }
+
+    /** Passes the collected frames to the channel, which releases them even if it is closed. */
+    void flush() {
+        ByteBuf frames = buffer;
+        if (frames != null) {
+            buffer = null;
+ connection.getServer().addBufferedBytes(-bodyBytes);
+ bodyBytes = 0;
+            connection.send(frames);
+        }
+    }
+
+    private ByteBuf beginFrame(int payloadLength, byte type, int flags, int streamId) {
+        if (buffer == null) {
+            buffer = connection.allocateOutput();
+            connection.scheduleFlush();
+        }
+        return buffer.writeInt(payloadLength << Byte.SIZE | type).writeByte(flags).writeInt(streamId);
+    }
+
+    /** Returns the header block up to the value of the request id, which is too short for Huffman coding. */
+    private byte[] encodeHead(Response response) {
+        Http2Headers fields = new DefaultHttp2Headers(false).status(Integer.toString(response.status()));
+        headers.listHeaders(response, fields::add);
+        fields.add(ResponseHeaders.REQUEST_ID, "0".repeat(ResponseHeaders.REQUEST_ID_CHARS));
+        ByteBuf block = Unpooled.buffer();
+        try {
+            encoder.encodeHeaders(0, fields, block);
+            return ByteBufUtil.getBytes(block, 0, block.writerIndex() - ResponseHeaders.REQUEST_ID_CHARS);
+        } catch (Http2Exception e) {
+            throw new AssertionError("cannot encode the response headers " + fields, e);
+        } finally {
+            block.release();
+        }
+    }
+}

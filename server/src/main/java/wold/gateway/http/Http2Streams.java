@@ -1,0 +1,248 @@
+package wold.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http2.EmptyHttp2Headers;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.util.AsciiString;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.SequencedSet;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import wold.gateway.http.RequestHandler.Failure;
+
+/** The open streams of one HTTP/2 connection, and the flow control of their responses. */
+final class Http2Streams {
+    private final Connection connection;
+    private final HttpServer server;
+    private final Http2Output output;
+    private final Int2ObjectHashMap<Stream> streams = new Int2ObjectHashMap<>();
+
+    /** The streams whose response body waits for a larger window, oldest first. */
+    private final SequencedSet<Stream> blockedStreams = new LinkedHashSet<>();
+
+    private int lastStreamId;
+    private long connectionWindow = Http2CodecUtil.DEFAULT_WINDOW_SIZE;
+    private int initialWindow = Http2CodecUtil.DEFAULT_WINDOW_SIZE;
+
+    Http2Streams(Connection connection, Http2Output output) {
+        this.connection = connection;
+        this.output = output;
+        server = connection.getServer();
+    }
+
+    int getLastStreamId() {
+        return lastStreamId;
+    }
+
+    boolean isEmpty() {
+        return streams.isEmpty();
+    }
+
+    void receiveHeaders(int streamId, Http2Headers headers, boolean endOfStream) throws Http2Exception {
+        if (streamId % 2 == 0) {
+            throw Http2Exception.connectionError(Http2Error.PROTOCOL_ERROR, "a client cannot open stream %d", streamId);
+        }
+        if (streamId <= lastStreamId) {
+            // Trailers, which mean nothing to the API.
+            Stream stream = streams.get(streamId);
+            if (stream != null && endOfStream) {
+                stream.endRequest();
+            }
+            return;
+        }
+        Stream stream = openStream(streamId, headers);
+        if (stream == null) {
+            return;
+        }
+        if (endOfStream) {
+            stream.endRequest();
+        } else {
+            stream.checkContentLength(headers.getLong(HttpHeaderNames.CONTENT_LENGTH, 0));
+        }
+    }
+
+    void receiveData(int streamId, ByteBuf data, boolean endOfStream) throws Http2Exception {
+        if (streamId > lastStreamId) {
+            throw Http2Exception.connectionError(Http2Error.PROTOCOL_ERROR, "DATA on the idle stream %d", streamId);
+        }
+        // A closed stream's frames can still be on their way.
+        Stream stream = streams.get(streamId);
+        if (stream != null && stream.isReceiving()) {
+            stream.appendBody(data);
+            if (endOfStream) {
+                stream.endRequest();
+            }
+        }
+    }
+
+    /** Answers invalid or oversized request headers with an error that says why; resets a stream for other errors. */
+    void failStream(Http2Exception.StreamException error) {
+        int streamId = error.streamId();
+        if (streamId > lastStreamId && streamId % 2 == 1) {
+            Stream stream = openStream(streamId, EmptyHttp2Headers.INSTANCE);
+            if (stream != null) {
+                stream.fail(Failure.MALFORMED, "invalid HTTP request: " + error.getMessage());
+            }
+        } else {
+            output.writeReset(streamId, error.error());
+            closeStream(streamId);
+        }
+    }
+
+    private @Nullable Stream openStream(int streamId, Http2Headers headers) {
+        lastStreamId = streamId;
+        if (streams.size() >= server.getSettings().maxStreamsPerConnection()) {
+            output.writeReset(streamId, Http2Error.REFUSED_STREAM);
+            return null;
+        }
+        var stream = new Stream(streamId, headers);
+        streams.put(streamId, stream);
+        return stream;
+    }
+
+    /** A request that has started keeps running, and keeps its share of the admission limit, until its result. */
+    void closeStream(int streamId) {
+        Stream stream = streams.remove(streamId);
+        if (stream == null) {
+            return;
+        }
+        stream.closed = true;
+        stream.abandon();
+        if (stream.blockedBody != null) {
+            server.addBufferedBytes(-stream.blockedBody.length);
+            blockedStreams.remove(stream);
+        }
+    }
+
+    void closeAll() {
+        new ArrayList<>(streams.values()).forEach(stream -> closeStream(stream.id));
+    }
+
+    void setInitialWindow(int newInitialWindow) {
+        initialWindow = newInitialWindow;
+    }
+
+    void increaseWindow(int streamId, int increment) throws Http2Exception {
+        Stream stream = streams.get(streamId);
+        if (stream != null) {
+            stream.windowIncrease += increment;
+        } else if (streamId == 0) {
+            connectionWindow += increment;
+            if (connectionWindow > Integer.MAX_VALUE) {
+                throw Http2Exception.connectionError(Http2Error.FLOW_CONTROL_ERROR, "the window exceeds 2^31-1");
+            }
+        }
+        if (!blockedStreams.isEmpty()) {
+            connection.scheduleFlush();
+        }
+    }
+
+    void resumeBlockedResponses() {
+        if (!blockedStreams.isEmpty() && connectionWindow > 0) {
+            for (Stream stream : new ArrayList<>(blockedStreams)) {
+                stream.sendBody(Objects.requireNonNull(stream.blockedBody));
+            }
+        }
+    }
+
+    void expireStreams(long cutoffNanos) {
+        for (Stream stream : new ArrayList<>(streams.values())) {
+            if (stream.isReceiving() && stream.getStartNanos() < cutoffNanos) {
+                stream.failByTimeout();
+            } else if (stream.blockedBody != null && stream.progressNanos < cutoffNanos) {
+                output.writeReset(stream.id, Http2Error.CANCEL);
+                closeStream(stream.id);
+            }
+        }
+    }
+
+    private final class Stream extends Exchange {
+        final int id;
+        final Http2Headers headers;
+        boolean requestEnded;
+        boolean closed;
+        long windowIncrease;
+        int sentBytes;
+        byte @Nullable [] blockedBody;
+        long progressNanos;
+
+        Stream(int id, Http2Headers headers) {
+            super(Http2Streams.this.server);
+            this.id = id;
+            this.headers = headers;
+        }
+
+        void endRequest() {
+            requestEnded = true;
+            dispatch();
+        }
+
+        @Override
+        public CharSequence getMethod() {
+            return Objects.requireNonNullElse(headers.method(), "");
+        }
+
+        @Override
+        public CharSequence getPath() {
+            return Objects.requireNonNullElse(headers.path(), "");
+        }
+
+        @Override
+        public @Nullable CharSequence getHeader(AsciiString lowercaseName) {
+            CharSequence value = super.getHeader(lowercaseName);
+            return value == null && lowercaseName.equals(HttpHeaderNames.HOST) ? headers.authority() : value;
+        }
+
+        @Override
+        Iterator<? extends CharSequence> iterateHeaderValues(AsciiString lowercaseName) {
+            return headers.valueIterator(lowercaseName);
+        }
+
+        @Override
+        void writeResponse(Response response) {
+            if (closed) {
+                return;
+            }
+            boolean headersOnly = response.body().length == 0 || AsciiString.contentEquals(getMethod(), "HEAD");
+            output.writeHeaders(id, response, headersOnly);
+            if (headersOnly) {
+                endResponse();
+            } else {
+                sendBody(response.body());
+            }
+        }
+
+        void sendBody(byte[] body) {
+            long window = Math.min(connectionWindow, initialWindow + windowIncrease - sentBytes);
+            int count = Math.clamp(window, 0, body.length - sentBytes);
+            output.writeData(id, body, sentBytes, sentBytes + count);
+            sentBytes += count;
+            connectionWindow -= count;
+            if (sentBytes == body.length) {
+                endResponse();
+            } else if (blockedBody == null) {
+                blockedBody = body;
+                blockedStreams.add(this);
+                server.addBufferedBytes(body.length);
+                progressNanos = server.getNanos();
+            } else if (count > 0) {
+                progressNanos = server.getNanos();
+            }
+        }
+
+        private void endResponse() {
+            if (!requestEnded) {
+                // Tells the client to stop sending a request that has been refused.
+                output.writeReset(id, Http2Error.NO_ERROR);
+            }
+            closeStream(id);
+        }
+    }
+}
