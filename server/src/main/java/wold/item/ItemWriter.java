@@ -107,7 +107,20 @@ public final class ItemWriter {
     public ItemWriter writeName(String name) {
         int offset = length;
         writeString(name);
-        int nameLength = length - Encoding.getPayloadOffset(array, offset);
+        return checkName(length - Encoding.getPayloadOffset(array, offset));
+    }
+
+    /** The caller has checked that every byte is below 0x80. */
+    public ItemWriter writeAsciiName(byte[] source, int offset, int count) {
+        return writeAsciiString(source, offset, count).checkName(count);
+    }
+
+    /** The caller has checked that every byte is below 0x80. */
+    public ItemWriter writeAsciiString(byte[] source, int offset, int count) {
+        return writeScalar(ValueType.S, source, offset, count);
+    }
+
+    private ItemWriter checkName(int nameLength) {
         if (nameLength == 0 && depth == 1) {
             throw ValidationException.createForParameter("Empty attribute name");
         }

@@ -25,7 +25,7 @@ public final class Api {
     /** Adds an operation that needs admin rights. {@code handler} gets the body, and may call back from any thread. */
     public void addAdminOperation(String name, BiConsumer<byte[], Consumer<Response>> handler) {
         addOperation(new ApiOperation(name, ApiOperation.Access.ADMINISTER, call -> {
-            call.getJson().skipObject();
+            call.getJson().skipBody();
             return () -> handler.accept(
                     call.copyBody(), response -> context.loop().executor().execute(() -> call.respond(response)));
         }));

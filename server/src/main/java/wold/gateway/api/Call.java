@@ -5,11 +5,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import wold.gateway.http.Response;
 import wold.gateway.json.Json;
 import wold.gateway.json.JsonReader;
+import wold.gateway.json.MalformedJsonException;
 import wold.item.Digest;
 import wold.item.ValidationException;
 import wold.placement.AccessKey;
@@ -144,8 +144,8 @@ final class Call {
         if (exception instanceof ValidationException invalid) {
             return ApiError.VALIDATION.toResponse(invalid.getMessage());
         }
-        if (exception instanceof JacksonException malformed) {
-            return ApiError.SERIALIZATION.toResponse("Invalid JSON: " + malformed.getOriginalMessage());
+        if (exception instanceof MalformedJsonException malformed) {
+            return ApiError.SERIALIZATION.toResponse(String.valueOf(malformed.getMessage()));
         }
         LOG.error("operation={} failed", operation.name(), exception);
         return ApiError.INTERNAL.toResponse("The node failed while processing the request; its log has the cause");

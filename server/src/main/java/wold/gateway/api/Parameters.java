@@ -104,15 +104,15 @@ final class Parameters {
             throw json.createUnsupportedError();
         }
         switch (parameter) {
-            case TABLE_NAME -> tableName = json.readString();
+            case TABLE_NAME -> tableName = json.readSymbol();
             case KEY -> key = json.readAttributes();
             case KEYS -> keys = readList(json, name, MAX_KEY_COUNT, JsonReader::readAttributes);
             case ITEM -> item = json.readAttributes();
-            case CONDITION -> condition = json.readString();
-            case UPDATE -> update = json.readString();
-            case KEY_CONDITION -> keyCondition = json.readString();
-            case FILTER -> filter = json.readString();
-            case PROJECTION -> projection = json.readString();
+            case CONDITION -> condition = json.readSymbol();
+            case UPDATE -> update = json.readSymbol();
+            case KEY_CONDITION -> keyCondition = json.readSymbol();
+            case FILTER -> filter = json.readSymbol();
+            case PROJECTION -> projection = json.readSymbol();
             case NAMES -> names = json.readStringMap();
             case VALUES -> values = json.readAttributes();
             case RETURN_VALUES -> returnValues = json.readEnum(ALL_RETURN_VALUES);

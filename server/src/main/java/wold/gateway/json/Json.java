@@ -13,7 +13,7 @@ import wold.item.Value;
 
 /** Writes response bodies, and encoded items in DynamoDB's JSON form. */
 public final class Json {
-    private static final JsonFactory FACTORY = JsonFactory.builder()
+    static final JsonFactory FACTORY = JsonFactory.builder()
             .recyclerPool(JsonRecyclerPools.threadLocalPool())
             .build();
 

@@ -1,99 +1,97 @@
 package wold.gateway.json;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.Arrays;
+import java.util.Base64;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.Base64Variants;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.TokenStreamFactory;
-import tools.jackson.core.exc.StreamReadException;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.util.JsonRecyclerPools;
 import wold.item.ItemWriter;
-import wold.item.Items;
 import wold.item.ValidationException;
 import wold.item.ValueType;
 
 /**
  * A cursor over one request body at a time, which encodes attribute values as it meets them. Malformed JSON and
- * members of the wrong JSON type throw {@code JacksonException}; invalid values throw {@link ValidationException}.
+ * members of the wrong JSON type throw {@link MalformedJsonException}; invalid values throw {@link ValidationException}.
  */
 public final class JsonReader {
-    /** An attribute's level takes two JSON levels, and the request's own structure a few. */
-    private static final int MAX_JSON_DEPTH = 2 * Items.MAX_NESTING_LEVELS + 16;
+    private static final byte[] NULL = "null".getBytes(ISO_8859_1);
+    private static final byte[] TRUE = "true".getBytes(ISO_8859_1);
+    private static final byte[] FALSE = "false".getBytes(ISO_8859_1);
+    private static final byte[] NO_INPUT = {};
 
-    /** Jackson keeps thousands of member names for later requests, whatever their length. */
-    private static final int LONG_NAME_CHARS = 256;
+    private final JsonScanner scanner = new JsonScanner();
 
+    /** Its nesting limit also bounds this class's recursion. */
     private final ItemWriter writer = new ItemWriter();
-    private JsonFactory factory = createFactory();
-    private JsonParser parser = createParser(new byte[0], 0);
-    private boolean sawLongName;
+
+    private final char[] digits = new char[64];
     private String memberName = "";
+
+    /** Whether the next byte opens the object or array that the caller is about to iterate. */
+    private boolean atContainerStart;
 
     /** Starts a body, which must be a JSON object. The caller then reads its members. */
     public void open(byte[] body, int length) {
-        parser = createParser(body, length);
+        scanner.reset(body, length);
         memberName = "the request body";
-        parser.nextToken();
         beginObject();
     }
 
     /** Checks that nothing follows the body's object. */
     public void requireEnd() {
-        if (parser.nextToken() != null) {
-            throw new StreamReadException(parser, "unexpected content after the request's JSON object");
+        if (scanner.peek() != JsonScanner.END_OF_INPUT) {
+            throw scanner.createError("unexpected content after the request's object");
         }
     }
 
-    /** Returns the parser's buffers. Call it after each {@link #open}, on failure too. */
+    /** Lets go of the body. */
     public void close() {
-        parser.close();
-        if (sawLongName) {
-            sawLongName = false;
-            factory = createFactory();
-        }
+        scanner.reset(NO_INPUT, 0);
+    }
+
+    /** Leaves the whole body to another parser. */
+    public void skipBody() {
+        scanner.skipToEnd();
     }
 
     /** Checks that the current value is an object, whose members {@link #nextMember} then returns. */
     public void beginObject() {
-        requireToken(JsonToken.START_OBJECT, "an object");
+        beginContainer('{', "an object");
     }
 
     /** Moves to the value of the next member that is not null and returns its name, or null after the last one. */
     public @Nullable String nextMember() {
         for (String name; (name = nextName()) != null; ) {
-            if (parser.nextToken() != JsonToken.VALUE_NULL) {
+            if (!scanner.accept(NULL)) {
                 return name;
             }
         }
         return null;
     }
 
-    /** Checks the syntax of the current object and moves past it. */
-    public void skipObject() {
-        parser.skipChildren();
-    }
-
     public void beginArray() {
-        requireToken(JsonToken.START_ARRAY, "an array");
+        beginContainer('[', "an array");
     }
 
     /** Moves to the next element, or returns false after the last one. */
     public boolean nextElement() {
-        return parser.nextToken() != JsonToken.END_ARRAY;
+        return nextEntry('[', ']');
     }
 
     public String readString() {
-        requireToken(JsonToken.VALUE_STRING, "a string");
-        return parser.getString();
+        String text = scanString();
+        return text == null ? scanner.createString() : text;
+    }
+
+    /** Reads a string that later requests are likely to repeat, such as a table name or an expression. */
+    public String readSymbol() {
+        String text = scanString();
+        return text == null ? scanner.lookUpSymbol() : text;
     }
 
     /** Returns the one of {@code allowedValues} that the current string names. */
     public <E extends Enum<E>> E readEnum(E[] allowedValues) {
-        String text = readString();
+        String text = readSymbol();
         for (E value : allowedValues) {
             if (value.name().equals(text)) {
                 return value;
@@ -104,16 +102,17 @@ public final class JsonReader {
     }
 
     public boolean readBoolean() {
-        if (parser.currentToken() != JsonToken.VALUE_TRUE) {
-            requireToken(JsonToken.VALUE_FALSE, "true or false");
+        if (scanner.accept(TRUE)) {
+            return true;
+        }
+        if (scanner.accept(FALSE)) {
             return false;
         }
-        return true;
+        throw createTypeError("true or false");
     }
 
     public int readInt(int minimum, int maximum) {
-        requireToken(JsonToken.VALUE_NUMBER_INT, "an integer");
-        long value = parser.getLongValue();
+        long value = scanner.readInteger();
         if (value < minimum || value > maximum) {
             throw new ValidationException(
                     memberName + " must be from " + minimum + " to " + maximum + ", got " + value);
@@ -132,10 +131,8 @@ public final class JsonReader {
     public byte[] readStringMap() {
         beginObject();
         writer.reset().beginContainer(ValueType.M);
-        for (String name; (name = nextName()) != null; ) {
-            writer.writeName(name);
-            parser.nextToken();
-            copyScalar(ValueType.S);
+        while (copyNextName()) {
+ copyString();
         }
         return writer.endContainer().toByteArray();
     }
@@ -145,21 +142,67 @@ public final class JsonReader {
         return new ValidationException("The parameter " + memberName + " is not supported here");
     }
 
-    private @Nullable String nextName() {
-        String name = parser.nextName();
-        if (name != null) {
-            memberName = name;
-            sawLongName |= name.length() > LONG_NAME_CHARS;
+    private void beginContainer(char opener, String description) {
+        if (scanner.peek() != opener) {
+            throw createTypeError(description);
         }
-        return name;
+        atContainerStart = true;
+    }
+
+    private boolean nextEntry(char opener, char closer) {
+        if (atContainerStart) {
+            atContainerStart = false;
+            return scanner.accept(opener) && !scanner.accept(closer);
+        }
+        if (scanner.accept(',')) {
+            return true;
+        }
+        if (scanner.accept(closer)) {
+            return false;
+        }
+        throw scanner.createError("expected ',' or '" + closer + "'");
+    }
+
+    private @Nullable String nextName() {
+        if (!nextEntry('{', '}')) {
+            return null;
+        }
+        memberName = readSymbol();
+        skipColon();
+        return memberName;
+    }
+
+    private void skipColon() {
+        if (!scanner.accept(':')) {
+            throw scanner.createError("expected ':'");
+        }
+    }
+
+    private @Nullable String scanString() {
+        if (!scanner.accept('"')) {
+            throw createTypeError("a string");
+        }
+        return scanner.scanString();
+    }
+
+    private boolean copyNextName() {
+        if (!nextEntry('{', '}')) {
+            return false;
+        }
+        String name = scanString();
+        if (name == null) {
+            writer.writeAsciiName(scanner.getInput(), scanner.getStringOffset(), scanner.getStringLength());
+        } else {
+            writer.writeName(name);
+        }
+        skipColon();
+        return true;
     }
 
     private void copyMap() {
         beginObject();
         writer.beginContainer(ValueType.M);
-        for (String name; (name = nextName()) != null; ) {
-            writer.writeName(name);
-            parser.nextToken();
+        while (copyNextName()) {
             copyAttributeValue();
         }
         writer.endContainer();
@@ -173,15 +216,15 @@ public final class JsonReader {
                     "Supplied AttributeValue is empty, must contain exactly one of the supported datatypes");
         }
         switch (tag) {
-            case "S" -> copyScalar(ValueType.S);
-            case "N" -> copyScalar(ValueType.N);
-            case "B" -> copyScalar(ValueType.B);
+            case "S" -> copyString();
+            case "N" -> copyNumber();
+            case "B" -> copyBinary();
             case "BOOL" -> writer.writeBoolean(readBoolean());
             case "NULL" -> copyNull();
-            case "SS" -> copySet(ValueType.SS, ValueType.S);
-            case "NS" -> copySet(ValueType.NS, ValueType.N);
-            case "BS" -> copySet(ValueType.BS, ValueType.B);
-            case "L" -> copyList();
+            case "SS" -> copyArray(ValueType.SS, this::copyString);
+            case "NS" -> copyArray(ValueType.NS, this::copyNumber);
+            case "BS" -> copyArray(ValueType.BS, this::copyBinary);
+            case "L" -> copyArray(ValueType.L, this::copyAttributeValue);
             case "M" -> copyMap();
             default -> throw new ValidationException("Supplied AttributeValue has the unknown datatype " + tag);
         }
@@ -191,16 +234,40 @@ public final class JsonReader {
         }
     }
 
-    private void copyScalar(ValueType type) {
-        requireToken(JsonToken.VALUE_STRING, "a string");
-        if (type == ValueType.S) {
-            writer.writeString(parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength());
-        } else if (type == ValueType.N) {
-            writer.writeNumber(parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength());
+    private void copyString() {
+        String text = scanString();
+        if (text == null) {
+            writer.writeAsciiString(scanner.getInput(), scanner.getStringOffset(), scanner.getStringLength());
         } else {
-            byte[] bytes = parser.getBinaryValue(Base64Variants.MIME_NO_LINEFEEDS);
-            writer.writeBinary(bytes, 0, bytes.length);
+            writer.writeString(text);
         }
+    }
+
+    private void copyNumber() {
+        String text = scanString();
+        int length = scanner.getStringLength();
+        if (text != null || length > digits.length) {
+            writer.writeNumber(text == null ? scanner.createString() : text);
+            return;
+        }
+        for (int index = 0; index < length; index++) {
+            digits[index] = (char) scanner.getInput()[scanner.getStringOffset() + index];
+        }
+        writer.writeNumber(digits, 0, length);
+    }
+
+    private void copyBinary() {
+        String text = readString();
+        if (text.length() % 4 != 0) {
+            throw createTypeError("Base64 with padding");
+        }
+        byte[] bytes;
+        try {
+            bytes = Base64.getDecoder().decode(text);
+        } catch (IllegalArgumentException e) {
+            throw createTypeError("Base64");
+        }
+        writer.writeBinary(bytes, 0, bytes.length);
     }
 
     private void copyNull() {
@@ -210,42 +277,16 @@ public final class JsonReader {
         writer.writeNull();
     }
 
-    private void copySet(ValueType type, ValueType elementType) {
+    private void copyArray(ValueType type, Runnable elementCopier) {
         beginArray();
         writer.beginContainer(type);
         while (nextElement()) {
-            copyScalar(elementType);
+            elementCopier.run();
         }
         writer.endContainer();
     }
 
-    private void copyList() {
-        beginArray();
-        writer.beginContainer(ValueType.L);
-        while (nextElement()) {
-            copyAttributeValue();
-        }
-        writer.endContainer();
-    }
-
-    private void requireToken(JsonToken expected, String description) {
-        if (parser.currentToken() != expected) {
-            throw new StreamReadException(parser, "expected " + description + " for " + memberName);
-        }
-    }
-
-    private JsonParser createParser(byte[] body, int length) {
-        return factory.createParser(ObjectReadContext.empty(), body, 0, length);
-    }
-
-    private static JsonFactory createFactory() {
-        return JsonFactory.builder()
-                .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
-                .recyclerPool(JsonRecyclerPools.threadLocalPool())
-                .streamReadConstraints(StreamReadConstraints.builder()
-                        .maxNestingDepth(MAX_JSON_DEPTH)
-                        .maxNameLength(Items.MAX_ITEM_BYTES)
-                        .build())
-                .build();
+    private MalformedJsonException createTypeError(String expected) {
+        return scanner.createError("expected " + expected + " in or after " + memberName);
     }
 }

@@ -1,0 +1,195 @@
+package wold.gateway.json;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectReadContext;
+
+/**
+ * The tokens of a JSON text, read in place. A string of plain ASCII is a slice of the input; Jackson decodes all others.
+ * journal/gateway.md compares this with Jackson's parser.
+ */
+final class JsonScanner {
+    static final int END_OF_INPUT = -1;
+
+    private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long ONES = 0x0101010101010101L;
+    private static final long HIGH_BITS = 0x8080808080808080L;
+    private static final int SYMBOL_SLOT_BITS = 10;
+    private static final int MAX_SYMBOL_BYTES = 256;
+    private static final int MAX_INTEGER_DIGITS = 18;
+
+    /** A direct-mapped cache. A hit allocates nothing, and its string has its hash code already. */
+    private final @Nullable Symbol[] symbols = new Symbol[1 << SYMBOL_SLOT_BITS];
+
+    private byte[] input = {};
+    private int position;
+    private int limit;
+    private int stringOffset;
+    private int stringEnd;
+
+    private record Symbol(byte[] bytes, String text) {}
+
+    void reset(byte[] newInput, int length) {
+        input = newInput;
+        position = 0;
+        limit = length;
+    }
+
+    /** Skips white space and returns the next byte without consuming it. */
+    int peek() {
+        for (; position < limit; position++) {
+            int next = input[position] & 0xFF;
+            if (next > ' ' || (next != ' ' && next != '\n' && next != '\r' && next != '\t')) {
+                return next;
+            }
+        }
+        return END_OF_INPUT;
+    }
+
+    /** Consumes the next byte if it is {@code expected}. */
+    boolean accept(char expected) {
+        if (peek() != expected) {
+            return false;
+        }
+        position++;
+        return true;
+    }
+
+    /** Consumes the next token if it is {@code literal}. */
+    boolean accept(byte[] literal) {
+        if (peek() != literal[0] || !Arrays.equals(input, position, Math.min(limit, position + literal.length), literal, 0, literal.length)) {
+            return false;
+        }
+        position += literal.length;
+        return true;
+    }
+
+    void skipToEnd() {
+        position = limit;
+    }
+
+    /** Consumes an integer. A fraction or exponent remains, and fails as the next token. */
+    long readInteger() {
+        boolean negative = accept('-');
+        int start = position;
+        long value = 0;
+        for (; position < limit && input[position] >= '0' && input[position] <= '9'; position++) {
+            value = value * 10 + input[position] - '0';
+        }
+        int digitCount = position - start;
+        if (digitCount == 0 || digitCount > MAX_INTEGER_DIGITS || (digitCount > 1 && input[start] == '0')) {
+            throw createError("expected an integer of at most " + MAX_INTEGER_DIGITS + " digits");
+        }
+        return negative ? -value : value;
+    }
+
+    /**
+     * Consumes a string whose opening quote was consumed. Returns null if it is plain ASCII, which is then the slice at
+     * {@link #getStringOffset}, and otherwise its text.
+     */
+    @Nullable
+    String scanString() {
+        int end = findSpecialByte(position);
+        if (end >= limit || input[end] != '"') {
+            return decodeString(end);
+        }
+        stringOffset = position;
+        stringEnd = end;
+        position = end + 1;
+        return null;
+    }
+
+    byte[] getInput() {
+        return input;
+    }
+
+    int getStringOffset() {
+        return stringOffset;
+    }
+
+    int getStringLength() {
+        return stringEnd - stringOffset;
+    }
+
+    /** Returns the latest plain string. */
+    String createString() {
+        return new String(input, stringOffset, getStringLength(), ISO_8859_1);
+    }
+
+    /** Returns the latest plain string, which later requests are likely to repeat. */
+    String lookUpSymbol() {
+        if (getStringLength() > MAX_SYMBOL_BYTES) {
+            return createString();
+        }
+        long hash = 0;
+        int offset = stringOffset;
+        for (; offset + Long.BYTES <= stringEnd; offset += Long.BYTES) {
+            hash = Long.rotateLeft(hash, 7) + (long) LONG_VIEW.get(input, offset);
+        }
+        for (; offset < stringEnd; offset++) {
+            hash = hash * 31 + input[offset];
+        }
+        int slot = (int) ((hash * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SYMBOL_SLOT_BITS));
+        Symbol symbol = symbols[slot];
+        if (symbol == null || !Arrays.equals(input, stringOffset, stringEnd, symbol.bytes(), 0, symbol.bytes().length)) {
+            symbol = new Symbol(Arrays.copyOfRange(input, stringOffset, stringEnd), createString());
+            symbols[slot] = symbol;
+        }
+        return symbol.text();
+    }
+
+    MalformedJsonException createError(String problem) {
+        return new MalformedJsonException("Invalid JSON at byte " + position + ": " + problem);
+    }
+
+    /** Returns the offset of the first quote, backslash, control or non-ASCII byte, or at least {@code limit}. */
+    private int findSpecialByte(int start) {
+        byte[] bytes = input;
+        int offset = start;
+        for (; offset + Long.BYTES <= limit; offset += Long.BYTES) {
+            // A subtraction sets the high bit of each byte that it takes below zero. Its borrow can mark only later bytes.
+            long word = (long) LONG_VIEW.get(bytes, offset);
+            long marks = (word | (word - ONES * ' ') | ((word ^ ONES * '"') - ONES) | ((word ^ ONES * '\\') - ONES)) & HIGH_BITS;
+            if (marks != 0) {
+                return offset + Long.numberOfTrailingZeros(marks) / Byte.SIZE;
+            }
+        }
+        while (offset < limit && bytes[offset] >= ' ' && bytes[offset] != '"' && bytes[offset] != '\\') {
+            offset++;
+        }
+        return offset;
+    }
+
+    private String decodeString(int firstSpecialOffset) {
+        int end = firstSpecialOffset;
+        while (end < limit && input[end] != '"') {
+            end += input[end] == '\\' ? 2 : 1;
+        }
+        if (end >= limit) {
+            throw createError("the string has no closing quote");
+        }
+        try {
+            // The JDK's decoder rejects overlong forms and encoded surrogates.
+            char[] quoted = UTF_8.newDecoder().decode(ByteBuffer.wrap(input, position - 1, end - position + 2)).array();
+            try (JsonParser parser = Json.FACTORY.createParser(ObjectReadContext.empty(), quoted)) {
+                parser.nextToken();
+                position = end + 1;
+                return parser.getString();
+            }
+        } catch (CharacterCodingException e) {
+            throw createError("the string is not valid UTF-8");
+        } catch (JacksonException e) {
+            throw createError(e.getOriginalMessage());
+        }
+    }
+}
