@@ -40,10 +40,12 @@ final class GatewayBenchmark {
             callbacks.add(callback);
         }
     });
-    private final Gateway gateway = fixture.createGateway(Runnable::run, GatewayExtensions.NONE, GatewaySettings.DEFAULT);
+    private final Gateway gateway =
+            fixture.createGateway(Runnable::run, GatewayExtensions.NONE, GatewaySettings.DEFAULT);
     private final EmbeddedChannel channel = new EmbeddedChannel(gateway.createChannelInitializer(null));
     private final byte[] body = GatewayFixture.readPurchase();
-    private final RequestSigner.Signature signature = new RequestSigner(GatewayFixture.ROOT_KEY.id(), GatewayFixture.ROOT_KEY.secret(), GatewayFixture.REGION)
+    private final RequestSigner.Signature signature = new RequestSigner(
+                    GatewayFixture.ROOT_KEY.id(), GatewayFixture.ROOT_KEY.secret(), GatewayFixture.REGION)
             .sign(HOST, TARGET, body, 0, body.length, fixture.getWallMillis());
     private byte[] http2Head;
     private int nextStreamId = 1;
@@ -53,9 +55,16 @@ final class GatewayBenchmark {
     }
 
     private void run(boolean http2, int batchSize) throws Http2Exception {
-        byte[] http1Head = "POST / HTTP/1.1\r\nhost: %s\r\ncontent-type: %s\r\ncontent-length: %d\r\nx-amz-date: %s\r\nx-amz-target: %s\r\nauthorization: %s\r\n\r\n"
-                .formatted(HOST, SignatureHeaders.JSON_CONTENT_TYPE, body.length, signature.timestamp(), TARGET, signature.authorization())
-                .getBytes(US_ASCII);
+        byte[] http1Head =
+                "POST / HTTP/1.1\r\nhost: %s\r\ncontent-type: %s\r\ncontent-length: %d\r\nx-amz-date: %s\r\nx-amz-target: %s\r\nauthorization: %s\r\n\r\n"
+                        .formatted(
+                                HOST,
+                                SignatureHeaders.JSON_CONTENT_TYPE,
+                                body.length,
+                                signature.timestamp(),
+                                TARGET,
+                                signature.authorization())
+                        .getBytes(US_ASCII);
         if (http2) {
             openHttp2();
         }
@@ -80,17 +89,28 @@ final class GatewayBenchmark {
             allocatedBytes = (threads.getCurrentThreadAllocatedBytes() - startBytes) / REQUESTS_PER_ROUND;
         }
         Arrays.sort(micros);
-        System.out.printf("best %.2f us, median %.2f us, %d bytes allocated, %d of %d committed%n", micros[0], micros[ROUND_COUNT / 2], allocatedBytes, gateway.getStatistics().successTotal(), ROUND_COUNT * REQUESTS_PER_ROUND);
+        System.out.printf(
+                "best %.2f us, median %.2f us, %d bytes allocated, %d of %d committed%n",
+                micros[0],
+                micros[ROUND_COUNT / 2],
+                allocatedBytes,
+                gateway.getStatistics().successTotal(),
+                ROUND_COUNT * REQUESTS_PER_ROUND);
     }
 
     /** Sends the preface and one request, which fills the header table. The signature is never indexed. */
     private void openHttp2() throws Http2Exception {
-        Http2Headers headers = new DefaultHttp2Headers().method("POST").scheme("http").path("/").authority(HOST)
+        Http2Headers headers = new DefaultHttp2Headers()
+                .method("POST")
+                .scheme("http")
+                .path("/")
+                .authority(HOST)
                 .add("content-type", SignatureHeaders.JSON_CONTENT_TYPE)
                 .add(SignatureHeaders.DATE, signature.timestamp())
                 .add(SignatureHeaders.TARGET, TARGET)
                 .add("authorization", signature.authorization());
-        var encoder = new DefaultHttp2HeadersEncoder((name, _) -> name.toString().equals("authorization"));
+        var encoder =
+                new DefaultHttp2HeadersEncoder((name, _) -> name.toString().equals("authorization"));
         byte[][] heads = new byte[2][];
         for (int index = 0; index < heads.length; index++) {
             ByteBuf head = Unpooled.buffer();
@@ -107,9 +127,11 @@ final class GatewayBenchmark {
     }
 
     private void writeHttp2Request(ByteBuf input, byte[] head) {
-        Http2CodecUtil.writeFrameHeader(input, head.length, Http2FrameTypes.HEADERS, new Http2Flags(Http2Flags.END_HEADERS), nextStreamId);
+        Http2CodecUtil.writeFrameHeader(
+                input, head.length, Http2FrameTypes.HEADERS, new Http2Flags(Http2Flags.END_HEADERS), nextStreamId);
         input.writeBytes(head);
-        Http2CodecUtil.writeFrameHeader(input, body.length, Http2FrameTypes.DATA, new Http2Flags(Http2Flags.END_STREAM), nextStreamId);
+        Http2CodecUtil.writeFrameHeader(
+                input, body.length, Http2FrameTypes.DATA, new Http2Flags(Http2Flags.END_STREAM), nextStreamId);
         input.writeBytes(body);
         nextStreamId += 2;
     }

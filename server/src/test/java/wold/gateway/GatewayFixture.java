@@ -64,7 +64,15 @@ final class GatewayFixture implements Clock {
     }
 
     static TableDefinition defineTable(String name, String partitionKey, String sortKey) {
-        return new TableDefinition(0, name, new KeyAttribute(partitionKey, KeyType.S), sortKey == null ? null : new KeyAttribute(sortKey, KeyType.S), 0, false, null, false);
+        return new TableDefinition(
+                0,
+                name,
+                new KeyAttribute(partitionKey, KeyType.S),
+                sortKey == null ? null : new KeyAttribute(sortKey, KeyType.S),
+                0,
+                false,
+                null,
+                false);
     }
 
     static byte[] readPurchase() {

@@ -23,7 +23,17 @@ final class InMemoryCatalog implements Catalog {
 
     /** Creates or replaces a table as another node would. */
     void storeTable(TableDefinition table) {
-        storedTables.put(table.name(), new TableDefinition(nextTableId++, table.name(), table.partitionKey(), table.sortKey(), table.creationMillis(), table.deletionProtected(), null, false));
+        storedTables.put(
+                table.name(),
+                new TableDefinition(
+                        nextTableId++,
+                        table.name(),
+                        table.partitionKey(),
+                        table.sortKey(),
+                        table.creationMillis(),
+                        table.deletionProtected(),
+                        null,
+                        false));
     }
 
     @Override
@@ -63,7 +73,11 @@ final class InMemoryCatalog implements Catalog {
 
     @Override
     public void updateTable(String name, UnaryOperator<TableDefinition> change, Consumer<Status> callback) {
-        finish(storedTables.computeIfPresent(name, (_, table) -> change.apply(table)) == null ? Status.NOT_FOUND : Status.OK, callback);
+        finish(
+                storedTables.computeIfPresent(name, (_, table) -> change.apply(table)) == null
+                        ? Status.NOT_FOUND
+                        : Status.OK,
+                callback);
     }
 
     @Override

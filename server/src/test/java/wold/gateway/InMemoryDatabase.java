@@ -47,7 +47,9 @@ class InMemoryDatabase implements Database {
         answer(callback, () -> {
             byte[] oldItem = items.get(operation.key());
             Result result = applyWrites(List.of(operation));
-            return result instanceof Result.Committed ? new Result.Written(oldItem, items.get(operation.key())) : result;
+            return result instanceof Result.Committed
+                    ? new Result.Written(oldItem, items.get(operation.key()))
+                    : result;
         });
     }
 
@@ -60,7 +62,10 @@ class InMemoryDatabase implements Database {
     public void readRange(KeyRange range, boolean descending, int maxRows, Consumer<Result> callback) {
         NavigableMap<byte[], byte[]> covered = items.subMap(range.start(), true, range.end(), false);
         List<Row> rows = (descending ? covered.descendingMap() : covered)
-                .entrySet().stream().limit(maxRows).map(entry -> new Row(entry.getKey(), entry.getValue())).toList();
+                .entrySet().stream()
+                        .limit(maxRows)
+                        .map(entry -> new Row(entry.getKey(), entry.getValue()))
+                        .toList();
         answer(callback, () -> new Result.Page(rows, rows.size() == covered.size()));
     }
 
@@ -100,8 +105,10 @@ class InMemoryDatabase implements Database {
                             yield Reason.NONE;
                         }
                         case Evaluation.Unchanged _ -> Reason.NONE;
-                        case Evaluation.ConditionFailed(byte[] oldItem) -> new Reason(Reason.Code.CONDITION_FAILED, oldItem);
-                        case Evaluation.Invalid(String message) -> new Reason(Reason.Code.INVALID, message.getBytes(UTF_8));
+                        case Evaluation.ConditionFailed(byte[] oldItem) ->
+                            new Reason(Reason.Code.CONDITION_FAILED, oldItem);
+                        case Evaluation.Invalid(String message) ->
+                            new Reason(Reason.Code.INVALID, message.getBytes(UTF_8));
                     });
         }
         if (!reasons.stream().allMatch(Reason.NONE::equals)) {

@@ -97,8 +97,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
             protocol.expireRequests(transferCutoffNanos);
         }
         if (progressNanos < idleCutoffNanos) {
- if (protocol == null) { close(); } else { protocol.closeIfIdle(); }
-}
+            if (protocol == null) {
+                close();
+            } else {
+                protocol.closeIfIdle();
+            }
+        }
     }
 
     /** Closes the socket without the exchange of closing messages, which a stalled client would never take. */

@@ -158,10 +158,13 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     /** Returns the status line and headers, up to the value of the request id. */
     private byte[] encodeHead(Response response) {
         var head = new StringBuilder(256).append("HTTP/1.1 ").append(HttpResponseStatus.valueOf(response.status()));
-        server.getResponseHeaders().listHeaders(
-                response,
-                (name, value) ->
-                        head.append("\r\n").append(name.toString()).append(": ").append(value));
+        server.getResponseHeaders()
+                .listHeaders(
+                        response,
+                        (name, value) -> head.append("\r\n")
+                                .append(name.toString())
+                                .append(": ")
+                                .append(value));
         return head.append("\r\n")
                 .append(ResponseHeaders.REQUEST_ID.toString())
                 .append(": ")
@@ -183,8 +186,10 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
 
     @Override
     public void closeIfIdle() {
- if (exchanges.isEmpty() && receiveStartNanos == NEVER) { connection.getChannel().close(); }
-}
+        if (exchanges.isEmpty() && receiveStartNanos == NEVER) {
+            connection.getChannel().close();
+        }
+    }
 
     @Override
     public boolean canReceive() {

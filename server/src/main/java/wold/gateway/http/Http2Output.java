@@ -39,7 +39,8 @@ final class Http2Output {
     }
 
     void writeSettings(Http2Settings settings) {
-        ByteBuf frame = beginFrame(settings.size() * Http2CodecUtil.SETTING_ENTRY_LENGTH, Http2FrameTypes.SETTINGS, 0, 0);
+        ByteBuf frame =
+                beginFrame(settings.size() * Http2CodecUtil.SETTING_ENTRY_LENGTH, Http2FrameTypes.SETTINGS, 0, 0);
         settings.forEach((key, value) -> frame.writeChar(key).writeInt(value.intValue()));
     }
 
@@ -62,7 +63,9 @@ final class Http2Output {
     }
 
     void writeGoAway(int lastStreamId, Http2Error error) {
-        beginFrame(2 * Integer.BYTES, Http2FrameTypes.GO_AWAY, 0, 0).writeInt(lastStreamId).writeInt((int) error.code());
+        beginFrame(2 * Integer.BYTES, Http2FrameTypes.GO_AWAY, 0, 0)
+                .writeInt(lastStreamId)
+                .writeInt((int) error.code());
     }
 
     void writeHeaders(int streamId, Response response, boolean endOfStream) {
@@ -80,7 +83,7 @@ final class Http2Output {
     /** Writes the body from {@code offset} to {@code end}, and ends the stream if that is the end of the body. */
     void writeData(int streamId, byte[] body, int offset, int end) {
         bodyBytes += end - offset;
- connection.getServer().addBufferedBytes(end - offset);
+        connection.getServer().addBufferedBytes(end - offset);
         for (int position = offset; position < end; ) {
             int length = Math.min(end - position, Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE);
             int flags = position + length == body.length ? Http2Flags.END_STREAM : 0;
@@ -94,8 +97,8 @@ final class Http2Output {
         ByteBuf frames = buffer;
         if (frames != null) {
             buffer = null;
- connection.getServer().addBufferedBytes(-bodyBytes);
- bodyBytes = 0;
+            connection.getServer().addBufferedBytes(-bodyBytes);
+            bodyBytes = 0;
             connection.send(frames);
         }
     }
@@ -105,7 +108,9 @@ final class Http2Output {
             buffer = connection.allocateOutput();
             connection.scheduleFlush();
         }
-        return buffer.writeInt(payloadLength << Byte.SIZE | type).writeByte(flags).writeInt(streamId);
+        return buffer.writeInt(payloadLength << Byte.SIZE | type)
+                .writeByte(flags)
+                .writeInt(streamId);
     }
 
     /** Returns the header block up to the value of the request id, which is too short for Huffman coding. */

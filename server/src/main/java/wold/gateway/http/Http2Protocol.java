@@ -26,7 +26,8 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
     private final Connection connection;
     private final Http2Output output;
     private final Http2Streams streams;
-    private final Http2FrameReader reader = new DefaultHttp2FrameReader(new DefaultHttp2HeadersDecoder(true, HttpSettings.MAX_HEADER_BYTES));
+    private final Http2FrameReader reader =
+            new DefaultHttp2FrameReader(new DefaultHttp2HeadersDecoder(true, HttpSettings.MAX_HEADER_BYTES));
     private final Listener listener = new Listener();
     private int unacknowledgedBytes;
     private State state = State.AWAITING_PREFACE;
@@ -118,17 +119,30 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
 
     private final class Listener extends Http2FrameAdapter {
         @Override
-        public void onHeadersRead(ChannelHandlerContext context, int streamId, Http2Headers headers, int padding, boolean endOfStream) throws Http2Exception {
+        public void onHeadersRead(
+                ChannelHandlerContext context, int streamId, Http2Headers headers, int padding, boolean endOfStream)
+                throws Http2Exception {
             streams.receiveHeaders(streamId, headers, endOfStream);
         }
 
         @Override
-        public void onHeadersRead(ChannelHandlerContext context, int streamId, Http2Headers headers, int dependency, short weight, boolean exclusive, int padding, boolean endOfStream) throws Http2Exception {
+        public void onHeadersRead(
+                ChannelHandlerContext context,
+                int streamId,
+                Http2Headers headers,
+                int dependency,
+                short weight,
+                boolean exclusive,
+                int padding,
+                boolean endOfStream)
+                throws Http2Exception {
             streams.receiveHeaders(streamId, headers, endOfStream);
         }
 
         @Override
-        public int onDataRead(ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endOfStream) throws Http2Exception {
+        public int onDataRead(
+                ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endOfStream)
+                throws Http2Exception {
             int byteCount = data.readableBytes() + padding;
             unacknowledgedBytes += byteCount;
             if (unacknowledgedBytes >= HttpSettings.MAX_BODY_BYTES) {
@@ -159,12 +173,15 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
         }
 
         @Override
-        public void onWindowUpdateRead(ChannelHandlerContext context, int streamId, int increment) throws Http2Exception {
+        public void onWindowUpdateRead(ChannelHandlerContext context, int streamId, int increment)
+                throws Http2Exception {
             streams.increaseWindow(streamId, increment);
         }
 
         @Override
-        public void onPushPromiseRead(ChannelHandlerContext context, int streamId, int promisedStreamId, Http2Headers headers, int padding) throws Http2Exception {
+        public void onPushPromiseRead(
+                ChannelHandlerContext context, int streamId, int promisedStreamId, Http2Headers headers, int padding)
+                throws Http2Exception {
             throw Http2Exception.connectionError(Http2Error.PROTOCOL_ERROR, "a client cannot push");
         }
     }

@@ -9,7 +9,7 @@ interface Protocol {
     void expireRequests(long cutoffNanos);
 
     /** Closes the connection unless a request is being received or awaits its response. */
- void closeIfIdle();
+    void closeIfIdle();
 
     /** Returns whether the connection has room for more requests. */
     boolean canReceive();

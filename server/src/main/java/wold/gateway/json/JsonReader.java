@@ -132,7 +132,7 @@ public final class JsonReader {
         beginObject();
         writer.reset().beginContainer(ValueType.M);
         while (copyNextName()) {
- copyString();
+            copyString();
         }
         return writer.endContainer().toByteArray();
     }

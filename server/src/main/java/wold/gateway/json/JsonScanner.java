@@ -21,7 +21,8 @@ import tools.jackson.core.ObjectReadContext;
 final class JsonScanner {
     static final int END_OF_INPUT = -1;
 
-    private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle LONG_VIEW =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long ONES = 0x0101010101010101L;
     private static final long HIGH_BITS = 0x8080808080808080L;
     private static final int SYMBOL_SLOT_BITS = 10;
@@ -67,7 +68,9 @@ final class JsonScanner {
 
     /** Consumes the next token if it is {@code literal}. */
     boolean accept(byte[] literal) {
-        if (peek() != literal[0] || !Arrays.equals(input, position, Math.min(limit, position + literal.length), literal, 0, literal.length)) {
+        if (peek() != literal[0]
+                || !Arrays.equals(
+                        input, position, Math.min(limit, position + literal.length), literal, 0, literal.length)) {
             return false;
         }
         position += literal.length;
@@ -141,7 +144,8 @@ final class JsonScanner {
         }
         int slot = (int) ((hash * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SYMBOL_SLOT_BITS));
         Symbol symbol = symbols[slot];
-        if (symbol == null || !Arrays.equals(input, stringOffset, stringEnd, symbol.bytes(), 0, symbol.bytes().length)) {
+        if (symbol == null
+                || !Arrays.equals(input, stringOffset, stringEnd, symbol.bytes(), 0, symbol.bytes().length)) {
             symbol = new Symbol(Arrays.copyOfRange(input, stringOffset, stringEnd), createString());
             symbols[slot] = symbol;
         }
@@ -157,9 +161,11 @@ final class JsonScanner {
         byte[] bytes = input;
         int offset = start;
         for (; offset + Long.BYTES <= limit; offset += Long.BYTES) {
-            // A subtraction sets the high bit of each byte that it takes below zero. Its borrow can mark only later bytes.
+            // A subtraction sets the high bit of each byte that it takes below zero. Its borrow can mark only later
+            // bytes.
             long word = (long) LONG_VIEW.get(bytes, offset);
-            long marks = (word | (word - ONES * ' ') | ((word ^ ONES * '"') - ONES) | ((word ^ ONES * '\\') - ONES)) & HIGH_BITS;
+            long marks = (word | (word - ONES * ' ') | ((word ^ ONES * '"') - ONES) | ((word ^ ONES * '\\') - ONES))
+                    & HIGH_BITS;
             if (marks != 0) {
                 return offset + Long.numberOfTrailingZeros(marks) / Byte.SIZE;
             }
@@ -180,7 +186,9 @@ final class JsonScanner {
         }
         try {
             // The JDK's decoder rejects overlong forms and encoded surrogates.
-            char[] quoted = UTF_8.newDecoder().decode(ByteBuffer.wrap(input, position - 1, end - position + 2)).array();
+            char[] quoted = UTF_8.newDecoder()
+                    .decode(ByteBuffer.wrap(input, position - 1, end - position + 2))
+                    .array();
             try (JsonParser parser = Json.FACTORY.createParser(ObjectReadContext.empty(), quoted)) {
                 parser.nextToken();
                 position = end + 1;

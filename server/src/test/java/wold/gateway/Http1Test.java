@@ -1,0 +1,276 @@
+package wold.gateway;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.gateway.GatewayFixture.encodeJson;
+
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import wold.gateway.http.HttpSettings;
+import wold.gateway.signature.RequestSigner;
+import wold.placement.AccessKey;
+
+@Timeout(60)
+class Http1Test {
+    private static final int MAX_IN_FLIGHT = 100;
+    private static final byte[] SCAN = encodeJson("{'TableName':'events'}");
+    private static final String SCAN_RESULT = "\"ScannedCount\":0}";
+
+    private final TestServer server = new TestServer(
+            new GatewaySettings(MAX_IN_FLIGHT, 100, new HttpSettings(2, 1000, 1 << 20, 20_000, 3_600_000)));
+    private Socket socket;
+    private InputStream input;
+
+    @BeforeEach
+    void connect() throws IOException {
+        socket = openSocket();
+        input = new BufferedInputStream(socket.getInputStream());
+    }
+
+    @AfterEach
+    @Timeout(60)
+    void disconnect() throws IOException {
+        socket.close();
+        server.close();
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrder() throws IOException {
+        server.runOnLoop(() -> server.fixture.database.holding = true);
+        send(formatRequest("Scan", SCAN) + "GET /health?x HTTP/1.1\r\n\r\nHEAD /health HTTP/1.1\r\n\r\n"
+                + formatRequest("PutItem", encodeJson("{'TableName':'accounts','Item':{'member_id':{'S':'m'}}}")));
+        server.releaseAnswers(2);
+        assertThat(readResponse()).endsWith(SCAN_RESULT);
+        assertThat(readResponse()).endsWith("healthy");
+        assertThat(readHead()).contains("content-length: 7");
+        assertThat(readResponse())
+                .startsWith("HTTP/1.1 200 OK")
+                .contains("x-amz-crc32: 2745614147", "date: Wed, 06 Jan 2027", "x-amzn-requestid: ")
+                .endsWith("\r\n\r\n{}");
+    }
+
+    @Test
+    void acceptsChunkedGzipBodyAfterContinue() throws IOException {
+        byte[] body = compress(SCAN);
+        send(formatHead("Scan", body)
+                + "Transfer-Encoding: chunked\r\nContent-Encoding: gzip\r\nExpect: 100-continue\r\n\r\n");
+        assertThat(readHead()).startsWith("HTTP/1.1 100");
+        for (byte next : body) {
+            send("1\r\n" + (char) (next & 0xFF) + "\r\n");
+        }
+        send("0\r\n\r\n");
+        assertThat(readResponse()).endsWith(SCAN_RESULT);
+    }
+
+    @Test
+    void refusesBodyThatDecompressesPastTheLimit() throws IOException {
+        assertThat(exchange(formatRequest("Scan", compress(new byte[17 << 20]))
+                        .replaceFirst("\r\n", "\r\nContent-Encoding: gzip\r\n")))
+                .startsWith("HTTP/1.1 413");
+    }
+
+    @Test
+    void refusesOversizedBodyBeforeItIsSent() throws IOException {
+        assertRefusedAndClosed(
+                "POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 16777217\r\n\r\n", "HTTP/1.1 413");
+    }
+
+    @Test
+    void refusesOversizedHeaders() throws IOException {
+        assertRefusedAndClosed("POST / HTTP/1.1\r\nA: " + "x".repeat(200_000) + "\r\n\r\n", "larger than 16384");
+    }
+
+    @Test
+    void refusesInvalidChunk() throws IOException {
+        assertRefusedAndClosed(
+                "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n", "MalformedHttpRequestException");
+    }
+
+    @Test
+    void throttlesBodyBeyondTheMemoryBudget() throws IOException {
+        assertRefusedAndClosed(formatRequest("Scan", new byte[2 << 20]), "buffers are full");
+    }
+
+    @Test
+    void closesAfterResponseForHttp10() throws IOException {
+        assertRefusedAndClosed("GET /absent HTTP/1.0\r\n\r\n", "HTTP/1.1 404");
+    }
+
+    @Test
+    void refusesSlowRequest() throws IOException {
+        send("POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\n{");
+        server.waitUntil(() -> server.gateway.getStatistics().bufferedBytes() == 1);
+        server.advanceClock(Duration.ofSeconds(21));
+        assertRefusedAndClosed("", "HTTP/1.1 408");
+    }
+
+    @Test
+    void refusesSlowHeaders() throws IOException {
+        assertThat(exchange(formatRequest("Scan", SCAN) + "POST / HT")).endsWith(SCAN_RESULT);
+        server.advanceClock(Duration.ofSeconds(21));
+        assertRefusedAndClosed("", "HTTP/1.1 408");
+    }
+
+    @Test
+    void closesIdleConnectionsAndThoseBeyondTheLimit() throws IOException {
+        try (Socket second = openSocket();
+                Socket third = openSocket()) {
+            assertThat(third.getInputStream().read()).isEqualTo(-1);
+            assertThat(exchange(formatRequest("Scan", SCAN))).endsWith(SCAN_RESULT);
+            server.advanceClock(Duration.ofHours(2));
+            assertThat(second.getInputStream().read()).isEqualTo(-1);
+            assertThat(input.read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void throttlesRequestsBeyondTheInFlightLimit() throws IOException {
+        assertThrottledAfter(MAX_IN_FLIGHT);
+    }
+
+    @Test
+    void throttlesUnderSustainedLagButNotAfterOnePause() throws IOException {
+        server.runOnLoop(() -> server.gateway.recordLoopLag(1_000_000_000));
+        assertThrottledAfter(MAX_IN_FLIGHT);
+        server.runOnLoop(() -> server.gateway.recordLoopLag(1_000_000_000));
+        assertThrottledAfter(Admission.MIN_IN_FLIGHT_TO_SHED);
+    }
+
+    private void assertThrottledAfter(int admittedCount) throws IOException {
+        long throttledTotal = server.getStatistics().throttledTotal();
+        server.runOnLoop(() -> server.fixture.database.holding = true);
+        send(formatRequest("Scan", SCAN).repeat(admittedCount + 1));
+        server.waitUntil(() -> server.gateway.getStatistics().throttledTotal() == throttledTotal + 1);
+        server.releaseAnswers(admittedCount);
+        for (int index = 0; index < admittedCount; index++) {
+            assertThat(readResponse()).endsWith(SCAN_RESULT);
+        }
+        assertThat(readResponse()).contains("ThrottlingException");
+    }
+
+    @Test
+    void releasesRequestWhoseClientHasGone() throws IOException {
+        server.runOnLoop(() -> server.fixture.database.holding = true);
+        send(formatRequest("Scan", SCAN) + "POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\n{");
+        server.waitUntil(() -> server.gateway.getStatistics().inFlightCount() == 1);
+        socket.close();
+        server.waitUntil(() -> server.gateway.getStatistics().connectionCount() == 0);
+        server.releaseAnswers(1);
+        assertThat(server.getStatistics().bufferedBytes()).isZero();
+    }
+
+    @Test
+    void servesExtensionAndRefusesRequestsWhileDraining() throws IOException {
+        assertThat(exchange(formatRequest("Echo", SCAN))).endsWith("\"events\"}");
+        server.runOnLoop(server.gateway::startDraining);
+        assertThat(exchange(formatRequest("Scan", SCAN))).startsWith("HTTP/1.1 503");
+    }
+
+    @Test
+    void refusesRequestWithAnySignedPartChanged() throws IOException {
+        String request = formatRequest("Scan", SCAN);
+        assertThat(exchange(request)).endsWith(SCAN_RESULT);
+        assertThat(exchange(request.replace("events", "eventz"))).contains("InvalidSignatureException");
+        assertThat(exchange(request.replace(".Scan", ".DeleteTable"))).contains("InvalidSignatureException");
+        assertThat(exchange(request.replace(TestServer.HOST, "other"))).contains("InvalidSignatureException");
+        assertThat(exchange(request.replaceFirst("\r\n", "\r\nX-Amz-Target: DynamoDB_20120810.DeleteTable\r\n")))
+                .contains("InvalidSignatureException");
+        assertThat(exchange(request.replace("wold-1", "wold-2"))).contains("InvalidSignatureException", "wold-1");
+        assertThat(exchange(request.replace(";x-amz-target", ""))).contains("IncompleteSignatureException");
+        assertThat(exchange(request.replace("Signature=", "Signature=0"))).contains("IncompleteSignatureException");
+        assertThat(exchange(request.replace("authorization", "other"))).contains("MissingAuthenticationTokenException");
+        assertThat(exchange(request.replace(", ", ","))).endsWith(SCAN_RESULT);
+    }
+
+    @Test
+    void acceptsSignatureForFiveMinutes() throws IOException {
+        String request = formatRequest("Scan", SCAN);
+        server.advanceClock(Duration.ofSeconds(300));
+        assertThat(exchange(request)).endsWith(SCAN_RESULT);
+        server.advanceClock(Duration.ofSeconds(1));
+        assertThat(exchange(request)).contains("Signature expired");
+        String laterRequest = formatRequest("Scan", SCAN);
+        server.advanceClock(Duration.ofSeconds(-301));
+        assertThat(exchange(laterRequest)).contains("Signature not yet current");
+    }
+
+    @Test
+    void acceptsNewKeyAfterRefreshAndRefusesItOnceRevoked() throws IOException {
+        server.signer = new RequestSigner("NEW", "secret", GatewayFixture.REGION);
+        server.runOnLoop(
+                () -> server.fixture.catalog.storedKeys.put("NEW", new AccessKey("NEW", "secret", true, false)));
+        assertThat(exchange(formatRequest("Scan", SCAN))).endsWith(SCAN_RESULT);
+        server.runOnLoop(() -> server.fixture.catalog.revokeAccessKey("NEW", _ -> {}));
+        assertThat(exchange(formatRequest("Scan", SCAN))).contains("UnrecognizedClientException");
+    }
+
+    private Socket openSocket() throws IOException {
+        var newSocket = new Socket(server.address.getAddress(), server.address.getPort());
+        newSocket.setSoTimeout(30_000);
+        return newSocket;
+    }
+
+    private void assertRefusedAndClosed(String request, String expectedText) throws IOException {
+        assertThat(exchange(request)).contains(expectedText, "connection: close");
+        assertThat(input.read()).isEqualTo(-1);
+    }
+
+    private String formatHead(String operation, byte[] body) {
+        var head = new StringBuilder("POST / HTTP/1.1\r\nHost: " + TestServer.HOST + "\r\n");
+        server.sign(operation, body).forEach((name, value) -> head.append(name + ": " + value + "\r\n"));
+        return head.toString();
+    }
+
+    private String formatRequest(String operation, byte[] body) {
+        return formatHead(operation, body) + "Content-Length: " + body.length + "\r\n\r\n"
+                + new String(body, ISO_8859_1);
+    }
+
+    private static byte[] compress(byte[] body) throws IOException {
+        var compressed = new ByteArrayOutputStream();
+        try (var output = new GZIPOutputStream(compressed)) {
+            output.write(body);
+        }
+        return compressed.toByteArray();
+    }
+
+    private void send(String text) throws IOException {
+        socket.getOutputStream().write(text.getBytes(ISO_8859_1));
+    }
+
+    private String exchange(String request) throws IOException {
+        send(request);
+        return readResponse();
+    }
+
+    private String readHead() throws IOException {
+        var head = new StringBuilder();
+        while (head.indexOf("\r\n\r\n") < 0) {
+            int next = input.read();
+            if (next < 0) {
+                throw new EOFException("the connection closed after: " + head);
+            }
+            head.append((char) next);
+        }
+        return head.toString();
+    }
+
+    private String readResponse() throws IOException {
+        String head = readHead();
+        Matcher length = Pattern.compile("content-length: (\\d+)").matcher(head);
+        assertThat(length.find()).as(head).isTrue();
+        return head + new String(input.readNBytes(Integer.parseInt(length.group(1))), ISO_8859_1);
+    }
+}

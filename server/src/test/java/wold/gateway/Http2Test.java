@@ -1,0 +1,220 @@
+package wold.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.gateway.GatewayFixture.encodeJson;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
+import io.netty.handler.codec.http2.Http2DataFrame;
+import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2HeadersEncoder;
+import io.netty.handler.codec.http2.Http2MultiplexHandler;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2StreamChannelBootstrap;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Netty's full HTTP/2 stack is the client, so it checks the server's framing, HPACK and flow control. */
+@Timeout(60)
+@SuppressWarnings("FutureReturnValueIgnored")
+class Http2Test {
+    private static final String PREFACE = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+    private static final byte[] SCAN = encodeJson("{'TableName':'events'}");
+
+    private final TestServer server = new TestServer(GatewaySettings.DEFAULT);
+    private final Channel connection = new Bootstrap()
+            .group(server.loop)
+            .channel(NioSocketChannel.class)
+            .handler(new ChannelInitializer<>() {
+                @Override
+                protected void initChannel(Channel channel) {
+                    channel.pipeline()
+                            .addLast(
+                                    Http2FrameCodecBuilder.forClient()
+                                            .initialSettings(new Http2Settings()
+                                                    .initialWindowSize(10_000)
+                                                    .headerTableSize(0))
+                                            .headerSensitivityDetector(Http2HeadersEncoder.NEVER_SENSITIVE)
+                                            .encoderIgnoreMaxHeaderListSize(true)
+                                            .gracefulShutdownTimeoutMillis(0)
+                                            .build(),
+                                    new Http2MultiplexHandler(new ChannelInboundHandlerAdapter()));
+                }
+            })
+            .connect(server.address)
+            .syncUninterruptibly()
+            .channel();
+
+    /** A client stream. The body completes at the end of the response or of the stream. */
+    private record Stream(Channel channel, CompletableFuture<String> body) {}
+
+    @AfterEach
+    @Timeout(60)
+    void disconnect() {
+        connection.close().syncUninterruptibly();
+        server.close();
+    }
+
+    @Test
+    void servesThousandsOfConcurrentStreams() throws Exception {
+        assertThat(call("Scan", SCAN)).contains("ScannedCount");
+        server.runOnLoop(() -> server.fixture.database.holding = true);
+        List<Stream> streams = IntStream.range(0, 3000)
+                .mapToObj(_ -> send(createHeaders("Scan", SCAN), SCAN, true, true))
+                .toList();
+        server.releaseAnswers(streams.size());
+        for (Stream stream : streams) {
+            assertThat(stream.body().get()).contains("ScannedCount");
+        }
+    }
+
+    @Test
+    void transfersBodiesLargerThanTheFlowControlWindows() throws Exception {
+        String text = "{\"a\":\"" + "0123456789".repeat(30_000) + "\"}";
+        assertThat(call("Echo", text.getBytes(UTF_8))).isEqualTo(text);
+        byte[] padded = (" ".repeat(9 << 20) + "{}").getBytes(UTF_8);
+        assertThat(call("ListTables", padded)).contains("accounts");
+        assertThat(call("ListTables", padded)).contains("accounts");
+    }
+
+    @Test
+    void refusesOversizedRequestsAndKeepsTheConnection() throws Exception {
+        assertThat(send(createHeaders("Scan", SCAN).add("content-length", "16777217"), SCAN, false, true)
+                        .body()
+                        .get())
+                .contains("RequestEntityTooLarge");
+        assertThat(send(createHeaders("Scan", SCAN).add("large", "x".repeat(17_000)), SCAN, true, true)
+                        .body()
+                        .get())
+                .contains("MalformedHttpRequest", "16384");
+        assertThat(call("Scan", SCAN)).contains("ScannedCount");
+    }
+
+    @Test
+    void keepsResetRequestInFlightUntilItsResult() {
+        server.runOnLoop(() -> server.fixture.database.holding = true);
+        Stream started = send(createHeaders("Scan", SCAN), SCAN, true, true);
+        Stream incomplete = send(createHeaders("Scan", SCAN), SCAN, false, true);
+        server.waitUntil(() -> server.gateway.getStatistics().bufferedBytes() == 2L * SCAN.length);
+        started.channel().close();
+        incomplete.channel().close();
+        server.waitUntil(() -> server.gateway.getStatistics().bufferedBytes() == SCAN.length);
+        assertThat(server.getStatistics().inFlightCount()).isEqualTo(1);
+        server.releaseAnswers(1);
+    }
+
+    @Test
+    void expiresSlowRequestStalledResponseAndIdleConnection() throws Exception {
+        byte[] large = ("{" + " ".repeat(20_000) + "}").getBytes(UTF_8);
+        send(createHeaders("Echo", large), large, true, false);
+        Stream slow = send(createHeaders("Scan", SCAN), SCAN, false, true);
+        server.waitUntil(() -> server.gateway.getStatistics().successTotal() == 1
+                && server.gateway.getStatistics().bufferedBytes() == large.length + SCAN.length);
+        server.advanceClock(Duration.ofSeconds(21));
+        assertThat(slow.body().get()).contains("RequestTimeoutException");
+        server.waitUntil(() -> server.gateway.getStatistics().bufferedBytes() == 0);
+        server.advanceClock(Duration.ofSeconds(121));
+        connection.closeFuture().sync();
+    }
+
+    @Test
+    void answersPingAndEndsConnectionAfterProtocolError() throws IOException {
+        String ping = "000008060000000000" + "0102030405060708";
+        String dataOnIdleStream = "000000000000000005";
+        assertThat(exchangeFrames(HexFormat.of().parseHex(ping + dataOnIdleStream)))
+                .endsWith("000008060100000000" + "0102030405060708" + "000008070000000000" + "00000000" + "00000001");
+    }
+
+    @Test
+    void releasesEverythingAfterRandomFrames() throws Exception {
+        var random = new SplittableRandom(3);
+        for (int round = 0; round < 300; round++) {
+            var frames = Unpooled.buffer().writeBytes(HexFormat.of().parseHex("000003010400000001" + "838684"));
+            for (int count = 0; count < 6; count++) {
+                byte[] payload = new byte[random.nextBoolean() ? 4 : random.nextInt(10)];
+                random.nextBytes(payload);
+                frames.writeMedium(payload.length)
+                        .writeByte(random.nextInt(3) == 0 ? random.nextInt(11) : 0)
+                        .writeByte(random.nextInt(6))
+                        .writeInt(random.nextInt(4) == 0 ? random.nextInt(4) : 1)
+                        .writeBytes(payload);
+            }
+            exchangeFrames(ByteBufUtil.getBytes(frames));
+        }
+        assertThat(call("Scan", SCAN)).contains("ScannedCount");
+    }
+
+    /** Returns in hexadecimal all that the server sends on a new connection. */
+    private String exchangeFrames(byte[] frames) throws IOException {
+        try (var socket = new Socket(server.address.getAddress(), server.address.getPort())) {
+            socket.getOutputStream()
+                    .write(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(PREFACE.getBytes(UTF_8), frames)));
+            socket.shutdownOutput();
+            return HexFormat.of().formatHex(socket.getInputStream().readAllBytes());
+        }
+    }
+
+    private Http2Headers createHeaders(String operation, byte[] body) {
+        Http2Headers headers = new DefaultHttp2Headers()
+                .method("POST")
+                .scheme("http")
+                .path("/")
+                .authority(TestServer.HOST);
+        server.sign(operation, body).forEach(headers::add);
+        return headers;
+    }
+
+    private String call(String operation, byte[] body) throws Exception {
+        return send(createHeaders(operation, body), body, true, true).body().get();
+    }
+
+    private Stream send(Http2Headers headers, byte[] body, boolean endOfStream, boolean readResponse) {
+        var response = new CompletableFuture<String>();
+        Channel channel = new Http2StreamChannelBootstrap(connection)
+                .option(ChannelOption.AUTO_READ, readResponse)
+                .handler(new SimpleChannelInboundHandler<Http2DataFrame>() {
+                    private final StringBuilder text = new StringBuilder();
+
+                    @Override
+                    protected void channelRead0(ChannelHandlerContext context, Http2DataFrame frame) {
+                        text.append(frame.content().toString(UTF_8));
+                        if (frame.isEndStream()) {
+                            response.complete(text.toString());
+                        }
+                    }
+
+                    @Override
+                    public void channelInactive(ChannelHandlerContext context) {
+                        response.complete("the stream closed");
+                    }
+                })
+                .open()
+                .syncUninterruptibly()
+                .getNow();
+        channel.write(new DefaultHttp2HeadersFrame(headers));
+        channel.writeAndFlush(new DefaultHttp2DataFrame(Unpooled.wrappedBuffer(body), endOfStream));
+        return new Stream(channel, response);
+    }
+}

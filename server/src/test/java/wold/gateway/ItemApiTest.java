@@ -1,0 +1,249 @@
+package wold.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.gateway.GatewayFixture.parseJson;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import wold.gateway.GatewayFixture.Reply;
+import wold.placement.AccessKey;
+import wold.transaction.Reason;
+import wold.transaction.Result;
+
+class ItemApiTest {
+    private static final String KEY = "{'member_id':{'S':'m'}}";
+    private static final String GET = "{'TableName':'accounts','Key':" + KEY + "}";
+    private static final String PUT = "{'TableName':'accounts','Item':" + KEY + "}";
+    private static final Result CONFLICT = new Result.Cancelled(List.of(Reason.CONFLICT), 17);
+
+    private final GatewayFixture fixture = new GatewayFixture();
+
+    @Test
+    void returnsEveryAttributeTypeAsStored() {
+        String item =
+                "{'member_id':{'S':'m'},'é😀':{'S':'a\\n\\u0000é😀\\\\'},'n':{'N':'-1.5'},'b':{'B':'AP8='},'t':{'BOOL':false},"
+                        + "'z':{'NULL':true},'ss':{'SS':['','a']},'ns':{'NS':['1','2']},'bs':{'BS':['AA==']},'l':{'L':[{'M':{'x':{'L':[]}}}]}}";
+        fixture.call(
+                "PutItem", "{'Item':" + item + ",'TableName':'arn:aws:dynamodb:r:1:table/accounts','Expected':null}");
+        assertThat(fixture.call("GetItem", GET).getJson().get("Item")).isEqualTo(parseJson(item));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            PutItem | {'TableName':'accounts','Item':$K,'Expected':{}} | ValidationException | Expected
+            PutItem | {'TableName':'accounts','Item':$K,'UpdateExpression':'a'} | ValidationException | UpdateExpression
+            PutItem | {'TableName':'accounts','Item':$K,'ReturnValues':'ALL_NEW'} | ValidationException | ReturnValues
+            PutItem | {'TableName':'accounts','Item':$K,'ReturnConsumedCapacity':'TOTAL'} | ValidationException | ReturnConsumedCapacity
+            PutItem | {'TableName':'accounts'} | ValidationException | Item is required
+            PutItem | {'TableName':'a','Item':$K} | ValidationException | 3 to 255
+            PutItem | {'TableName':'absent','Item':$K} | ResourceNotFoundException | absent
+            PutItem | {'TableName':'accounts','Item':{'a':{'N':1}}} | SerializationException | expected a string
+            PutItem | {'TableName':'accounts','Item':{'a':{'B':'AA'}}} | SerializationException | padding
+            PutItem | {'TableName':'accounts','Item':{'a':{}}} | ValidationException | is empty
+            PutItem | {'TableName':'accounts','Item':{'a':{'S':'','N':'1'}}} | ValidationException | more than one
+            PutItem | {'TableName':'accounts','Item':{'a':{'NULL':false}}} | ValidationException | value of true
+            PutItem | {'TableName':'accounts','Item':$K} {} | SerializationException | after the request
+            PutItem | [] | SerializationException | expected an object
+            GetItem | {'TableName':'events','Key':$K} | ValidationException | does not match the schema
+            Query | {'TableName':'events'} | ValidationException | KeyConditionExpression
+            Query | {'TableName':'events','IndexName':'x'} | ValidationException | IndexName
+            Scan | {'TableName':'events','Limit':0} | ValidationException | Limit
+            Scan | {'TableName':'events','Segment':1} | ValidationException | TotalSegments
+            Scan | {'TableName':'events','Segment':2,'TotalSegments':2} | ValidationException | less than
+            Scan | {'TableName':'events','Select':'SPECIFIC_ATTRIBUTES'} | ValidationException | ProjectionExpression
+            BatchGetItem | {'RequestItems':{'accounts':{'Keys':[$K,$K]}}} | ValidationException | duplicates
+            BatchWriteItem | {'RequestItems':{}} | ValidationException | at least one
+            BatchWriteItem | {'RequestItems':{'accounts':[{'PutRequest':{'Item':$K}},{'DeleteRequest':{'Key':$K}}]}} | ValidationException | duplicates
+            TransactWriteItems | {'TransactItems':[]} | ValidationException | greater than or equal to 1
+            TransactWriteItems | {'TransactItems':[{'Put':{},'Delete':{}}]} | ValidationException | only one
+            TransactWriteItems | {'TransactItems':[{'Update':{'TableName':'accounts','Key':$K}}]} | ValidationException | UpdateExpression
+            TransactWriteItems | {'TransactItems':[{'Delete':{'TableName':'events','Key':$K}}]} | TransactionCanceledException | [ValidationError]
+            TransactWriteItems | {'TransactItems':[{'Put':{}}],'ClientRequestToken':''} | ValidationException | 1 to 36
+            ExecuteStatement | {} | ValidationException | ExecuteStatement
+            """)
+    void refusesInvalidRequestAndNamesTheCause(String operation, String body, String type, String cause) {
+        Reply reply = fixture.call(operation, body.replace("$K", KEY));
+        assertThat(reply.getErrorType()).isEqualTo(type);
+        assertThat(reply.getText()).contains(cause);
+        assertThat(fixture.database.operations).isEmpty();
+    }
+
+    @Test
+    void enforcesTransactionCountAndSizeLimits() {
+        assertThat(callTransaction(100, 0).getText()).isEqualTo("{}");
+        assertThat(callTransaction(101, 0).getText()).contains("less than or equal to 100");
+        assertThat(callTransaction(10, 400_000).getText()).isEqualTo("{}");
+        assertThat(callTransaction(11, 400_000).getText()).contains("4 MB");
+    }
+
+    private Reply callTransaction(int count, int valueBytes) {
+        return fixture.call(
+                "TransactWriteItems",
+                IntStream.range(0, count)
+                        .mapToObj(index ->
+                                "{'Put':{'TableName':'accounts','Item':{'member_id':{'S':'m%d'},'v':{'S':'%s'}}}}"
+                                        .formatted(index, "x".repeat(valueBytes)))
+                        .collect(Collectors.joining(",", "{'TransactItems':[", "]}")));
+    }
+
+    @Test
+    void refusesDeepNestingWithoutStackOverflow() {
+        Reply reply = fixture.call("PutItem", "{'Item':{'a':" + "{'L':[".repeat(200_000));
+        assertThat(reply.getErrorType()).isEqualTo("ValidationException");
+        assertThat(reply.getText()).containsIgnoringCase("nesting");
+    }
+
+    @Test
+    void namesTableAndKeyOfConflictAndPassesRetryHint() {
+        fixture.database.scriptedResults.add(CONFLICT);
+        Reply reply = callTransaction(1, 0);
+        assertThat(reply.response().retryAfterMillis()).isEqualTo(17);
+        assertThat(reply.getJson().at("/CancellationReasons/0/Message").asString())
+                .isEqualTo("Transaction is ongoing for the item (table accounts, key {\"member_id\":{\"S\":\"m0\"}})");
+    }
+
+    @Test
+    void saysWhetherFailedRequestMayHaveApplied() {
+        assertFailure(new Result.Refused(Result.Cause.OVERLOADED), 400, "ThrottlingException");
+        assertFailure(
+                new Result.Refused(Result.Cause.NO_MAJORITY), 503, "not started: this node cannot reach a majority");
+        assertFailure(new Result.Refused(Result.Cause.DISK_FULL), 503, "disk is full");
+        assertFailure(new Result.Unknown(), 500, "may or may not apply");
+        assertFailure(new Result.InProgress(), 400, "TransactionInProgressException");
+        assertFailure(new Result.Mismatch(), 400, "IdempotentParameterMismatchException");
+        assertFailure(new Result.Revoked(), 400, "CancelTransaction");
+    }
+
+    private void assertFailure(Result result, int status, String text) {
+        fixture.database.scriptedResults.add(result);
+        Reply reply = callTransaction(1, 0);
+        assertThat(reply.response().status()).isEqualTo(status);
+        assertThat(reply.getText()).contains(text);
+    }
+
+    @Test
+    void derivesRequestIdFromAccessKeyInvocationAndItem() {
+        fixture.call("PutItem", PUT);
+        fixture.invocationId = "call-1";
+        fixture.call("PutItem", PUT);
+        fixture.call("PutItem", PUT);
+        fixture.call("PutItem", PUT.replace("'m'", "'other'"));
+        fixture.accessKey = new AccessKey("OTHER", "secret", true, false);
+        fixture.call("PutItem", PUT);
+        fixture.call("DescribeTransaction", "{'ClientRequestToken':'call-1'}");
+        callTransaction(1, 0);
+        callTransaction(1, 0);
+        var ids = fixture.database.requestIds;
+        assertThat(ids.get(0)).isNull();
+        assertThat(ids.get(1)).isEqualTo(ids.get(2));
+        assertThat(ids.subList(2, 8)).doesNotContainNull().doesNotHaveDuplicates();
+    }
+
+    @Test
+    void refreshesCatalogOnceForUnknownTable() {
+        fixture.catalog.storeTable(GatewayFixture.defineTable("fresh", "member_id", null));
+        assertThat(fixture.call("PutItem", PUT.replace("accounts", "fresh")).getText())
+                .isEqualTo("{}");
+        fixture.call("PutItem", PUT.replace("accounts", "absent"));
+        assertThat(fixture.catalog.refreshCount).isEqualTo(2);
+        fixture.catalog.available = false;
+        assertThat(fixture.call("PutItem", PUT.replace("accounts", "absent"))
+                        .response()
+                        .status())
+                .isEqualTo(503);
+    }
+
+    @Test
+    void retriesWriteOnceUnderNewIdOfRecreatedTable() {
+        var deleted = new Result.Cancelled(List.of(Reason.TABLE_DELETED), -1);
+        fixture.catalog.storeTable(GatewayFixture.defineTable("accounts", "member_id", null));
+        fixture.database.scriptedResults.add(deleted);
+        assertThat(fixture.call("PutItem", PUT).getText()).isEqualTo("{}");
+        assertThat(fixture.call("GetItem", GET).getJson().get("Item")).isEqualTo(parseJson(KEY));
+        fixture.database.scriptedResults.addAll(List.of(deleted, deleted));
+        assertThat(fixture.call("PutItem", PUT).getErrorType()).isEqualTo("ResourceNotFoundException");
+    }
+
+    @Test
+    void returnsOnlyWritesThatAppliedNothingAsUnprocessed() {
+        String delete = "{'DeleteRequest':{'Key':" + KEY + "}}";
+        String batch = "{'RequestItems':{'accounts':[" + delete + ",{'PutRequest':{'Item':{'member_id':{'S':'b'}}}}]}}";
+        fixture.database.scriptedResults.add(CONFLICT);
+        assertThat(fixture.call("BatchWriteItem", batch).getJson())
+                .isEqualTo(parseJson("{'UnprocessedItems':{'accounts':[" + delete + "]}}"));
+        fixture.database.scriptedResults.addAll(List.of(new Result.Unknown(), CONFLICT));
+        assertThat(fixture.call("BatchWriteItem", batch).response().status()).isEqualTo(500);
+        var refused = new Result.Refused(Result.Cause.OVERLOADED);
+        fixture.database.scriptedResults.addAll(List.of(refused, refused));
+        assertThat(fixture.call("BatchWriteItem", batch).getErrorType()).isEqualTo("ThrottlingException");
+    }
+
+    @Test
+    void returnsUnreadKeysWithTheirProjection() {
+        fixture.database.scriptedResults.add(
+                new Result.Items(Arrays.asList(null, null), BitSet.valueOf(new long[] {2})));
+        String options = "],'ProjectionExpression':'#a','ExpressionAttributeNames':{'#a':'a'}}}";
+        assertThat(fixture.call(
+                                "BatchGetItem",
+                                "{'RequestItems':{'accounts':{'Keys':[{'member_id':{'S':'b'}}," + KEY + options + "}")
+                        .getJson())
+                .isEqualTo(parseJson(
+                        "{'Responses':{'accounts':[]},'UnprocessedKeys':{'accounts':{'Keys':[" + KEY + options + "}"));
+    }
+
+    @Test
+    void paginatesQueryInBothDirectionsAndCoversTableWithSegments() {
+        for (int index = 0; index < 24; index++) {
+            fixture.call(
+                    "PutItem",
+                    "{'TableName':'events','Item':{'member_id':{'S':'m%d'},'event_id':{'S':'%d'}}}"
+                            .formatted(index / 4, index));
+        }
+        String query =
+                "'KeyConditionExpression':'member_id = :m','ExpressionAttributeValues':{':m':{'S':'m0'}},'ScanIndexForward':";
+        assertThat(readEventIds("Query", query + true)).containsExactly(0, 1, 2, 3);
+        assertThat(readEventIds("Query", query + false)).containsExactly(3, 2, 1, 0);
+        List<Integer> scanned = new ArrayList<>();
+        IntStream.range(0, 3)
+                .forEach(segment -> scanned.addAll(readEventIds("Scan", "'TotalSegments':3,'Segment':" + segment)));
+        assertThat(scanned).hasSize(24).doesNotHaveDuplicates();
+        assertThat(fixture.call("Scan", "{'TableName':'events','Select':'COUNT'}")
+                        .getJson())
+                .isEqualTo(parseJson("{'Count':24,'ScannedCount':24}"));
+        assertThat(fixture.call(
+                                "Query",
+                                "{'TableName':'events','ExclusiveStartKey':{'member_id':{'S':'m1'},'event_id':{'S':'4'}},"
+                                        + query + "true}")
+                        .getText())
+                .contains("outside query boundaries");
+    }
+
+    private List<Integer> readEventIds(String operation, String members) {
+        List<Integer> ids = new ArrayList<>();
+        JsonNode startKey = null;
+        do {
+            JsonNode page = fixture.call(
+                            operation,
+                            "{'TableName':'events','Limit':2,'ExclusiveStartKey':" + startKey + "," + members + "}")
+                    .getJson();
+            page.get("Items").forEach(item -> ids.add(item.at("/event_id/S").asInt()));
+            startKey = page.get("LastEvaluatedKey");
+        } while (startKey != null);
+        return ids;
+    }
+
+    @Test
+    void throttlesReadButNeverWriteWhoseResponseExceedsMemory() {
+        fixture.maxResponseBytes = 1;
+        assertThat(fixture.call("PutItem", PUT).getText()).isEqualTo("{}");
+        assertThat(fixture.call("GetItem", GET).getErrorType()).isEqualTo("ThrottlingException");
+    }
+}
