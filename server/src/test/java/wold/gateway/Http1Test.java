@@ -197,7 +197,7 @@ class Http1Test {
     @Test
     void acceptsSignatureForFiveMinutes() throws IOException {
         String request = formatRequest("Scan", SCAN);
-        server.advanceClock(Duration.ofSeconds(300));
+        server.advanceClock(Duration.ofMinutes(5));
         assertThat(exchange(request)).endsWith(SCAN_RESULT);
         server.advanceClock(Duration.ofSeconds(1));
         assertThat(exchange(request)).contains("Signature expired");
