@@ -22,7 +22,7 @@ import wold.gateway.http.HttpSettings;
 import wold.gateway.signature.RequestSigner;
 import wold.placement.AccessKey;
 
-@Timeout(60)
+@Timeout(30)
 class Http1Test {
     private static final int MAX_IN_FLIGHT = 100;
     private static final byte[] SCAN = encodeJson("{'TableName':'events'}");
@@ -40,7 +40,7 @@ class Http1Test {
     }
 
     @AfterEach
-    @Timeout(60)
+    @Timeout(30)
     void disconnect() throws IOException {
         socket.close();
         server.close();

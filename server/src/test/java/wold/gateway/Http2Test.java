@@ -37,7 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Netty's full HTTP/2 stack is the client, so it checks the server's framing, HPACK and flow control. */
-@Timeout(60)
+@Timeout(30)
 @SuppressWarnings("FutureReturnValueIgnored")
 class Http2Test {
     private static final String PREFACE = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
@@ -71,7 +71,7 @@ class Http2Test {
     private record Stream(Channel channel, CompletableFuture<String> body) {}
 
     @AfterEach
-    @Timeout(60)
+    @Timeout(30)
     void disconnect() {
         connection.close().syncUninterruptibly();
         server.close();

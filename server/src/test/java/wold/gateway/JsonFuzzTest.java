@@ -75,10 +75,16 @@ class JsonFuzzTest {
 
     private void assertSameOperationsAfterJackson(String operation, String body) {
         var operations = List.copyOf(fixture.database.operations);
-        JsonNode tree = JsonMapper.shared().readTree(body.getBytes(ISO_8859_1));
+        String text = new String(body.getBytes(ISO_8859_1), UTF_8);
+        assertThat(text.getBytes(UTF_8)).as("valid UTF-8").isEqualTo(body.getBytes(ISO_8859_1));
+        JsonNode tree = JsonMapper.shared().readTree(text);
         fixture.database.operations.clear();
         fixture.call(
-                operation, JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsBytes(tree));
+                operation,
+                JsonMapper.shared()
+                        .writerWithDefaultPrettyPrinter()
+                        .with(JsonWriteFeature.ESCAPE_NON_ASCII)
+                        .writeValueAsBytes(tree));
         assertThat(fixture.database.operations)
                 .as(body)
                 .usingRecursiveComparison()

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final Channel channel;
     private @Nullable Protocol protocol;
     private boolean flushScheduled;
+    private boolean outputEnded;
     private long unsentBytes;
 
     /** When the connection opened, a write completed, or output started to wait. */
@@ -80,9 +82,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
         });
     }
 
+    /** Sends the last output and keeps reading. Closing with unread input could reset the connection before it arrives. */
+    void sendLast(ByteBuf output) {
+        send(output).addListener(_ -> {
+            outputEnded = true;
+            ((DuplexChannel) channel).shutdownOutput();
+            updateBackpressure();
+        });
+    }
+
     /** Stops reading while the client does not take its responses or has too many requests open. */
     void updateBackpressure() {
-        boolean readable = channel.isWritable() && (protocol == null || protocol.canReceive());
+        boolean readable = outputEnded || (channel.isWritable() && (protocol == null || protocol.canReceive()));
         if (channel.config().isAutoRead() != readable) {
             channel.config().setAutoRead(readable);
         }

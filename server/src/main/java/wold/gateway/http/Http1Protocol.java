@@ -4,11 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -124,7 +121,6 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
 
     @Override
     public void flush() {
-        Channel channel = connection.getChannel();
         ByteBuf output = connection.allocateOutput();
         boolean closing = false;
         Http1Exchange first;
@@ -146,12 +142,10 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
         }
         if (!output.isReadable()) {
             output.release();
-            return;
-        }
-        ChannelFuture write = connection.send(output);
-        if (closing) {
-            // Closing with unread input would reset the connection, and the client could lose the response.
-            write.addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
+        } else if (closing) {
+            connection.sendLast(output);
+        } else {
+            connection.send(output);
         }
     }
 
