@@ -13,7 +13,7 @@ import wold.transaction.Database;
 /** The DynamoDB API on one event loop. Only that loop calls it, and its connections are registered with that loop. */
 public final class Gateway {
     private final Admission admission;
-    private final RequestRouter router;
+    private final RequestDispatcher dispatcher;
     private final HttpServer server;
 
     /** {@code region} is the one that signatures must name in their scope. */
@@ -27,8 +27,8 @@ public final class Gateway {
         var api = new Api(context, database, catalog, region);
         extensions.adminOperations().forEach((name, operation) -> api.addAdminOperation(name, operation::execute));
         admission = new Admission(settings);
-        router = new RequestRouter(context, catalog, api, region, admission, extensions.pages());
-        server = new HttpServer(context.clock(), context.random().nextLong(), settings.http(), router);
+        dispatcher = new RequestDispatcher(context, catalog, api, region, admission, extensions.pages());
+        server = new HttpServer(context.clock(), context.random().nextLong(), settings.http(), dispatcher);
     }
 
     /** Returns the handler for accepted sockets. It serves HTTP/1.1 and HTTP/2, over TLS if there is a context. */
@@ -57,6 +57,6 @@ public final class Gateway {
     }
 
     public GatewayStatistics getStatistics() {
-        return router.getStatistics(server);
+        return dispatcher.getStatistics(server);
     }
 }

@@ -28,7 +28,7 @@ final class GatewayFixture implements Clock {
 
     final InMemoryCatalog catalog = new InMemoryCatalog();
     final InMemoryDatabase database;
-    volatile long nanos;
+    long nanos;
     AccessKey accessKey = ROOT_KEY;
     String invocationId;
     int maxResponseBytes = Integer.MAX_VALUE;

@@ -79,9 +79,7 @@ final class CreateTableRequest implements Runnable {
     static String readAttributeName(JsonReader json) {
         String name = json.readString();
         int length = name.getBytes(UTF_8).length;
-        if (length < 1
-                || length > MAX_ATTRIBUTE_NAME_BYTES
-                || !UTF_8.newEncoder().canEncode(name)) {
+        if (length < 1 || length > MAX_ATTRIBUTE_NAME_BYTES) {
             throw new ValidationException(
                     "AttributeName must have 1 to " + MAX_ATTRIBUTE_NAME_BYTES + " bytes of UTF-8, got " + length);
         }

@@ -24,7 +24,7 @@ record ItemWrite(ItemReference item, WriteAction action, Operation operation) {
                 .setReturnValues(parameters.returnValues)
                 .setReturnOldOnConditionFailure(parameters.returnOldOnFailure);
         byte[] program = context.compiler().compileWrite(schema, action);
-        byte[] key = kind == WriteKind.PUT ? schema.encodeKeyOfItem(attributes) : schema.encodeKey(attributes);
-        return new ItemWrite(new ItemReference(schema, attributes), action, new Operation(key, program));
+        return new ItemWrite(
+                new ItemReference(schema, attributes), action, new Operation(action.encodeKey(schema), program));
     }
 }

@@ -21,11 +21,7 @@ final class RequestDigests {
             throw new ValidationException(
                     "ClientRequestToken must have 1 to " + MAX_TOKEN_CHARS + " characters, got " + length);
         }
-        input.truncate(0).writeByte(TOKEN_DOMAIN);
-        // UTF-8 would map all unpaired surrogates to one byte, and so merge distinct tokens.
-        for (int index = 0; index < token.length(); index++) {
-            input.writeVarint(token.charAt(index));
-        }
+        input.truncate(0).writeByte(TOKEN_DOMAIN).writeBytes(token.getBytes(UTF_8));
         return Digest.compute(input.getArray(), 0, input.getLength());
     }
 

@@ -66,8 +66,6 @@ final class TransactWriteRequest implements Runnable {
             };
             if (action.kind() == WriteKind.UPDATE) {
                 Parameters.require(action.parameters().update, "UpdateExpression");
-            } else if (action.kind() == WriteKind.CONDITION_CHECK) {
-                Parameters.require(action.parameters().condition, "ConditionExpression");
             }
             return action;
         });

@@ -7,7 +7,6 @@ import wold.expression.ReturnValues;
 import wold.gateway.http.Response;
 import wold.gateway.json.Json;
 import wold.item.Items;
-import wold.item.ValidationException;
 import wold.transaction.Operation;
 import wold.transaction.Result;
 
@@ -25,9 +24,6 @@ final class WriteItemRequest implements Runnable {
         this.call = call;
         Parameters parameters = Parameters.readObject(call.getJson(), PARAMETERS_BY_KIND.get(kind.ordinal()));
         returnValues = parameters.returnValues;
-        if (kind != WriteKind.UPDATE && returnValues != ReturnValues.NONE && returnValues != ReturnValues.ALL_OLD) {
-            throw new ValidationException("ReturnValues can only be ALL_OLD or NONE, got " + returnValues);
-        }
         write = ItemWrite.compile(call.getContext(), kind, parameters);
     }
 

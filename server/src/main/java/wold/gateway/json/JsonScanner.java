@@ -191,8 +191,12 @@ final class JsonScanner {
                     .array();
             try (JsonParser parser = Json.FACTORY.createParser(ObjectReadContext.empty(), quoted)) {
                 parser.nextToken();
+                String text = parser.getString();
+                if (!UTF_8.newEncoder().canEncode(text)) {
+                    throw createError("the string has an unpaired surrogate");
+                }
                 position = end + 1;
-                return parser.getString();
+                return text;
             }
         } catch (CharacterCodingException e) {
             throw createError("the string is not valid UTF-8");

@@ -21,7 +21,7 @@ import wold.placement.Catalog;
 import wold.runtime.LoopContext;
 
 /** Takes each HTTP request to a page, or through admission and authentication to the API, and counts the responses. */
-final class RequestRouter implements RequestHandler {
+final class RequestDispatcher implements RequestHandler {
     private static final AsciiString INVOCATION_ID = AsciiString.cached("amz-sdk-invocation-id");
 
     /** Bounds each kind of request that waits without a verified signature: for a page, and for an unknown key. */
@@ -44,7 +44,7 @@ final class RequestRouter implements RequestHandler {
     private long serverErrorTotal;
     private long throttledTotal;
 
-    RequestRouter(
+    RequestDispatcher(
             LoopContext context,
             Catalog catalog,
             Api api,

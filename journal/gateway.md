@@ -1,0 +1,53 @@
+# The gateway's cost per request
+
+## Problem
+
+The whole system has 48 CPU µs for a transaction. The first working gateway used about 12 µs of that for one 1,306-byte
+purchase over HTTP/2, before any system call, and allocated 10.6 KB. The unit costs in the roofline experiment add up to
+5 µs: 2.9 for Jackson's tokens and 2.1 for SigV4.
+
+## Method
+
+`GatewayBenchmark` (server tests; arguments `2 20` or `1 1`) feeds signed purchases to an embedded channel and answers each
+with a commit. It reports the thread's CPU time over 15 rounds of 100,000 requests, so it excludes sockets and the
+collector's own threads. Versions ran side by side, twice, on a shared Zen 5 machine with a load average above 20. Figures
+are the best round and, in parentheses, the median round. They vary by 20% between runs; the allocation does not.
+
+## Options
+
+| change, each on top of the one above | before, µs | after, µs | allocation |
+| --- | --- | --- | --- |
+| HTTP/2 stream state in the gateway, one output buffer, cached header block | 13.1 (14.4), 11.9 (13.9) | 9.8 (11.4), 10.3 (14.1) | 10.6 to 8.6 KB |
+| JSON scanned in place | 9.6 (11.7), 10.0 (11.8) | 7.8 (9.0), 8.3 (10.8) | 8.6 to 6.6 KB |
+
+HTTP/1.1, one request per read, took 9.4 and 11.9 µs with Jackson, and 9.2 µs (one run, under the profiler) with the scanner.
+
+**HTTP/2.** The first version, in the commit "Serve the DynamoDB API over HTTP/1.1 and HTTP/2", used Netty's
+`Http2ConnectionHandler` with a frame listener, which was expected to be cheap. It cost more than HTTP/1.1: a stream object
+with flow-control state, and several buffers and promises for each response. Netty still parses frames and decodes HPACK.
+The gateway keeps the stream table and the send windows, and Netty's full stack is the client in the tests. Response
+headers avoid the dynamic table, which makes them longer but the same on every connection, so they can be cached.
+
+**JSON.** The same commit streamed Jackson's tokens into the item encoding. Name lookup and the conversion of bytes to
+characters and back took a third of the time. The scanner finds the end of a string eight bytes at a time, copies ASCII
+straight into the item, and takes table names and expressions from a small cache. Escaped and non-ASCII strings still go
+to Jackson, and a seeded fuzzer compares the two. The guess was a gain of 3 µs; it is under 2.
+
+**Refusals.** A profile of an overloaded node showed a tenth of the gateway's samples in encoding response headers, mostly
+those of the same throttling response. They are now cached like a commit's. The gain was not measured.
+
+## What remains
+
+Shares of the HTTP/2 profile after both changes: JSON to encoded maps 41%, SigV4 23% (SHA-256 itself 15%), compiling the
+actions 12%, HPACK decoding 7%, the response 3%. No method other than SHA-256 has more than 6%.
+
+## What went wrong
+
+- Backpressure stopped reading whenever a channel was not writable. A channel whose output is shut down is never
+  writable, so a refused HTTP/1.1 connection stayed open until its timeout. Every HTTP test now ends by waiting for zero
+  connections, requests and buffered bytes, which is how this was found.
+- Every cancellation reason's message was meant to name its table and key. Applications compare `The conditional request
+  failed` for equality, so that one message is unchanged, and the names are in extra members.
+- A bound on requests in flight and on loop lag did not protect goodput on a starved machine. With three one-loop nodes
+  that got under one core each and 12,000 transactions/s offered, 85% of requests were refused and none of the rest
+  finished within a second.
