@@ -7,6 +7,7 @@ import wold.raft.RaftStatistics;
 import wold.raft.ReplicaStatus;
 import wold.routing.Member;
 import wold.routing.NodeEntry;
+import wold.routing.Topology;
 import wold.runtime.LoopStorage;
 import wold.storage.StorageStatistics;
 import wold.transaction.TransactionStatistics;
@@ -45,13 +46,13 @@ public record NodeStatus(
         return entry != null && entry.member().equals(self) ? entry.state() : null;
     }
 
-    /** Returns whether the node is a member, reaches another site, and has no replica that waits. */
+    /** Returns whether the node is a member, reaches another site, and has no settled replica that waits. */
     public boolean isReady() {
         NodeEntry.State state = getState();
         return state != null
                 && state != NodeEntry.State.REMOVED
                 && loops.stream().allMatch(Loop::canReachMajority)
-                && getWaitingReplicas().isEmpty();
+                && getWaitingReplicas().stream().noneMatch(replica -> isSettled(replica.shard()));
     }
 
     public List<ReplicaStatus> getServingLeaders() {
@@ -62,5 +63,13 @@ public record NodeStatus(
         return replicas.stream()
                 .filter(replica -> replica.waitReason() != ReplicaStatus.WaitReason.NONE)
                 .toList();
+    }
+
+    /** Returns false for a replica that is moving in or is a leftover: no request depends on either. */
+    private boolean isSettled(int shard) {
+        Topology topology = map.topology();
+        return topology.isCandidate(shard, self.id())
+                && topology.getMoves().stream()
+                        .noneMatch(move -> move.shard() == shard && topology.getTargetId(move) == self.id());
     }
 }

@@ -15,6 +15,8 @@ import wold.item.KeyLayout;
 import wold.item.KeySchema;
 import wold.item.TableDefinition;
 import wold.placement.Catalog.Status;
+import wold.runtime.DecodingException;
+import wold.runtime.Invariants;
 import wold.transaction.Database;
 import wold.transaction.Operation;
 import wold.transaction.Result;
@@ -89,7 +91,7 @@ final class MetadataClient {
                 status = Status.OK;
                 byte[] item = items.items().getFirst();
                 if (item != null) {
-                    context.cache().offerMap(Items.getLong(item, "version"), Items.getBinary(item, "map"));
+                    offerStoredMap(item);
                 }
             }
             for (Consumer<Status> reader : readers) {
@@ -97,6 +99,15 @@ final class MetadataClient {
             }
             startRead();
         });
+    }
+
+    /** The transport would take a {@link DecodingException} for a malformed message, and the readers would be lost. */
+    private void offerStoredMap(byte[] item) {
+        try {
+            context.cache().offerMap(Items.getLong(item, "version"), Items.getBinary(item, "map"));
+        } catch (DecodingException e) {
+            throw Invariants.createViolation("cannot decode the committed cluster map: %s", e.getMessage());
+        }
     }
 
     private void startBatch() {

@@ -3,7 +3,6 @@ package wold.routing;
 import static wold.runtime.PeerStatus.NO_NODE;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -34,9 +33,6 @@ public final class ShardRouter implements Router {
     private final long[] refutedUntilNanosByShard;
     private final long[] leaderlessUntilNanosByShard;
     private final IntHashSet ownSiteIds = new IntHashSet();
-
-    /** The shards that the topology lists this node for. A replica of any other shard is a leftover. */
-    private final BitSet assignedShards = new BitSet();
 
     private final Map<Integer, Long> suspectedSinceNanosByNodeId = new TreeMap<>();
     private Topology topology;
@@ -69,10 +65,9 @@ public final class ShardRouter implements Router {
         }
         for (int shard = 0; shard < hintByShard.length; shard++) {
             int[] candidates = topology.getCandidates(shard);
-            if (topology.getCandidateRank(shard, hintByShard[shard]) == candidates.length) {
+            if (!topology.isCandidate(shard, hintByShard[shard])) {
                 hintByShard[shard] = candidates[0];
             }
-            assignedShards.set(shard, topology.getCandidateRank(shard, self.id()) < candidates.length);
             siteReplicaByShard[shard] = NO_NODE;
             for (int nodeId : candidates) {
                 if (isInOwnSite(nodeId) && (siteReplicaByShard[shard] == NO_NODE || nodeId == self.id())) {
@@ -141,7 +136,8 @@ public final class ShardRouter implements Router {
         if (leaderId != NO_NODE && !peers.isSuspected(leaderId)) {
             return false;
         }
-        if (assignedShards.get(shard) && (leaderId != NO_NODE || localReplicas.hasReplica(shard))) {
+        // A replica that the topology does not list is a leftover, and may never hear from a leader again.
+        if (topology.isCandidate(shard, self.id()) && (leaderId != NO_NODE || localReplicas.hasReplica(shard))) {
             return true;
         }
         if (getTarget(shard) == NO_NODE) {

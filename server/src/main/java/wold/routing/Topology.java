@@ -180,6 +180,10 @@ public final class Topology {
         return rank;
     }
 
+    public boolean isCandidate(int shard, int nodeId) {
+ return getCandidateRank(shard, nodeId) < candidatesByShard[shard].length;
+}
+
     public List<Move> getMoves() {
         return moves;
     }
