@@ -1,7 +1,9 @@
 package wold.placement;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import wold.placement.ControlMessage.FinishedMoves;
@@ -22,6 +24,7 @@ final class Reporter {
     private final PeerStatus peers;
     private final ShardRouter router;
     private final IntFunction<@Nullable ReplicaStatus> getLeaderStatus;
+    private final Map<String, RoundTripWindow> windowBySite = new HashMap<>();
 
     /** {@code getLeaderStatus} returns null unless this loop has the serving leader of the shard. */
     Reporter(
@@ -55,7 +58,7 @@ final class Reporter {
     }
 
     private long measureRoundTripNanos(Topology topology, String site) {
-        return Arrays.stream(router.getProbeIds())
+        long sampleNanos = Arrays.stream(router.getProbeIds())
                 .filter(nodeId -> {
                     NodeEntry node = topology.getNode(nodeId);
                     return node != null && node.getSite().equals(site) && !peers.isSuspected(nodeId);
@@ -64,6 +67,11 @@ final class Reporter {
                 .filter(nanos -> nanos > 0)
                 .min()
                 .orElse(0);
+        return sampleNanos == 0
+                ? 0
+                : windowBySite
+                        .computeIfAbsent(site, _ -> new RoundTripWindow())
+                        .recordSample(sampleNanos, context.getNanos());
     }
 
     private void reportFinishedMoves() {

@@ -181,8 +181,8 @@ public final class Topology {
     }
 
     public boolean isCandidate(int shard, int nodeId) {
- return getCandidateRank(shard, nodeId) < candidatesByShard[shard].length;
-}
+        return getCandidateRank(shard, nodeId) < candidatesByShard[shard].length;
+    }
 
     public List<Move> getMoves() {
         return moves;

@@ -31,6 +31,15 @@ class ControllerTest {
     }
 
     @Test
+    void followsLongerRoundTripOnlyAfterMinutes() {
+        cluster.runFor(2_000);
+        cluster.roundTripMillisByPair = Map.of("ab", 400, "ac", 400, "bc", 80);
+        cluster.runFor(240_000);
+        assertThat(getTopology().getLeaderSites()).containsExactly("a", "b", "c");
+        cluster.runUntil(400_000, () -> getTopology().getLeaderSites().equals(List.of("b", "c", "a")));
+    }
+
+    @Test
     void replacesDeadNodeAndRebalancesWhenItReturns() {
         cluster.stopNode(4);
         cluster.runFor(25_000);
