@@ -6,10 +6,15 @@ import wold.runtime.ByteReader;
 import wold.runtime.DecodingException;
 import wold.runtime.Invariants;
 
-/** Owns a group's state machine, and applies committed entries to it. */
+/**
+ * Owns a group's state machine, and applies committed entries to it. They are applied in batches, so that the state
+ * machine's cache misses are shared by many entries, unless something waits for them.
+ */
 final class Applier {
-    /** A commit of up to this many entries is applied at once. More draw on the loop's budget for the iteration. */
-    private static final int MAX_IMMEDIATE_ENTRIES = 64;
+    /** A batch may have this many entries although the loop's budget for the iteration is used up. */
+    private static final int MIN_BATCH_ENTRIES = 64;
+    /** More committed entries, or more than {@code maxAppendBytes} of them, do not wait for the periodic batch. */
+    private static final int MAX_DEFERRED_ENTRIES = 1024;
 
     private final RaftLoop loop;
     private final RaftGroup group;
@@ -21,7 +26,13 @@ final class Applier {
     private long appliedIndex;
     private long savedIndex;
     private Configuration appliedConfiguration;
+    /** Entries through this index are applied as soon as they are committed. */
+    private long expeditedIndex;
+    /** The commit index at which a follower's state machine is notified. */
+    private long requestedIndex = Long.MAX_VALUE;
+
     private boolean isQueued;
+    private boolean hasBacklog;
 
     Applier(RaftGroup group, Configuration initialConfiguration) {
         this.loop = group.loop;
@@ -43,7 +54,7 @@ final class Applier {
     }
 
     boolean hasBacklog() {
-        return isQueued;
+        return hasBacklog;
     }
 
     void resetPosition(AppliedState state) {
@@ -51,6 +62,8 @@ final class Applier {
         appliedIndex = state.index();
         savedIndex = state.index();
         appliedConfiguration = state.configuration();
+        expeditedIndex = 0;
+        hasBacklog = false;
     }
 
     void loadStateMachine(Runnable onLoaded) {
@@ -80,9 +93,35 @@ final class Applier {
     }
 
     void commitThrough(long index) {
-        if (index > commitIndex) {
-            commitIndex = index;
+        if (index <= commitIndex) {
+            return;
+        }
+        commitIndex = index;
+        if (group.leader != null || index >= requestedIndex) {
+            notifyProgress();
+        }
+        if (appliedIndex < Math.max(expeditedIndex, group.configuration.index())
+                || index - appliedIndex > MAX_DEFERRED_ENTRIES
+                || log.getByteCount(appliedIndex, index) > loop.settings.maxAppendBytes()) {
             applyEntries();
+        }
+    }
+
+    void requestProgress(long index) {
+        requestedIndex = Math.min(requestedIndex, index);
+    }
+
+    /** Applies the entries that are in the log now as soon as they are committed. Does not call the state machine. */
+    void expediteApply() {
+        expeditedIndex = log.getLastIndex();
+        queueCommittedEntries();
+    }
+
+    /** Applies the committed entries in a later task, within the loop's budget. */
+    void queueCommittedEntries() {
+        if (appliedIndex < commitIndex && !isQueued) {
+            isQueued = true;
+            loop.applyingGroups.add(group);
         }
     }
 
@@ -93,6 +132,7 @@ final class Applier {
 
     void notifyProgress() {
         if (stateMachine != null) {
+            requestedIndex = Long.MAX_VALUE;
             stateMachine.onProgress();
         }
     }
@@ -110,15 +150,8 @@ final class Applier {
         if (target == null) {
             return;
         }
-        long entryCount = commitIndex - appliedIndex;
-        if (entryCount > MAX_IMMEDIATE_ENTRIES) {
-            entryCount = Math.min(entryCount, loop.remainingApplyCount);
-            loop.remainingApplyCount -= entryCount;
-            if (appliedIndex + entryCount < commitIndex && !isQueued) {
-                isQueued = true;
-                loop.applyingGroups.add(group);
-            }
-        }
+        long entryCount = Math.min(commitIndex - appliedIndex, Math.max(MIN_BATCH_ENTRIES, loop.remainingApplyCount));
+        loop.remainingApplyCount -= entryCount;
         if (entryCount == 0) {
             return;
         }
@@ -134,10 +167,12 @@ final class Applier {
                 previous.getMembers().forEach(group::notifyIfRemoved);
             }
         }
+        hasBacklog = commitIndex - appliedIndex > MAX_DEFERRED_ENTRIES;
+        queueCommittedEntries();
         if (group.leader != null) {
             group.leader.onApplied(appliedIndex);
         }
-        target.onProgress();
+        target.onApplied();
     }
 
     private void applyCommand(StateMachine target, long index, ByteReader command) {

@@ -67,6 +67,7 @@ final class Leader {
         }
         log.beginEntry();
         endEntry(RaftLog.NO_OPERATION, true);
+        group.applier.expediteApply();
     }
 
     boolean isServing() {

@@ -51,7 +51,7 @@ final class LeaderTransfer {
             abort();
             return;
         }
-        if (!isLogFrozen && (isPhaseOver || group.getAppliedIndex() == group.getLastIndex())) {
+        if (!isLogFrozen && (isPhaseOver || group.getCommitIndex() == group.getLastIndex())) {
             leader.writeEntries();
             isLogFrozen = true;
             phaseDeadlineNanos = loop.nowNanos + member.peer.getReplyTimeoutNanos();

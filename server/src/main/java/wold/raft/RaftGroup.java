@@ -75,6 +75,21 @@ final class RaftGroup implements Replica {
     }
 
     @Override
+    public long getCommitIndex() {
+        return applier.getCommitIndex();
+    }
+
+    @Override
+    public void requestProgress(long index) {
+        applier.requestProgress(index);
+    }
+
+    @Override
+    public void expediteApply() {
+        applier.expediteApply();
+    }
+
+    @Override
     public boolean isAcceptingWork() {
         return leader != null && leader.isAcceptingWork();
     }
@@ -151,6 +166,7 @@ final class RaftGroup implements Replica {
         storage.writeHardState(storage.getHardState().withVote(newTerm, votedFor));
         setLeaderId(NO_NODE);
         follower.resetTermState();
+        applier.expediteApply();
         election.onTermChanged();
     }
 
@@ -159,6 +175,8 @@ final class RaftGroup implements Replica {
         int lostLeaderId = leaderId;
         stopLeading();
         setLeaderId(NO_NODE);
+        // This replica may be the next leader, which serves only once it has applied its whole log.
+        applier.expediteApply();
         election.scheduleCampaign(lostLeaderId);
     }
 

@@ -28,9 +28,10 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     /** Includes removed groups, which keep their hard state. */
     private final List<RaftGroup> groups = new ArrayList<>();
 
+    private final GroupRotation sweepRotation;
+    private final GroupRotation applyRotation;
+
     private long tickClockNanos;
-    private long sweepStartNanos;
-    private int sweptGroupCount;
     private boolean isBacklogScheduled;
 
     /** {@code groupCount} is the number of data shards plus one for the metadata group. */
@@ -45,6 +46,10 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
             RaftSettings settings) {
         this.loop = new RaftLoop(context, outbox, peers, storage, placement, stateMachines, settings);
         this.groupsByShard = new RaftGroup[groupCount];
+        this.sweepRotation = new GroupRotation(
+                groups, RETRIES_PER_SWEEP * settings.retryNanos(), group -> group.sweep(getLogShareBytes()));
+        this.applyRotation = new GroupRotation(
+                groups, settings.applyIntervalNanos(), group -> group.applier.queueCommittedEntries());
     }
 
     /**
@@ -78,7 +83,8 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         for (int remaining = loop.tickingGroups.size(); remaining > 0; remaining--) {
             loop.tickingGroups.remove().tick();
         }
-        sweepGroups(sweepNanos);
+        sweepRotation.visitDueGroups(loop.nowNanos);
+        applyRotation.visitDueGroups(loop.nowNanos);
         loop.lazyLeaders.removeIf(Leader::expireLazyEntries);
         loop.peers.forEach(Peer::sendBacklog);
     }
@@ -202,18 +208,6 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
             if (change != Peer.Change.NONE) {
                 groups.forEach(group -> group.onPeerChanged(peer, change));
             }
-        }
-    }
-
-    /** Visits an even share of the groups in each tick. */
-    private void sweepGroups(long sweepNanos) {
-        long elapsedNanos = Math.min(loop.nowNanos - sweepStartNanos, sweepNanos);
-        while (sweptGroupCount < groups.size() * elapsedNanos / sweepNanos) {
-            groups.get(sweptGroupCount++).sweep(getLogShareBytes());
-        }
-        if (elapsedNanos == sweepNanos) {
-            sweepStartNanos = loop.nowNanos;
-            sweptGroupCount = 0;
         }
     }
 

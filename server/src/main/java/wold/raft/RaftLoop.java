@@ -32,7 +32,7 @@ final class RaftLoop {
     final List<Leader> lazyLeaders = new ArrayList<>();
     /** Groups in an election, a recovery or a transfer, which need every tick. */
     final ArrayDeque<RaftGroup> tickingGroups = new ArrayDeque<>();
-    /** Groups with more committed entries than one iteration may apply. */
+    /** Groups whose committed entries are due to be applied. */
     final ArrayDeque<RaftGroup> applyingGroups = new ArrayDeque<>();
 
     private final Int2ObjectHashMap<Peer> peersById = new Int2ObjectHashMap<>();

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * Timeouts and limits of one {@link RaftHost}. Byte limits are per loop unless they name a shard or a peer.
  *
  * @param lazyDelayNanos how long an entry that is not urgent may wait for an urgent one
+ * @param applyIntervalNanos the interval of a shard's batches of committed entries, unless something waits for them
  * @param retryNanos the interval of repeated pre-votes, and the unit of the other retry intervals
  * @param heartbeatNanos the interval of a shard's heartbeat when it has nothing else to send
  * @param electionTimeoutNanos the silence of a shard after which its leader is lost although the node is not suspected
@@ -19,6 +20,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  */
 public record RaftSettings(
         long lazyDelayNanos,
+        long applyIntervalNanos,
         long retryNanos,
         long heartbeatNanos,
         long electionTimeoutNanos,
@@ -32,6 +34,7 @@ public record RaftSettings(
 
     public static final RaftSettings DEFAULT = new RaftSettings(
             MILLISECONDS.toNanos(30),
+            MILLISECONDS.toNanos(200),
             MILLISECONDS.toNanos(25),
             MILLISECONDS.toNanos(1_000),
             MILLISECONDS.toNanos(5_000),
@@ -46,6 +49,7 @@ public record RaftSettings(
     public RaftSettings withMaxLogBytes(long newMaxLogBytes) {
         return new RaftSettings(
                 lazyDelayNanos,
+                applyIntervalNanos,
                 retryNanos,
                 heartbeatNanos,
                 electionTimeoutNanos,

@@ -16,6 +16,18 @@ public interface Replica {
     /** Returns the index of the last entry that was applied, commands and Raft's own entries alike. */
     long getAppliedIndex();
 
+    /** Returns the highest index known to be committed. Entries are applied in batches, some time after that. */
+    long getCommitIndex();
+
+    /**
+     * Asks for one {@link StateMachine#onProgress} call when the commit index advances to {@code index} or beyond. Any
+     * such call clears every request. A leader gets the calls without asking.
+     */
+    void requestProgress(long index);
+
+    /** Has the entries that are in the log now applied as soon as they are committed, ahead of the periodic batch. */
+    void expediteApply();
+
     /**
      * Returns whether a serving leader should start new work. False while leadership is being transferred, too many
      * bytes are uncommitted or too many voters are recovering.

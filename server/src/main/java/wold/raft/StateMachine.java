@@ -14,8 +14,14 @@ public interface StateMachine {
     /** Applies a committed command. {@code command} is valid only during the call. Must not append. */
     void applyEntry(long term, long index, ByteReader command);
 
-    /** The applied index or the confirmed round has advanced. May append. */
+    /**
+     * The commit index or the confirmed round has advanced; on a follower only after {@link Replica#requestProgress}.
+     * On a leader it precedes the application of the entries. May append.
+     */
     void onProgress();
+
+    /** A batch of entries has been applied. May append. */
+    void onApplied();
 
     /** This replica leads, its first entry of the term has been applied, and its log holds no later command. */
     void onServingStarted();

@@ -28,23 +28,24 @@ final class CommitWatches {
             return;
         }
         PendingWatch pending = new PendingWatch(gatewayId, watch);
-        if (!reportIfApplied(pending) && watches.size() < MAX_WATCH_COUNT) {
+        if (!reportIfCommitted(pending) && watches.size() < MAX_WATCH_COUNT) {
             watches.add(pending);
         }
     }
 
-    void reportApplied() {
+    void reportCommitted() {
         for (int index = watches.size() - 1; index >= 0; index--) {
-            if (reportIfApplied(watches.get(index))) {
+            if (reportIfCommitted(watches.get(index))) {
                 watches.set(index, watches.getLast());
                 watches.removeLast();
             }
         }
     }
 
-    private boolean reportIfApplied(PendingWatch pending) {
+    private boolean reportIfCommitted(PendingWatch pending) {
         Position position = pending.watch.position();
-        if (replica.getAppliedIndex() < position.index()) {
+        if (replica.getCommitIndex() < position.index()) {
+            replica.requestProgress(position.index());
             return false;
         }
         if (replica.isCommitted(position.term(), position.index())) {

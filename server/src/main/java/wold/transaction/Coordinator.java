@@ -18,9 +18,9 @@ final class Coordinator {
 
     private final LoopServices services;
     private final LeaderLog log;
-    /** Every attempt whose End has not committed, by the index of its Begin. */
+    /** Every attempt whose End has not been applied, by the index of its Begin. */
     private final Long2ObjectHashMap<Attempt> attemptsByIndex = new Long2ObjectHashMap<>();
-    /** The same attempts, except those whose void Decision has committed. */
+    /** The same attempts, except those whose void Decision has been applied. */
     private final Map<Digest, Attempt> attemptsByToken = new HashMap<>();
 
     Coordinator(LoopServices services, LeaderLog log) {
@@ -280,6 +280,9 @@ final class Coordinator {
         attempt.enterPhase(Phase.DECIDED);
         countOutcome(outcome);
         log.awaitCommit(() -> finalizeAttempt(attempt));
+        if (outcome instanceof Outcome.Voided) {
+            log.awaitExpeditedApply(() -> releaseVoidToken(attempt));
+        }
         services.reach("coordinator.afterDecisionAppended");
     }
 
@@ -290,10 +293,6 @@ final class Coordinator {
         sendToUnanswered(attempt);
         if (attempt.outcome instanceof Outcome.Final(Result result)) {
             replyToCallers(attempt, result);
-        } else {
-            attemptsByToken.remove(attempt.begin.token(), attempt);
-            attempt.callers.forEach(caller -> log.requestRetry(caller, true));
-            attempt.callers.clear();
         }
         if (!isCommitted(attempt)) {
             // A participant that misses this Finalize asks about its orphan vote.
@@ -301,10 +300,17 @@ final class Coordinator {
         }
     }
 
+    /** The next attempt must find the void one in the ledger, so this waits until the Decision is applied. */
+    private void releaseVoidToken(Attempt attempt) {
+        attemptsByToken.remove(attempt.begin.token(), attempt);
+        attempt.callers.forEach(caller -> log.requestRetry(caller, true));
+        attempt.callers.clear();
+    }
+
     private void endAttempt(Attempt attempt) {
         attempt.phase = Phase.ENDING;
         log.appendCommand(new Command.End(attempt.id.index()), false);
-        log.awaitCommit(() -> {
+        log.awaitApply(() -> {
             attempt.phase = Phase.ENDED;
             attemptsByIndex.remove(attempt.id.index());
             attemptsByToken.remove(attempt.begin.token(), attempt);

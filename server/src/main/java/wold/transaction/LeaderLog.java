@@ -22,6 +22,7 @@ final class LeaderLog {
     private final long startNanos;
     private final ArrayDeque<Waiter> commitWaiters = new ArrayDeque<>();
     private final ArrayDeque<Waiter> confirmationWaiters = new ArrayDeque<>();
+    private final ArrayDeque<Waiter> applyWaiters = new ArrayDeque<>();
     private boolean serving = true;
 
     LeaderLog(Replica replica, LoopServices services, long shardClockMillis) {
@@ -60,13 +61,29 @@ final class LeaderLog {
         return getPosition(replica.getLastIndex());
     }
 
-    boolean isApplied(long index) {
-        return index <= replica.getAppliedIndex();
+    boolean isCommitted(long index) {
+        return index <= replica.getCommitIndex();
     }
 
-    /** Runs {@code action} once every entry appended so far has been applied, unless the term ends first. */
+    /** Runs {@code action} once every entry appended so far has committed, unless the term ends first. */
     void awaitCommit(Runnable action) {
         addWaiter(commitWaiters, new Waiter(replica.getLastIndex(), 0, null, action));
+    }
+
+    /** Like {@link #awaitCommit}, but waits until the entries are in the applied state, up to one batch interval later. */
+    void awaitApply(Runnable action) {
+        if (replica.getAppliedIndex() == replica.getLastIndex()) {
+            action.run();
+        } else {
+            applyWaiters.add(new Waiter(replica.getLastIndex(), 0, null, action));
+        }
+    }
+
+    /** Like {@link #awaitApply}, for an action that a caller waits for. */
+    void awaitExpeditedApply(Runnable action) {
+        replica.expediteEntries();
+        replica.expediteApply();
+        awaitApply(action);
     }
 
     /** Like {@link #awaitCommit}, and also waits for a majority to confirm the term. */
@@ -115,8 +132,15 @@ final class LeaderLog {
         runDueWaiters(confirmationWaiters);
     }
 
+    void runApplyWaiters() {
+        while (!applyWaiters.isEmpty() && applyWaiters.getFirst().index <= replica.getAppliedIndex()) {
+            applyWaiters.removeFirst().action.run();
+        }
+    }
+
     void stopServing() {
         serving = false;
+        applyWaiters.clear();
         for (ArrayDeque<Waiter> waiters : List.of(commitWaiters, confirmationWaiters)) {
             for (Waiter waiter : waiters) {
                 if (waiter.caller != null) {
@@ -154,7 +178,7 @@ final class LeaderLog {
     }
 
     private boolean isDue(Waiter waiter) {
-        return isApplied(waiter.index) && waiter.confirmationRound <= replica.getConfirmedRound();
+        return isCommitted(waiter.index) && waiter.confirmationRound <= replica.getConfirmedRound();
     }
 
     private static long getItemBytes(Result result) {

@@ -131,7 +131,7 @@ final class Participant {
         if (prepare.released()) {
             resolveVote(vote, Resolution.RELEASED, false);
         }
-        if (log.isApplied(vote.id.index())) {
+        if (log.isCommitted(vote.id.index())) {
             reportVote(vote, true);
         } else if (prepare.reportsTentative() || !vote.reasons.isEmpty()) {
             reportVote(vote, false);

@@ -46,6 +46,10 @@ final class ShardLeader {
         log.runDueWaiters();
     }
 
+    void runApplyWaiters() {
+        log.runApplyWaiters();
+    }
+
     int getMarkCount() {
         return items.getMarkCount();
     }
@@ -107,7 +111,7 @@ final class ShardLeader {
         collectedReads.removeExpired(services.timers.getNowMillis());
         long clockMillis = log.getClockMillis();
         if (state.getLedger().getRecordCount() > 0
-                && log.isApplied(log.getTailPosition().index())
+                && log.isCommitted(log.getTailPosition().index())
                 && clockMillis - state.getLedger().getClockMillis()
                         > services.settings.tokenRetentionMillis() / CLOCK_ENTRIES_PER_RETENTION) {
             log.appendCommand(new Command.AdvanceClock(clockMillis), false);

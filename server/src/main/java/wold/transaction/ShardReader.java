@@ -176,7 +176,7 @@ final class ShardReader {
             }
         } else if (page.isEmpty() && !exhausted) {
             // Unapplied deletes cover every row that was read.
-            log.awaitCommit(() -> evaluate(read, selection));
+            log.awaitExpeditedApply(() -> evaluate(read, selection));
         } else {
             read.onResult.accept(new Result.Page(page, exhausted));
         }

@@ -100,9 +100,16 @@ final class ShardReplica implements StateMachine {
 
     @Override
     public void onProgress() {
-        watches.reportApplied();
+        watches.reportCommitted();
         if (leader != null) {
             leader.runDueWaiters();
+        }
+    }
+
+    @Override
+    public void onApplied() {
+        if (leader != null) {
+            leader.runApplyWaiters();
         }
     }
 

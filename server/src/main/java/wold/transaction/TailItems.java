@@ -156,7 +156,7 @@ final class TailItems {
     private void addWrite(TailItem item, ItemChange change) {
         item.unappliedWrite = change;
         writeListener.accept(change.key());
-        log.awaitCommit(() -> {
+        log.awaitApply(() -> {
             if (item.unappliedWrite == change) {
                 item.unappliedWrite = null;
                 removeIfApplied(change.key(), item);

@@ -29,7 +29,7 @@ final class TailTokens {
         byte[] outcome = new Outcome.Final(result).encode();
         log.appendCommand(new Command.RecordOutcome(token, payload, log.getClockMillis(), outcome, changes), true);
         unappliedByToken.put(token, new LedgerEntry(payload, outcome));
-        log.awaitCommit(() -> unappliedByToken.remove(token));
+        log.awaitApply(() -> unappliedByToken.remove(token));
     }
 
     /** Sends a result that rests on the token's ledger entry. */

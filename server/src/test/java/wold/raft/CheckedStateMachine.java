@@ -19,7 +19,7 @@ final class CheckedStateMachine implements StateMachine {
     static final class History {
         final Map<Long, Long> hashByIndex = new HashMap<>();
         final Map<Long, Integer> leaderByTerm = new HashMap<>();
-        long maxAppliedIndex;
+        long maxCommittedIndex;
         long confirmedReadCount;
     }
 
@@ -27,8 +27,11 @@ final class CheckedStateMachine implements StateMachine {
 
     final Replica replica;
     boolean isServing;
+    boolean watchesCommits = true;
     long hash;
     long commandCount;
+    int batchCount;
+    int progressCount;
 
     private final int nodeId;
     private final ShardStore store;
@@ -49,7 +52,7 @@ final class CheckedStateMachine implements StateMachine {
     }
 
     void startRead() {
-        reads.add(new Read(replica.requestConfirmation(), replica.getLastIndex(), history.maxAppliedIndex));
+        reads.add(new Read(replica.requestConfirmation(), replica.getLastIndex(), history.maxCommittedIndex));
         onProgress();
     }
 
@@ -67,6 +70,7 @@ final class CheckedStateMachine implements StateMachine {
             }
             assertThat(storedCount).as("commands in the rows").isEqualTo(commandCount);
             isOpen = true;
+            replica.requestProgress(0);
             onLoaded.run();
         });
     }
@@ -92,11 +96,15 @@ final class CheckedStateMachine implements StateMachine {
             throw new AssertionError(
                     "nodeId=%d diverges at shard=%d, index=%d".formatted(nodeId, replica.getShard(), index));
         }
-        history.maxAppliedIndex = Math.max(history.maxAppliedIndex, index);
     }
 
     @Override
     public void onProgress() {
+        progressCount++;
+        if (watchesCommits) {
+            replica.requestProgress(replica.getCommitIndex() + 1);
+        }
+        history.maxCommittedIndex = Math.max(history.maxCommittedIndex, replica.getCommitIndex());
         while (!reads.isEmpty() && reads.element().round() <= replica.getConfirmedRound()) {
             Read read = reads.remove();
             assertThat(read.lastIndex())
@@ -104,6 +112,12 @@ final class CheckedStateMachine implements StateMachine {
                     .isGreaterThanOrEqualTo(read.requiredIndex());
             history.confirmedReadCount++;
         }
+    }
+
+    @Override
+    public void onApplied() {
+        assertThat(replica.getAppliedIndex()).isLessThanOrEqualTo(replica.getCommitIndex());
+        batchCount++;
     }
 
     @Override

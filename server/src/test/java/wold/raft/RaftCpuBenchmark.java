@@ -188,6 +188,9 @@ final class RaftCpuBenchmark {
         public void onProgress() {}
 
         @Override
+        public void onApplied() {}
+
+        @Override
         public void onServingStarted() {}
 
         @Override

@@ -160,7 +160,7 @@ class RandomScheduleTest {
                     return !status.isRecovering();
                 }
                 return leader != null
-                        && leader.getStatus(shard).appliedIndex() >= cluster.getHistory(shard).maxAppliedIndex
+                        && leader.getStatus(shard).appliedIndex() >= cluster.getHistory(shard).maxCommittedIndex
                         && leader.getStatus(shard).isConfigurationCommitted()
                         && !leader.getStatus(shard).configuration().isMember(node.nodeId);
             });

@@ -9,15 +9,15 @@ class ReplicationTest {
     private final TestCluster cluster = TestCluster.startCluster(3, 3, 1, RaftSettings.DEFAULT);
 
     @Test
-    void followersApplyAfterHalfARoundTripWithoutCommitMessages() {
+    void followersCommitAfterHalfARoundTripWithoutCommitMessages() {
         cluster.messageCountByType.clear();
         cluster.appendCommands(3);
 
         cluster.runFor(45);
-        assertThat(countCommands(cluster, 1)).isZero();
-        assertThat(countCommands(cluster, 2)).isEqualTo(3);
+        assertThat(countCommittedCommands(cluster, 1)).isZero();
+        assertThat(countCommittedCommands(cluster, 2)).isEqualTo(3);
         cluster.runFor(200);
-        assertThat(countCommands(cluster, 1)).isEqualTo(3);
+        assertThat(countCommittedCommands(cluster, 1)).isEqualTo(3);
         assertThat(cluster.messageCountByType).isEqualTo(Map.of(Message.APPEND, 2L, Message.ACKNOWLEDGEMENT, 2L));
     }
 
@@ -27,9 +27,9 @@ class ReplicationTest {
         fiveVoters.appendCommands(1);
 
         fiveVoters.runFor(110);
-        assertThat(countCommands(fiveVoters, 2)).isZero();
+        assertThat(countCommittedCommands(fiveVoters, 2)).isZero();
         fiveVoters.runFor(20);
-        assertThat(countCommands(fiveVoters, 2)).isEqualTo(1);
+        assertThat(countCommittedCommands(fiveVoters, 2)).isEqualTo(1);
     }
 
     @Test
@@ -49,7 +49,7 @@ class ReplicationTest {
         cluster.runFor(500);
 
         assertThat(cluster.getNode(2).getStatus(0).lastIndex()).isEqualTo(lastIndex);
-        assertThat(countCommands(cluster, 2)).isZero();
+        assertThat(countCommittedCommands(cluster, 2)).isZero();
     }
 
     @Test
@@ -67,8 +67,48 @@ class ReplicationTest {
         cluster.getNode(1).runIteration(() -> getLeader().appendCommand(1, 0, false));
 
         cluster.runFor(60);
-        assertThat(countCommands(cluster, 2)).isZero();
-        cluster.runUntil(20, () -> countCommands(cluster, 2) == 1);
+        assertThat(countCommittedCommands(cluster, 2)).isZero();
+        cluster.runUntil(20, () -> countCommittedCommands(cluster, 2) == 1);
+    }
+
+    @Test
+    void appliesCommittedEntriesInOneBatchPerInterval() {
+        CheckedStateMachine follower = cluster.getNode(2).stateMachines.get(0);
+        follower.batchCount = 0;
+        for (int count = 0; count < 100; count++) {
+            cluster.appendCommands(1);
+            cluster.runFor(10);
+        }
+        cluster.runFor(300);
+
+        assertThat(follower.commandCount).isEqualTo(100);
+        assertThat(follower.batchCount).isBetween(5, 7);
+    }
+
+    @Test
+    void appliesExpeditedEntriesAsSoonAsTheyCommit() {
+        for (int count = 1; count <= 5; count++) {
+            cluster.appendCommands(1);
+            getLeader().replica.expediteApply();
+            cluster.runFor(90);
+            assertThat(getLeader().commandCount).isEqualTo(count);
+        }
+    }
+
+    @Test
+    void notifiesAFollowerOnlyAtTheRequestedCommitIndex() {
+        CheckedStateMachine follower = cluster.getNode(2).stateMachines.get(0);
+        follower.watchesCommits = false;
+        cluster.appendCommands(1);
+        cluster.runFor(100);
+        follower.progressCount = 0;
+        follower.replica.requestProgress(follower.replica.getCommitIndex() + 2);
+
+        for (int expectedCount : new int[] {0, 1, 1}) {
+            cluster.appendCommands(1);
+            cluster.runFor(45);
+            assertThat(follower.progressCount).isEqualTo(expectedCount);
+        }
     }
 
     @Test
@@ -154,5 +194,10 @@ class ReplicationTest {
 
     private static long countCommands(TestCluster cluster, int nodeId) {
         return cluster.getNode(nodeId).stateMachines.get(0).commandCount;
+    }
+
+    /** The first entry of the log is the first leader's empty one. */
+    private static long countCommittedCommands(TestCluster cluster, int nodeId) {
+        return cluster.getNode(nodeId).stateMachines.get(0).replica.getCommitIndex() - 1;
     }
 }

@@ -23,6 +23,7 @@ final class TestCluster implements ShardPlacement {
     /** Limits so low that a few dozen entries cause flow control, compaction and snapshots. */
     static final RaftSettings SMALL_SETTINGS = new RaftSettings(
             RaftSettings.DEFAULT.lazyDelayNanos(),
+            RaftSettings.DEFAULT.applyIntervalNanos(),
             RaftSettings.DEFAULT.retryNanos(),
             RaftSettings.DEFAULT.heartbeatNanos(),
             RaftSettings.DEFAULT.electionTimeoutNanos(),
@@ -170,7 +171,7 @@ final class TestCluster implements ShardPlacement {
                                 && status.configuration().getMembers().equals(desired)
                                 && status.configuration().learners().isEmpty()
                                 && status.appliedIndex() == expected.lastIndex()
-                                && status.appliedIndex() >= getHistory(shard).maxAppliedIndex
+                                && status.appliedIndex() >= getHistory(shard).maxCommittedIndex
                                 && node.stateMachines.get(shard).hash
                                         == findLeader(shard).stateMachines.get(shard).hash;
                 if (!isAsExpected) {

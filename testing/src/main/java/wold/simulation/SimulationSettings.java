@@ -155,6 +155,7 @@ record SimulationSettings(
         long heartbeatNanos = 100 * MILLISECOND + 2 * Collections.max(siteDelayNanos);
         return new RaftSettings(
                 scheduler.drawLogUniform(MILLISECOND, 100 * MILLISECOND),
+                scheduler.drawLogUniform(10 * MILLISECOND, 2 * standard.applyIntervalNanos()),
                 standard.retryNanos(),
                 heartbeatNanos,
                 scheduler.drawLogUniform(4 * heartbeatNanos, standard.electionTimeoutNanos()),
