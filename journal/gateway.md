@@ -50,4 +50,4 @@ actions 12%, HPACK decoding 7%, the response 3%. No method other than SHA-256 ha
   failed` for equality, so that one message is unchanged, and the names are in extra members.
 - A bound on requests in flight and on loop lag did not protect goodput on a starved machine. With three one-loop nodes
   that got under one core each and 12,000 transactions/s offered, 85% of requests were refused and none of the rest
-  finished within a second.
+  finished within a second. The JIT compiler had 44% of the profiled node's samples, and the gateway 12%.
