@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import wold.node.NodeIdentity;
 import wold.placement.AccessKey;
+import wold.placement.PlacementSettings;
 import wold.routing.Member;
 import wold.routing.Topology;
 
@@ -23,8 +24,11 @@ public record ClusterConfig(
         int replicaCount,
         AccessKey initialKey,
         List<Member> founders,
+        int replacementDelaySeconds,
         List<InjectedDelay> injectedDelays,
         @Nullable Path isolationFile) {
+    public static final int DEFAULT_REPLACEMENT_DELAY_SECONDS = (int) TimeUnit.NANOSECONDS.toSeconds(PlacementSettings.DEFAULT.replacementDelayNanos());
+
     private static final List<String> KEYS = List.of(
             "cluster_id",
             "region",
@@ -33,6 +37,7 @@ public record ClusterConfig(
             "access_key_id",
             "secret_access_key",
             "founders",
+            "replacement_delay_seconds",
             "injected_delays",
             "isolation_file");
     private static final int MAX_ROUND_TRIP_MILLIS = 1000;
@@ -59,6 +64,7 @@ public record ClusterConfig(
                         true,
                         true),
                 founders,
+ table.getInt("replacement_delay_seconds", 5, 86_400, DEFAULT_REPLACEMENT_DELAY_SECONDS),
                 table.getTables("injected_delays", List.of("from_site", "to_site", "round_trip_millis")).stream()
                         .map(delay -> new InjectedDelay(
                                 readSite(delay, "from_site", sites),

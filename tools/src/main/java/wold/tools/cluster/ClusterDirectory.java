@@ -49,10 +49,6 @@ public final class ClusterDirectory {
         return ClusterFile.read(getClusterFilePath());
     }
 
-    ClusterConfig readConfig() {
-        return ClusterConfig.readFile(path.resolve(CONFIG_FILE));
-    }
-
     /** Returns a cluster file with a new access key and no nodes. */
     static ClusterFile createClusterFile(@Nullable String caFile, @Nullable String profile) {
         AccessKey key = AccessKeys.generateAccessKey(true, true);
@@ -83,7 +79,7 @@ public final class ClusterDirectory {
                         replicaCount,
                         key,
                         founders,
-                        profile.listDelays(),
+                        ClusterConfig.DEFAULT_REPLACEMENT_DELAY_SECONDS, profile.listDelays(),
                         isolationFile)));
         if (file.caFile() != null) {
             CertificateAuthority.createAuthority(path, clusterId);

@@ -19,6 +19,7 @@ final class ConfigFiles {
         appendEntry(text, "region", config.region());
         appendEntry(text, "shards", config.shardCount());
         appendEntry(text, "replicas", config.replicaCount());
+        appendEntry(text, "replacement_delay_seconds", config.replacementDelaySeconds());
         appendEntry(text, "access_key_id", config.initialKey().id());
         appendEntry(text, "secret_access_key", config.initialKey().secret());
         if (config.isolationFile() != null) {
