@@ -27,7 +27,8 @@ public record ClusterConfig(
         int replacementDelaySeconds,
         List<InjectedDelay> injectedDelays,
         @Nullable Path isolationFile) {
-    public static final int DEFAULT_REPLACEMENT_DELAY_SECONDS = (int) TimeUnit.NANOSECONDS.toSeconds(PlacementSettings.DEFAULT.replacementDelayNanos());
+    public static final int DEFAULT_REPLACEMENT_DELAY_SECONDS =
+            (int) TimeUnit.NANOSECONDS.toSeconds(PlacementSettings.DEFAULT.replacementDelayNanos());
 
     private static final List<String> KEYS = List.of(
             "cluster_id",
@@ -64,7 +65,7 @@ public record ClusterConfig(
                         true,
                         true),
                 founders,
- table.getInt("replacement_delay_seconds", 5, 86_400, DEFAULT_REPLACEMENT_DELAY_SECONDS),
+                table.getInt("replacement_delay_seconds", 5, 86_400, DEFAULT_REPLACEMENT_DELAY_SECONDS),
                 table.getTables("injected_delays", List.of("from_site", "to_site", "round_trip_millis")).stream()
                         .map(delay -> new InjectedDelay(
                                 readSite(delay, "from_site", sites),

@@ -211,7 +211,9 @@ public final class Server {
                 defaults.storage().withMemoryBytes(resources.getStorageBytes()).withTrustDisk(trustDisk),
                 defaults.raft().withMaxLogBytes(resources.getHeapBytes() / 8 / resources.loopCount()),
                 defaults.transaction().withMaxLedgerBytes(resources.getLedgerBytes() / resources.loopCount()),
-                defaults.placement().withReplacementDelayNanos(SECONDS.toNanos(config.cluster().replacementDelaySeconds())));
+                defaults.placement()
+                        .withReplacementDelayNanos(
+                                SECONDS.toNanos(config.cluster().replacementDelaySeconds())));
         try {
             // The directory holds the access keys.
             Files.createDirectories(

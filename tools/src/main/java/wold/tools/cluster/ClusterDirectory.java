@@ -79,7 +79,8 @@ public final class ClusterDirectory {
                         replicaCount,
                         key,
                         founders,
-                        ClusterConfig.DEFAULT_REPLACEMENT_DELAY_SECONDS, profile.listDelays(),
+                        ClusterConfig.DEFAULT_REPLACEMENT_DELAY_SECONDS,
+                        profile.listDelays(),
                         isolationFile)));
         if (file.caFile() != null) {
             CertificateAuthority.createAuthority(path, clusterId);
