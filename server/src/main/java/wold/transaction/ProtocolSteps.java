@@ -4,7 +4,7 @@ package wold.transaction;
 final class ProtocolSteps {
     static final boolean PARALLEL_COMMIT = true;
     static final boolean SITE_REPLIES = true;
-    static final boolean STORM_CONTROL = false;
+    static final boolean STORM_CONTROL = true;
 
     private ProtocolSteps() {}
 }
