@@ -1,59 +1,61 @@
 package wold.gateway;
 
-import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.api.ApiError;
 import wold.gateway.api.Failures;
 import wold.gateway.http.Response;
+import wold.runtime.ConcurrencyLimit;
 
 /** Decides from counters alone, before any work on a request, whether the loop takes it. */
 final class Admission {
-    /** With fewer requests in flight they are not the cause of a lag, and refusing them would not reduce it. */
-    static final int MIN_IN_FLIGHT_TO_SHED = 64;
+    /**
+     * The share of the limit up to which a client's retry is admitted. Under overload a first attempt can still finish
+     * within its client's deadline, and a retry often cannot.
+     */
+    private static final int RETRY_LIMIT_PERCENT = 70;
+    /** With fewer refusals among a tick's answers, one shard or node is overloaded and not the cluster. */
+    private static final int DOWNSTREAM_REFUSAL_PERCENT = 10;
 
-    private static final Response FULL =
-            ApiError.THROTTLING.toResponse(Failures.NOT_STARTED + "the node has too many requests in flight");
-    private static final Response LAGGING =
+    private static final Response OVERLOADED =
             ApiError.THROTTLING.toResponse(Failures.NOT_STARTED + "the node is overloaded");
     private static final Response DRAINING =
             ApiError.UNAVAILABLE.toResponse(Failures.NOT_STARTED + "the node is shutting down");
 
-    private final int maxInFlightCount;
-    private final long maxLagNanos;
-    private int inFlightCount;
-    private long previousLagNanos;
-    private boolean lagging;
+    private final ConcurrencyLimit limit;
+    private int answerCount;
+    private int refusalCount;
     private boolean draining;
 
     Admission(GatewaySettings settings) {
-        maxInFlightCount = settings.maxInFlightRequests();
-        maxLagNanos = TimeUnit.MILLISECONDS.toNanos(settings.maxLoopLagMillis());
+        limit = new ConcurrencyLimit(settings.maxInFlightRequests());
     }
 
     /** Returns the refusal, or null if the request is admitted and must be followed by {@link #release}. */
     @Nullable
-    Response admit() {
+    Response admit(BooleanSupplier isRetry) {
         if (draining) {
             return DRAINING;
         }
-        if (inFlightCount >= maxInFlightCount) {
-            return FULL;
+        if (limit.isReached(RETRY_LIMIT_PERCENT) && (limit.isReached(100) || isRetry.getAsBoolean())) {
+            return OVERLOADED;
         }
-        if (lagging && inFlightCount >= MIN_IN_FLIGHT_TO_SHED) {
-            return LAGGING;
-        }
-        inFlightCount++;
+        limit.addActive(1);
         return null;
     }
 
-    void release() {
-        inFlightCount--;
+    void release(Response response) {
+        limit.addActive(-1);
+        answerCount++;
+        if (ApiError.THROTTLING.isTypeOf(response)) {
+            refusalCount++;
+        }
     }
 
-    /** One long iteration is a pause. Two in a row are overload. */
     void recordLoopLag(long nanos) {
-        lagging = Math.min(nanos, previousLagNanos) > maxLagNanos;
-        previousLagNanos = nanos;
+        limit.recordTick(nanos, refusalCount * 100 > answerCount * DOWNSTREAM_REFUSAL_PERCENT);
+        answerCount = 0;
+        refusalCount = 0;
     }
 
     void startDraining() {
@@ -61,6 +63,6 @@ final class Admission {
     }
 
     int getInFlightCount() {
-        return inFlightCount;
+        return limit.getActiveCount();
     }
 }

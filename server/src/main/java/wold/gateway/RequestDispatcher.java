@@ -23,6 +23,7 @@ import wold.runtime.LoopContext;
 /** Takes each HTTP request to a page, or through admission and authentication to the API, and counts the responses. */
 final class RequestDispatcher implements RequestHandler {
     private static final AsciiString INVOCATION_ID = AsciiString.cached("amz-sdk-invocation-id");
+    private static final AsciiString SDK_REQUEST = AsciiString.cached("amz-sdk-request");
 
     /** Bounds each kind of request that waits without a verified signature: for a page, and for an unknown key. */
     private static final int MAX_UNAUTHENTICATED_WAITERS = 256;
@@ -66,7 +67,7 @@ final class RequestDispatcher implements RequestHandler {
             servePage(exchange);
             return;
         }
-        Response refusal = admission.admit();
+        Response refusal = admission.admit(() -> isRetry(exchange));
         if (refusal == null) {
             new AdmittedRequest(exchange).authenticate(true);
         } else {
@@ -95,6 +96,16 @@ final class RequestDispatcher implements RequestHandler {
                 serverErrorTotal,
                 throttledTotal,
                 latencyMicros.copy());
+    }
+
+    /** SDKs send {@code attempt=1} among that header's members on the first attempt of a call. */
+    private static boolean isRetry(Exchange exchange) {
+        CharSequence header = exchange.getHeader(SDK_REQUEST);
+        if (header == null) {
+            return false;
+        }
+        String members = header.toString();
+        return members.contains("attempt=") && !members.contains("attempt=1;") && !members.endsWith("attempt=1");
     }
 
     private void servePage(Exchange exchange) {
@@ -198,7 +209,7 @@ final class RequestDispatcher implements RequestHandler {
 
         @Override
         public void respond(Response response) {
-            admission.release();
+            admission.release(response);
             latencyMicros.recordValue((context.clock().getNanos() - exchange.getStartNanos()) / 1000);
             exchange.respond(countResponse(response));
         }

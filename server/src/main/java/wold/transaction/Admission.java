@@ -2,31 +2,32 @@ package wold.transaction;
 
 import org.jspecify.annotations.Nullable;
 import wold.ledger.PagePool;
+import wold.runtime.ConcurrencyLimit;
 import wold.runtime.LoopStorage;
 
 /** Decides whether one loop's leaders start a new write. Work that has started is never refused. */
 final class Admission {
-    private static final long MAX_LOOP_LAG_NANOS = 50_000_000;
 
     private final LoopStorage storage;
     private final PagePool ledgerPages;
     private final TransactionSettings settings;
-    private int unfinishedCount;
-    private long loopLagNanos;
+    private final ConcurrencyLimit limit;
     private long refusedCount;
 
     Admission(LoopStorage storage, PagePool ledgerPages, TransactionSettings settings) {
         this.storage = storage;
         this.ledgerPages = ledgerPages;
         this.settings = settings;
+        limit = new ConcurrencyLimit(settings.maxAttempts());
     }
 
     void recordLoopLag(long nanos) {
-        loopLagNanos += (nanos - loopLagNanos) / 8;
+        limit.recordTick(nanos, false);
     }
 
-    void addUnfinished(int count) {
-        unfinishedCount += count;
+    /** Counts writes whose callers are waiting for an outcome. */
+    void addUndecided(int count) {
+        limit.addActive(count);
     }
 
     long getRefusedCount() {
@@ -49,8 +50,6 @@ final class Admission {
     }
 
     private boolean isOverloaded() {
-        return unfinishedCount >= settings.maxAttempts()
-                || loopLagNanos > MAX_LOOP_LAG_NANOS
-                || ledgerPages.getUsedBytes() > settings.maxLedgerBytes();
+        return limit.isReached(100) || ledgerPages.getUsedBytes() > settings.maxLedgerBytes();
     }
 }

@@ -6,7 +6,6 @@ import java.util.Map;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
-import wold.runtime.PeerStatus;
 import wold.transaction.Attempt.Part;
 import wold.transaction.Attempt.Phase;
 
@@ -121,20 +120,11 @@ final class Coordinator {
         }
     }
 
-    /** {@code shard} has turned a message away, so the next check repeats every message that it has not answered. */
-    void scheduleResends(int shard) {
-        for (Attempt attempt : attemptsByIndex.values()) {
-            for (Part part : attempt.parts) {
-                if (part.shard == shard) {
-                    part.lastTargetId = PeerStatus.NO_NODE;
-                }
-            }
-        }
-    }
-
     void stopServing() {
-        services.admission.addUnfinished(-attemptsByIndex.size());
         for (Attempt attempt : attemptsByIndex.values()) {
+            if (attempt.outcome == null) {
+                services.admission.addUndecided(-1);
+            }
             attempt.callers.forEach(caller -> log.requestRetry(caller, true));
             attempt.callers.clear();
         }
@@ -145,7 +135,9 @@ final class Coordinator {
         if (!(attempt.outcome instanceof Outcome.Voided)) {
             attemptsByToken.put(attempt.begin.token(), attempt);
         }
-        services.admission.addUnfinished(1);
+        if (attempt.outcome == null) {
+            services.admission.addUndecided(1);
+        }
         services.timers.schedule(FIRST_CHECK_MILLIS, () -> checkAttempt(attempt));
     }
 
@@ -278,6 +270,7 @@ final class Coordinator {
                 urgent || outcome instanceof Outcome.Voided);
         attempt.outcome = outcome;
         attempt.enterPhase(Phase.DECIDED);
+        services.admission.addUndecided(-1);
         countOutcome(outcome);
         log.awaitCommit(() -> finalizeAttempt(attempt));
         if (outcome instanceof Outcome.Voided) {
@@ -314,7 +307,6 @@ final class Coordinator {
             attempt.phase = Phase.ENDED;
             attemptsByIndex.remove(attempt.id.index());
             attemptsByToken.remove(attempt.begin.token(), attempt);
-            services.admission.addUnfinished(-1);
         });
         services.reach("coordinator.afterEndAppended");
     }
@@ -356,14 +348,9 @@ final class Coordinator {
     }
 
     private boolean isResendDue(Part part, long nowMillis) {
-        if (services.router.getTarget(part.shard) != part.lastTargetId) {
-            return true;
-        }
-        if (nowMillis - part.lastSendMillis < services.settings.resendMillis()) {
-            return false;
-        }
-        services.router.recordTimeout(part.shard, part.lastTargetId);
-        return true;
+        return services.router.getTarget(part.shard) != part.lastTargetId
+                || services.getTurnedAwayMillis(part.shard) >= part.lastSendMillis
+                || nowMillis - part.lastSendMillis >= services.settings.resendMillis();
     }
 
     private void sendToUnanswered(Attempt attempt) {

@@ -1,5 +1,6 @@
 package wold.transaction;
 
+import org.agrona.collections.Long2LongHashMap;
 import wold.ledger.PagePool;
 import wold.routing.Router;
 import wold.runtime.ByteWriter;
@@ -19,6 +20,7 @@ final class LoopServices {
     final Admission admission;
     final ByteWriter scratch = new ByteWriter(256);
     private final MessageCodec codec;
+    private final Long2LongHashMap turnedAwayMillisByShard = new Long2LongHashMap(-1);
 
     long committedCount;
     long declinedCount;
@@ -66,6 +68,15 @@ final class LoopServices {
             case Message.OrphanRelease release ->
                 sendMessage(senderId, release.attempt().shard(), notLeader);
         }
+    }
+
+    /** {@code shard} has turned a message away, so whatever was sent to it before now may need to be sent again. */
+    void recordTurnedAway(int shard) {
+        turnedAwayMillisByShard.put(shard, timers.getNowMillis());
+    }
+
+    long getTurnedAwayMillis(int shard) {
+        return turnedAwayMillisByShard.get(shard);
     }
 
     void reach(String faultPoint) {

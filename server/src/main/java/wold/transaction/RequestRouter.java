@@ -156,7 +156,10 @@ final class RequestRouter {
             if (services.timers.getNowMillis() - pending.sendMillis < getResendMillis(pending.request)) {
                 return;
             }
-            router.recordTimeout(pending.shard, pending.targetId);
+            // A slow leader is the usual cause of the first timeout, and another replica would only redirect.
+            if (pending.sendCount > 1) {
+                router.recordTimeout(pending.shard, pending.targetId);
+            }
         }
         boolean mayHaveStarted = pending.mayHaveStarted || pending.outstanding;
         // Nothing deduplicates a write without a request id.

@@ -58,10 +58,6 @@ final class ShardLeader {
         return participant.getOldestMarkMillis();
     }
 
-    void scheduleResends(int shard) {
-        coordinator.scheduleResends(shard);
-    }
-
     void handleMessage(int senderId, Message.LeaderMessage message, long arrivalMillis) {
         switch (message) {
             case Message.Call call ->

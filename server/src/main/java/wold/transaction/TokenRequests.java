@@ -108,9 +108,9 @@ final class TokenRequests {
     }
 
     private void postponeSubmit(Caller caller, Request.Submit submit) {
-        services.admission.addUnfinished(1);
+        services.admission.addUndecided(1);
         services.timers.schedule(LEADERLESS_POLL_MILLIS, () -> {
-            services.admission.addUnfinished(-1);
+            services.admission.addUndecided(-1);
             if (!log.isServing()) {
                 log.requestRetry(caller, false);
             } else if (services.timers.getNowMillis() < caller.deadlineMillis()) {

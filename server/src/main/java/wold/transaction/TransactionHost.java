@@ -67,7 +67,7 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
                     replica.addWatch(senderId, watch);
                 }
             }
-            case Message.NotLeader notLeader -> handleNotLeader(senderId, address, notLeader);
+            case Message.NotLeader notLeader -> handleNotLeader(senderId, notLeader);
             case Message.Reply reply -> requests.handleReply(senderId, reply.requestId(), reply.result(), null);
             case Message.Collected collected ->
                 requests.handleReply(senderId, collected.requestId(), collected.result(), collected.position());
@@ -104,14 +104,10 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
                 services.contention.listContendedKeys());
     }
 
-    private void handleNotLeader(int senderId, int ownShard, Message.NotLeader notLeader) {
+    private void handleNotLeader(int senderId, Message.NotLeader notLeader) {
         if (notLeader.leaderId() != senderId) {
             services.router.recordRedirect(notLeader.shard(), senderId, notLeader.leaderId());
         }
-        ShardReplica replica = replicasByShard.get(ownShard);
-        ShardLeader leader = replica == null ? null : replica.getLeader();
-        if (leader != null) {
-            leader.scheduleResends(notLeader.shard());
-        }
+        services.recordTurnedAway(notLeader.shard());
     }
 }

@@ -9,7 +9,7 @@ package wold.transaction;
  * @param resendMillis the silence after which a message is sent again, although its target has not changed
  * @param voteTimeoutMillis how long a coordinator waits for votes before it releases the items and voids the attempt
  * @param markWaitMillis how long a resent token waits for its outcome, and a read for all its items to be unmarked
- * @param maxAttempts the bound on unfinished attempts, and separately on requests that wait for a leader
+ * @param maxAttempts the bound on undecided attempts, and separately on requests that wait for a leader
  * @param maxLedgerBytes the off-heap ledger memory above which new writes are refused
  */
 public record TransactionSettings(
@@ -22,7 +22,7 @@ public record TransactionSettings(
         long maxLedgerBytes) {
 
     public static final TransactionSettings DEFAULT =
-            new TransactionSettings(605_000, 2_000, 400, 700, 200, 50_000, 1L << 30);
+            new TransactionSettings(605_000, 2_000, 400, 700, 200, 30_000, 1L << 30);
 
     public TransactionSettings withMaxLedgerBytes(long bytes) {
         return new TransactionSettings(

@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPOutputStream;
+import java.util.stream.IntStream;
+import wold.runtime.ConcurrencyLimit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,12 +26,12 @@ import wold.placement.AccessKey;
 
 @Timeout(30)
 class Http1Test {
-    private static final int MAX_IN_FLIGHT = 100;
+    private static final int MAX_IN_FLIGHT = ConcurrencyLimit.MIN_LIMIT + 50;
     private static final byte[] SCAN = encodeJson("{'TableName':'events'}");
     private static final String SCAN_RESULT = "\"ScannedCount\":0}";
 
     private final TestServer server = new TestServer(
-            new GatewaySettings(MAX_IN_FLIGHT, 100, new HttpSettings(2, 1000, 1 << 20, 20_000, 3_600_000)));
+            new GatewaySettings(MAX_IN_FLIGHT, new HttpSettings(2, 1000, 1 << 20, 20_000, 3_600_000)));
     private Socket socket;
     private InputStream input;
 
@@ -144,8 +146,8 @@ class Http1Test {
     void throttlesUnderSustainedLagButNotAfterOnePause() throws IOException {
         server.runOnLoop(() -> server.gateway.recordLoopLag(1_000_000_000));
         assertThrottledAfter(MAX_IN_FLIGHT);
-        server.runOnLoop(() -> server.gateway.recordLoopLag(1_000_000_000));
-        assertThrottledAfter(Admission.MIN_IN_FLIGHT_TO_SHED);
+        server.runOnLoop(() -> IntStream.range(0, 6).forEach(_ -> server.gateway.recordLoopLag(50_000_000)));
+        assertThrottledAfter(ConcurrencyLimit.MIN_LIMIT);
     }
 
     private void assertThrottledAfter(int admittedCount) throws IOException {

@@ -1,0 +1,62 @@
+package wold.runtime;
+
+/**
+ * A bound on one loop's work in progress that adapts to congestion. While the loop is congested the bound falls below
+ * the work in progress, so that queues stay short and the admitted work finishes in time; otherwise it rises again.
+ */
+public final class ConcurrencyLimit {
+    /** Less work than this is not the cause of a lag, and refusing it would not reduce one. */
+    public static final int MIN_LIMIT = 256;
+
+    /** A request passes through about seven loop iterations, so this lag adds about 100 ms to it. */
+    private static final long CONGESTED_LAG_NANOS = 10_000_000;
+    /** The backlog after a pause drains by itself. Only congestion that lasts this long is overload. */
+    private static final long OVERLOAD_NANOS = 200_000_000;
+    /** What a tick adds to the duration of congestion is bounded, so that a single pause is not overload. */
+    private static final long MAX_TICK_NANOS = 40_000_000;
+
+    private static final long TICK_NANOS = 5_000_000;
+
+    private final int maxLimit;
+    private double limit;
+    private int activeCount;
+    private long congestionNanos;
+
+    public ConcurrencyLimit(int maxLimit) {
+        this.maxLimit = maxLimit;
+        limit = maxLimit;
+    }
+
+    public int getActiveCount() {
+        return activeCount;
+    }
+
+    public void addActive(int count) {
+        activeCount += count;
+    }
+
+    /** Returns whether the work in progress has reached {@code percent} of the bound. */
+    public boolean isReached(int percent) {
+        return activeCount * 100L >= limit * percent;
+    }
+
+    /**
+     * Adapts the bound. Call it on every tick.
+     *
+     * @param lagNanos how late the tick ran
+     * @param isRefusedDownstream whether other loops are refusing this loop's work
+     */
+    public void recordTick(long lagNanos, boolean isRefusedDownstream) {
+        if (lagNanos > CONGESTED_LAG_NANOS || isRefusedDownstream) {
+            long elapsedNanos = Math.min(TICK_NANOS + lagNanos, MAX_TICK_NANOS);
+            congestionNanos = Math.min(congestionNanos + elapsedNanos, 2 * OVERLOAD_NANOS);
+            if (congestionNanos > OVERLOAD_NANOS) {
+                double factor = 1 - 0.006 * elapsedNanos / TICK_NANOS;
+                limit = Math.min(maxLimit, Math.max(MIN_LIMIT, Math.min(limit, activeCount) * factor));
+            }
+        } else {
+            congestionNanos = Math.max(0, congestionNanos - TICK_NANOS / 2);
+            limit = Math.min(maxLimit, limit * 1.005 + 2);
+        }
+    }
+}
