@@ -13,9 +13,8 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPOutputStream;
 import java.util.stream.IntStream;
-import wold.runtime.ConcurrencyLimit;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import wold.gateway.http.HttpSettings;
 import wold.gateway.signature.RequestSigner;
 import wold.placement.AccessKey;
+import wold.runtime.ConcurrencyLimit;
 
 @Timeout(30)
 class Http1Test {
@@ -30,8 +30,8 @@ class Http1Test {
     private static final byte[] SCAN = encodeJson("{'TableName':'events'}");
     private static final String SCAN_RESULT = "\"ScannedCount\":0}";
 
-    private final TestServer server = new TestServer(
-            new GatewaySettings(MAX_IN_FLIGHT, new HttpSettings(2, 1000, 1 << 20, 20_000, 3_600_000)));
+    private final TestServer server =
+            new TestServer(new GatewaySettings(MAX_IN_FLIGHT, new HttpSettings(2, 1000, 1 << 20, 20_000, 3_600_000)));
     private Socket socket;
     private InputStream input;
 
