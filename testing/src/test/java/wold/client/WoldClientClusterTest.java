@@ -30,6 +30,7 @@ import software.amazon.awssdk.services.dynamodb.model.KeyType;
 import software.amazon.awssdk.services.dynamodb.model.TransactWriteItem;
 import software.amazon.awssdk.services.dynamodb.model.TransactWriteItemsRequest;
 import wold.tools.cluster.ClusterFile;
+import wold.tools.cluster.FreePorts;
 import wold.tools.cluster.LocalCluster;
 import wold.tools.cluster.LocalClusterOptions;
 
@@ -45,7 +46,7 @@ class WoldClientClusterTest {
         cluster = LocalCluster.start(
                 directory,
                 LocalClusterOptions.DEFAULT
-                        .withBasePort(13600)
+                        .withBasePort(FreePorts.findRange(6))
                         .withNodesPerSite(1)
                         .withShardCount(16)
                         .withLoopCount(1)

@@ -22,6 +22,7 @@ import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import wold.tools.bench.http.BlockingClient;
+import wold.tools.cluster.FreePorts;
 import wold.tools.cluster.LocalCluster;
 import wold.tools.cluster.LocalClusterOptions;
 import wold.tools.cluster.NetworkProfile;
@@ -47,7 +48,7 @@ class BenchCommandTest {
         cluster = LocalCluster.start(
                 directory,
                 LocalClusterOptions.DEFAULT
-                        .withBasePort(13620)
+                        .withBasePort(FreePorts.findRange(6))
                         .withNodesPerSite(1)
                         .withShardCount(16)
                         .withLoopCount(1)

@@ -14,7 +14,7 @@ public final class Parallel {
     /** Calls {@code task} with each index below {@code taskCount}. Stops at the first exception and rethrows it. */
     public static void runTasks(long taskCount, int concurrency, LongConsumer task) {
         var nextIndex = new AtomicLong();
-        var failure = new AtomicReference<@Nullable RuntimeException>();
+        var failure = new AtomicReference<@Nullable Throwable>();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             for (int worker = 0; worker < Math.min(concurrency, taskCount); worker++) {
                 executor.execute(() -> {
@@ -23,15 +23,16 @@ public final class Parallel {
                         while (failure.get() == null && (index = nextIndex.getAndIncrement()) < taskCount) {
                             task.accept(index);
                         }
-                    } catch (RuntimeException e) {
+                    } catch (RuntimeException | Error e) {
                         failure.compareAndSet(null, e);
                     }
                 });
             }
         }
-        RuntimeException firstFailure = failure.get();
-        if (firstFailure != null) {
-            throw firstFailure;
+        switch (failure.get()) {
+            case null -> {}
+            case RuntimeException exception -> throw exception;
+            case Throwable error -> throw new BenchException("a parallel task failed", error);
         }
     }
 }

@@ -1,6 +1,5 @@
 package wold.tools.bench;
 
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -11,7 +10,7 @@ import wold.tools.cluster.ClusterFile;
 
 /** Accumulates the CPU time of one generator's share of the nodes over periodic samples, across their restarts. */
 public final class ResourceMonitor {
-    private final Path clusterPath;
+    private final ClusterWatcher watcher;
     private final Generator generator;
     private final NodeSampler sampler;
     private final Map<String, NodeUsage> usageByNode = new ConcurrentHashMap<>();
@@ -31,8 +30,8 @@ public final class ResourceMonitor {
         }
     }
 
-    ResourceMonitor(Path clusterPath, Generator generator, NodeSampler sampler) {
-        this.clusterPath = clusterPath;
+    ResourceMonitor(ClusterWatcher watcher, Generator generator, NodeSampler sampler) {
+        this.watcher = watcher;
         this.generator = generator;
         this.sampler = sampler;
     }
@@ -45,8 +44,7 @@ public final class ResourceMonitor {
     }
 
     public void takeSample() {
-        // The file is read for each sample, because a restarted node has a new pid.
-        List<ClusterFile.Node> nodes = ClusterFile.read(clusterPath).nodes();
+        List<ClusterFile.Node> nodes = watcher.getCluster().nodes();
         int ownedCount = (int) generator.countOwned(nodes.size());
         Parallel.runTasks(ownedCount, ownedCount, ordinal -> {
             ClusterFile.Node node = nodes.get((int) generator.getOwnedIndex(ordinal));

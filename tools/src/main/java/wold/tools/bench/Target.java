@@ -15,7 +15,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -36,31 +35,26 @@ public final class Target implements AutoCloseable {
     /** Longer than a node's own deadline, so that a loader's write cannot apply after its retry has. */
     private static final int UNMEASURED_TIMEOUT_MILLIS = 15_000;
 
-    private final Path clusterPath;
-    private final ClusterFile cluster;
+    private final ClusterWatcher watcher;
     private final EventLoopGroup group;
     private final LoadRun.Source loadSource;
     private final BlockingClient client;
     private final NodeSampler sampler;
 
     Target(Path clusterPath, GeneratorOptions options, double peakRatePerSecond) throws IOException {
-        this.clusterPath = clusterPath;
-        cluster = ClusterFile.read(clusterPath);
-        if (cluster.nodes().isEmpty()) {
-            throw new BenchException(clusterPath + " lists no nodes");
-        }
+        watcher = new ClusterWatcher(clusterPath);
+        ClusterFile cluster = watcher.getCluster();
         int threadCount = options.getThreadCount(peakRatePerSecond);
-        List<ClientSettings.Endpoint> endpoints = cluster.nodes().stream()
-                .map(node -> new ClientSettings.Endpoint(node.site(), URI.create(node.endpoint())))
-                .toList();
+        List<ClientSettings.Endpoint> endpoints = watcher.getEndpoints();
         boolean secure = "https".equals(endpoints.getFirst().uri().getScheme());
         var settings = new ClientSettings(
-                endpoints,
+                cluster.listSites().stream().sorted().toList(),
+                watcher::getEndpoints,
                 () -> new RequestSigner(cluster.accessKeyId(), cluster.secretAccessKey(), cluster.region()),
                 secure ? configureTls(cluster.caFile(), options.isHttp2()).build() : null,
                 options.isHttp2(),
                 options.getConnectionCount(threadCount, endpoints.size()));
-        int[] sites = selectSites(settings.listSites(), options.site);
+        int[] sites = selectSites(settings.sites(), options.site);
         sampler = new NodeSampler(((JdkSslContext) configureTls(cluster.caFile(), false)
                         .sslProvider(SslProvider.JDK)
                         .build())
@@ -108,17 +102,18 @@ public final class Target implements AutoCloseable {
     }
 
     List<String> listSites() {
-        return loadSource.settings().listSites();
+        return loadSource.settings().sites();
     }
 
     /** Returns a monitor of this generator's share of the nodes. */
     public ResourceMonitor createMonitor() {
-        return new ResourceMonitor(clusterPath, loadSource.generator(), sampler);
+        return new ResourceMonitor(watcher, loadSource.generator(), sampler);
     }
 
     void addConditions(Report.Line line) {
+        ClusterFile cluster = watcher.getCluster();
         var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-        long hostCount = loadSource.settings().endpoints().stream()
+        long hostCount = watcher.getEndpoints().stream()
                 .map(endpoint -> endpoint.uri().getHost())
                 .distinct()
                 .count();
@@ -134,7 +129,7 @@ public final class Target implements AutoCloseable {
     /** Adds the size of the data directories, if the nodes run on this machine. */
     void addDiskUsage(Report.Line line) {
         long byteCount = 0;
-        for (ClusterFile.Node node : cluster.nodes()) {
+        for (ClusterFile.Node node : watcher.getCluster().nodes()) {
             if (node.dataDirectory() != null && NodeSampler.isLocal(node)) {
                 byteCount += sumFileSizes(new File(node.dataDirectory()));
             }
@@ -154,6 +149,7 @@ public final class Target implements AutoCloseable {
 
     @Override
     public void close() {
+        watcher.close();
         client.close();
         sampler.close();
         group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();

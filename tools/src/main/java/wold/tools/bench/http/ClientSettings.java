@@ -10,11 +10,14 @@ import wold.gateway.signature.RequestSigner;
 /**
  * How a {@link LoopClient} reaches the cluster.
  *
+ * @param sites the site names, to which a site index refers
+ * @param endpoints returns the current nodes without blocking
  * @param sslContext present if the endpoints use TLS
  * @param connectionsPerNode the HTTP/2 connections from one loop to one node; HTTP/1.1 opens one per request in flight
  */
 public record ClientSettings(
-        List<Endpoint> endpoints,
+        List<String> sites,
+        Supplier<List<Endpoint>> endpoints,
         Supplier<RequestSigner> signerFactory,
         @Nullable SslContext sslContext,
         boolean http2,
@@ -22,9 +25,4 @@ public record ClientSettings(
 
     /** One node's API address. */
     public record Endpoint(String site, URI uri) {}
-
-    /** Returns the site names in order. A site index refers to this list. */
-    public List<String> listSites() {
-        return endpoints.stream().map(Endpoint::site).distinct().sorted().toList();
-    }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.EventLoop;
 import io.netty.util.AsciiString;
+import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.signature.SignatureHeaders;
 
@@ -32,6 +34,8 @@ public final class LoopClient implements AutoCloseable {
     private static final byte[] PROBE_BODY = "{\"ClientRequestToken\":\"availability-probe\"}".getBytes(UTF_8);
 
     private final EventLoop loop;
+    private final ClientSettings settings;
+    private final RequestHeaders headers;
     private final long timeoutNanos;
     private final List<List<NodeClient>> nodesBySite = new ArrayList<>();
     private final int[] cursorBySite;
@@ -40,21 +44,15 @@ public final class LoopClient implements AutoCloseable {
     /** In deadline order, because all requests have the same timeout. */
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
 
+    private List<ClientSettings.Endpoint> knownEndpoints = List.of();
+
     public LoopClient(EventLoop loop, ClientSettings settings, int timeoutMillis) {
         this.loop = loop;
         timeoutNanos = MILLISECONDS.toNanos(timeoutMillis);
-        var headers = new RequestHeaders(settings.signerFactory().get());
-        for (String site : settings.listSites()) {
-            List<ClientSettings.Endpoint> endpoints = new ArrayList<>(settings.endpoints());
-            Collections.shuffle(endpoints);
-            nodesBySite.add(endpoints.stream()
-                    .filter(endpoint -> endpoint.site().equals(site))
-                    .limit(MAX_NODES_PER_SITE)
-                    .<NodeClient>map(endpoint -> settings.http2()
-                            ? new Http2NodeClient(loop, endpoint.uri(), settings, headers)
-                            : new Http1NodeClient(loop, endpoint.uri(), settings, headers))
-                    .toList());
-        }
+        this.settings = settings;
+        headers = new RequestHeaders(settings.signerFactory().get());
+        settings.sites().forEach(_ -> nodesBySite.add(List.of()));
+        updateNodes();
         cursorBySite = new int[nodesBySite.size()];
         timers = List.of(
                 loop.scheduleWithFixedDelay(
@@ -130,7 +128,47 @@ public final class LoopClient implements AutoCloseable {
         }
     }
 
+    /** Follows nodes that join and leave. A removed node's requests in flight finish on their connections. */
+    private void updateNodes() {
+        List<ClientSettings.Endpoint> endpoints = settings.endpoints().get();
+        if (endpoints.equals(knownEndpoints)) {
+            return;
+        }
+        knownEndpoints = endpoints;
+        for (int site = 0; site < nodesBySite.size(); site++) {
+            String siteName = settings.sites().get(site);
+            List<URI> uris = endpoints.stream()
+                    .filter(endpoint -> endpoint.site().equals(siteName))
+                    .map(ClientSettings.Endpoint::uri)
+                    .collect(Collectors.toCollection(ArrayList::new));
+            if (!uris.isEmpty()) {
+                nodesBySite.set(site, reconcileNodes(nodesBySite.get(site), uris));
+            }
+        }
+    }
+
+    private List<NodeClient> reconcileNodes(List<NodeClient> oldNodes, List<URI> uris) {
+        List<NodeClient> nodes = new ArrayList<>();
+        for (NodeClient node : oldNodes) {
+            if (uris.remove(node.uri)) {
+                nodes.add(node);
+            }
+        }
+        Collections.shuffle(uris);
+        for (URI uri : uris.subList(0, Math.min(uris.size(), MAX_NODES_PER_SITE - nodes.size()))) {
+            NodeClient node = settings.http2()
+                    ? new Http2NodeClient(loop, uri, settings, headers)
+                    : new Http1NodeClient(loop, uri, settings, headers);
+            if (!oldNodes.isEmpty()) {
+                node.markUnavailable();
+            }
+            nodes.add(node);
+        }
+        return nodes;
+    }
+
     private void probeNodes() {
+        updateNodes();
         for (List<NodeClient> nodes : nodesBySite) {
             for (NodeClient node : nodes) {
                 if (!node.isAvailable() && !node.probing) {

@@ -23,7 +23,7 @@ abstract sealed class NodeClient permits Http1NodeClient, Http2NodeClient {
     final AsciiString host;
     final RequestHeaders headers;
     final EventLoop loop;
-    private final URI uri;
+    final URI uri;
     private final ClientSettings settings;
     private boolean available = true;
     private long lastResponseNanos = System.nanoTime() - SILENCE_NANOS;
@@ -47,6 +47,11 @@ abstract sealed class NodeClient permits Http1NodeClient, Http2NodeClient {
 
     final boolean isAvailable() {
         return available;
+    }
+
+    /** Withholds requests until a probe has succeeded. */
+    final void markUnavailable() {
+        available = false;
     }
 
     final boolean isSecure() {

@@ -42,10 +42,12 @@ public final class Figures {
                 .add("status", "passed")
                 .add("accounts", result.audit().countItems(Entity.ACCOUNT))
                 .add("events", result.audit().countItems(Entity.EVENT));
+        // By completion time: closed-loop clients commit more easily once the arrivals have stopped.
+        Interval ended = measurements.timeline().sumIntervals(schedule.warmupMillis(), schedule.getEndMillis());
         Report.Line summary = report.addLine("result")
                 .addDecimal("offered_per_s", all.countArrivals() / seconds, 0)
                 .addDecimal("goodput_per_s", all.goodCount / seconds, 0)
-                .addDecimal("commits_per_s", all.commitCount / seconds, 1)
+                .addDecimal("commits_per_s", ended.commitCount / seconds, 1)
                 .add("sustained", all.goodCount > 0 && all.goodCount >= SUSTAINED_SHARE * all.countArrivals());
         addSeries(report, "result", all);
         if (result.usage().sampledNodeCount() > 0) {
