@@ -35,6 +35,16 @@ inconclusive for the same reason. The report prints the scheduling lag, which in
 A failed node is restored by a probe that needs a quorum, not by a timer. A paused node still accepts connections, so a
 timer would send it a share of the traffic again and again, and each of those requests would miss its second.
 
+## Overload
+
+With most requests refused, the generator fell 5 s behind at 50,000/s. Refusals multiply the requests by about three,
+each retry had its own timer and write, and a loop that was behind still sent every old arrival. Retries now leave in the
+ticks, a lagging loop skips retries of refusals, and arrivals that are 500 ms late are dropped and reported.
+
+Against a stub that refuses 70% of the requests, with 100,000/s offered from two threads that got about one core of a
+busy machine, goodput was 0 to 2,100/s before and 13,600 to 16,500/s after (one run each). At 30,000/s the difference was
+within that machine's noise. The three changes were not measured separately.
+
 ## Wrong guesses
 
 - `commits_per_s` first counted by arrival time, as goodput does. For the closed-loop `hammer` variant that also counts

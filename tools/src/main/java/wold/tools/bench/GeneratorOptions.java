@@ -8,7 +8,7 @@ final class GeneratorOptions {
     @Option(names = "--http", paramLabel = "VERSION", description = "2 or 1.1.")
     String httpVersion = "2";
 
-    @Option(names = "--threads", paramLabel = "N", description = "Event loops. Default: one per 30000/s, 2 or more.")
+    @Option(names = "--threads", paramLabel = "N", description = "Event loops. Default: one per 20000/s, 2 or more.")
     @Nullable
     Integer threadCount;
 
@@ -77,7 +77,7 @@ final class GeneratorOptions {
         if (threadCount != null) {
             return threadCount;
         }
-        int ratePerThread = isHttp2() ? 30_000 : 15_000;
+        int ratePerThread = isHttp2() ? 20_000 : 10_000;
         long neededCount = (long) Math.ceil(peakRatePerSecond / getGenerator().count() / ratePerThread);
         return (int) Math.min(Math.max(neededCount, 2), Runtime.getRuntime().availableProcessors());
     }

@@ -65,6 +65,9 @@ abstract sealed class Call permits TransactionCall, ReadCall {
                 if (failure == Failure.THROTTLED
                         && elapsedNanos + MILLISECONDS.toNanos(delayMillis) >= GOODPUT_LIMIT_NANOS) {
                     giveUp();
+                } else if (failure == Failure.THROTTLED && driver.isLagging()) {
+                    count(Counter.DROPPED);
+                    giveUp();
                 } else {
                     driver.runLater(delayMillis, () -> sendRequest(newToken));
                 }

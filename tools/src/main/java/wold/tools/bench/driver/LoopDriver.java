@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.util.AsciiString;
 import java.security.SecureRandom;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -31,6 +33,11 @@ final class LoopDriver {
     /** Bounds memory when the cluster is down. */
     private static final int MAX_PENDING_STEPS = 500_000;
 
+    private static final long LAGGING_NANOS = MILLISECONDS.toNanos(50);
+
+    /** A saturated loop drops later arrivals, as failures. Otherwise its lag would grow until nothing was in time. */
+    private static final long MAX_LAG_NANOS = MILLISECONDS.toNanos(500);
+
     final RetryPolicy policy;
     final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     final RequestWriter writer;
@@ -46,13 +53,18 @@ final class LoopDriver {
     private final long startNanos;
     private final Measurements measurements;
     private final Measurements warmupMeasurements;
+    private final PriorityQueue<DelayedStep> delayedSteps =
+            new PriorityQueue<>(Comparator.comparingLong(DelayedStep::dueNanos));
     private long nextArrivalNanos;
+    private boolean lagging;
     private int pendingStepCount;
     private int busyClientCount;
     private @Nullable Reply lastError;
 
     /** One loop's part of the load: its rate or its closed-loop clients, and the sites where they arrive. */
     record Share(double ratePerSecond, int clientCount, int[] sites) {}
+
+    private record DelayedStep(long dueNanos, Runnable step) {}
 
     LoopDriver(LoopClient client, LoadPlan plan, TransactionFactory factory, Share share, long startNanos) {
         this.client = client;
@@ -81,6 +93,7 @@ final class LoopDriver {
     private void tick() {
         long nowNanos = System.nanoTime();
         long endNanos = startNanos + MILLISECONDS.toNanos(plan.schedule().getEndMillis());
+        runDueSteps(nowNanos);
         if (plan.closedLoopClientCount() > 0) {
             nextArrivalNanos = nowNanos;
             double clientCount = share.clientCount() * plan.schedule().getLoadFactor((double) toRunMillis(nowNanos));
@@ -91,7 +104,10 @@ final class LoopDriver {
             }
         } else {
             long dueNanos = Math.min(nowNanos, endNanos - 1);
-            for (int count = 0; count < MAX_ARRIVALS_PER_TICK && nextArrivalNanos <= dueNanos; count++) {
+            lagging = dueNanos - nextArrivalNanos > LAGGING_NANOS;
+            int sendLimit = pendingStepCount + MAX_ARRIVALS_PER_TICK;
+            // Dropped arrivals do not count toward the limit, so a loop that has fallen behind catches up.
+            while (pendingStepCount < sendLimit && nextArrivalNanos <= dueNanos) {
                 startTransaction(nextArrivalNanos, nowNanos);
                 if (random.nextInt(TRANSACTIONS_PER_READ) == 0) {
                     startCall(new ReadCall(this, drawSite(), nextArrivalNanos, factory.drawMember(random)));
@@ -122,7 +138,7 @@ final class LoopDriver {
     }
 
     private void startCall(Call call) {
-        if (pendingStepCount < MAX_PENDING_STEPS) {
+        if (pendingStepCount < MAX_PENDING_STEPS && System.nanoTime() - call.arrivalNanos < MAX_LAG_NANOS) {
             call.sendRequest(true);
         } else {
             call.count(Measurements.Counter.DROPPED);
@@ -142,17 +158,26 @@ final class LoopDriver {
         });
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // runStep reports the step's failure.
+    /** Runs {@code step} in a tick, so that its request shares that tick's write instead of costing one of its own. */
     void runLater(int delayMillis, Runnable step) {
         pendingStepCount++;
-        client.getLoop()
-                .schedule(
-                        () -> {
-                            pendingStepCount--;
-                            runStep(step);
-                        },
-                        delayMillis,
-                        MILLISECONDS);
+        delayedSteps.add(new DelayedStep(System.nanoTime() + MILLISECONDS.toNanos(delayMillis), step));
+    }
+
+    private void runDueSteps(long nowNanos) {
+        for (int count = 0;
+                count < MAX_ARRIVALS_PER_TICK
+                        && !delayedSteps.isEmpty()
+                        && delayedSteps.element().dueNanos() <= nowNanos;
+                count++) {
+            pendingStepCount--;
+            delayedSteps.remove().step().run();
+        }
+    }
+
+    /** Returns whether this loop is behind with its arrivals, which then take precedence over refused requests. */
+    boolean isLagging() {
+        return lagging;
     }
 
     /** Netty would only log an exception, and the run would then report figures that lack a transaction. */

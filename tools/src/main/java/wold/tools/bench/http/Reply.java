@@ -25,8 +25,21 @@ public record Reply(int status, byte[] body, int retryAfterMillis) {
         return status == 0 || status >= 500;
     }
 
+    /** Compares in place, because most replies are errors under overload. The body starts with {@code __type}. */
     public boolean isError(String errorName) {
-        return status == 400 && getText().contains("#" + errorName + '"');
+        if (status != 400) {
+            return false;
+        }
+        int offset = 0;
+        while (offset < body.length && body[offset++] != '#') {}
+        int matchedCount = 0;
+        while (offset < body.length
+                && matchedCount < errorName.length()
+                && body[offset] == errorName.charAt(matchedCount)) {
+            offset++;
+            matchedCount++;
+        }
+        return matchedCount == errorName.length() && offset < body.length && body[offset] == '"';
     }
 
     public boolean isThrottled() {

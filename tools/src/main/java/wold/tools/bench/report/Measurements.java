@@ -38,7 +38,7 @@ public record Measurements(List<Series> series, long[] counts, Histogram schedul
         DUPLICATES,
         /** Tokens whose outcome was asked for after the client had given up. */
         SETTLED,
-        /** Arrivals that were not sent because too many requests were outstanding. */
+        /** Arrivals, and retries of refused requests, that a saturated generator did not send. All count as failed. */
         DROPPED
     }
 
