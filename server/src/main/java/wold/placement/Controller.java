@@ -10,7 +10,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.item.TableDefinition;
 import wold.placement.ControlMessage.FinishedMoves;
-import wold.placement.ControlMessage.Heartbeat;
 import wold.routing.Move;
 import wold.routing.NodeEntry;
 import wold.routing.NodeEntry.State;
@@ -36,12 +35,17 @@ final class Controller {
     private boolean updating;
     private boolean dropping;
 
-    Controller(ControlContext context, MetadataClient metadata, TableDropper dropper, long term) {
+    Controller(
+            ControlContext context,
+            MetadataClient metadata,
+            TableDropper dropper,
+            LivenessTracker liveness,
+            long term) {
         this.context = context;
         this.metadata = metadata;
         this.dropper = dropper;
         this.term = term;
-        liveness = new LivenessTracker(context.settings(), context.getNanos());
+        this.liveness = liveness;
         siteSelector = new LeaderSiteSelector(context.settings().leaderSiteDelayNanos());
         // The last writer may have stopped before it told any node of its map.
         updateTopology();
@@ -49,10 +53,6 @@ final class Controller {
 
     long getTerm() {
         return term;
-    }
-
-    void handleHeartbeat(int senderId, Heartbeat heartbeat) {
-        liveness.recordHeartbeat(senderId, heartbeat, context.getNanos());
     }
 
     void handleFinishedMoves(FinishedMoves report) {
@@ -84,7 +84,7 @@ final class Controller {
 
     private Topology planTopology(ClusterMap map) {
         long nowNanos = context.getNanos();
-        Topology current = liveness.updateStates(removeFinishedMoves(map.topology()), nowNanos);
+        Topology current = liveness.updateStates(removeFinishedMoves(map.topology()));
         Topology topology = removeDrainedNodes(Rebalancer.startMoves(
                 current, liveness::isLive, context.settings().maxMovesPerNode(), map.version() + 1));
         if (!liveness.isComplete()) {

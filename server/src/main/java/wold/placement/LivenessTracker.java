@@ -1,6 +1,7 @@
 package wold.placement;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +11,10 @@ import wold.routing.NodeEntry;
 import wold.routing.NodeEntry.State;
 import wold.routing.Topology;
 
-/** The controller's view of which nodes run, from their heartbeats during one term of its leadership. */
+/**
+ * Which nodes run, judged by their heartbeats. Every replica of the metadata group tracks that, so that an election does
+ * not restart the replacement delay.
+ */
 final class LivenessTracker {
     /** A node counts as live until it has missed this many heartbeats. */
     private static final int MAX_MISSED_HEARTBEATS = 4;
@@ -20,15 +24,18 @@ final class LivenessTracker {
     private final PlacementSettings settings;
     private final Map<Integer, Arrival> arrivalByNodeId = new HashMap<>();
 
-    /** Since when a node has been silent while its site had a live node to take over. */
-    private final Map<Integer, Long> replaceableSinceNanosByNodeId = new HashMap<>();
+    /** For how long a node has been silent while its site had a live node to take over. */
+    private final Map<Integer, Long> replaceableNanosByNodeId = new HashMap<>();
 
     private final long startNanos;
-    private long liveThresholdNanos;
+    private long lastAdvanceNanos;
+    private long silenceNanos;
+    private long liveThresholdNanos = Long.MIN_VALUE;
 
     LivenessTracker(PlacementSettings settings, long startNanos) {
         this.settings = settings;
         this.startNanos = startNanos;
+        this.lastAdvanceNanos = startNanos;
     }
 
     /** Returns whether every running node has had the time to be heard. */
@@ -55,42 +62,49 @@ final class LivenessTracker {
 
     void recordHeartbeat(int nodeId, Heartbeat heartbeat, long nowNanos) {
         arrivalByNodeId.put(nodeId, new Arrival(nowNanos, heartbeat));
-        replaceableSinceNanosByNodeId.remove(nodeId);
+        replaceableNanosByNodeId.remove(nodeId);
     }
 
-    /** Answers as of the last call of {@link #updateStates}. */
+    /** Answers as of the last call of {@link #advanceTime}. */
     boolean isLive(int nodeId) {
         Arrival arrival = arrivalByNodeId.get(nodeId);
         return arrival != null && arrival.nanos() >= liveThresholdNanos;
     }
 
     /**
-     * Marks silent nodes DEAD and returned nodes ACTIVE. The delay runs only while the site has a live node; otherwise
-     * the first node of a site to return from an outage would receive the replicas of all the others.
+     * Counts silence only while the node's site has a live node. Otherwise the first node of a site to return from an
+     * outage would receive the replicas of all the others, and a tracker that was cut off would find every node dead.
      */
-    Topology updateStates(Topology topology, long nowNanos) {
-        long silenceNanos = MAX_MISSED_HEARTBEATS
+    void advanceTime(Topology topology, long nowNanos) {
+        silenceNanos = MAX_MISSED_HEARTBEATS
                 * settings.getHeartbeatIntervalNanos(topology.getNodes().size());
         liveThresholdNanos = nowNanos - silenceNanos;
-        List<String> liveSites = topology.getNodes().stream()
-                .filter(node -> node.state() == State.ACTIVE && isLive(node.getId()))
-                .map(NodeEntry::getSite)
-                .distinct()
-                .toList();
+        // After a pause of this process, the heartbeats that would end the silence may still be unread.
+        long elapsedNanos = Math.min(nowNanos - lastAdvanceNanos, silenceNanos / 2);
+        lastAdvanceNanos = nowNanos;
+        for (String site : topology.getSites()) {
+            int[] nodeIds = topology.getActiveNodeIds(site);
+            if (Arrays.stream(nodeIds).anyMatch(this::isLive)) {
+                Arrays.stream(nodeIds)
+                        .filter(nodeId -> !isLive(nodeId))
+                        .forEach(nodeId -> replaceableNanosByNodeId.merge(nodeId, elapsedNanos, Long::sum));
+            }
+        }
+    }
+
+    /** Marks silent nodes DEAD and returned nodes ACTIVE. Returns {@code topology} itself if no state changes. */
+    Topology updateStates(Topology topology) {
+        long delayNanos = Math.max(silenceNanos, settings.replacementDelayNanos() - silenceNanos);
         List<NodeEntry> nodes = new ArrayList<>();
         for (NodeEntry node : topology.getNodes()) {
-            State state = node.state();
-            if (isLive(node.getId())) {
-                state = state == State.DEAD ? State.ACTIVE : state;
-            } else if (state == State.ACTIVE && liveSites.contains(node.getSite())) {
-                long sinceNanos = replaceableSinceNanosByNodeId.computeIfAbsent(node.getId(), _ -> nowNanos);
-                if (nowNanos - sinceNanos >= Math.max(silenceNanos, settings.replacementDelayNanos() - silenceNanos)) {
-                    state = State.DEAD;
-                }
+            if (node.state() == State.DEAD && isLive(node.getId())) {
+                nodes.add(node.withState(State.ACTIVE));
+            } else if (node.state() == State.ACTIVE
+                    && replaceableNanosByNodeId.getOrDefault(node.getId(), 0L) > delayNanos) {
+                nodes.add(node.withState(State.DEAD));
             } else {
-                replaceableSinceNanosByNodeId.remove(node.getId());
+                nodes.add(node);
             }
-            nodes.add(node.withState(state));
         }
         return nodes.equals(topology.getNodes()) ? topology : topology.withNodes(nodes);
     }

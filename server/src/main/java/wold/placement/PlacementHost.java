@@ -10,6 +10,7 @@ import wold.raft.ReplicaStatus;
 import wold.routing.Member;
 import wold.routing.NodeEntry;
 import wold.routing.ShardRouter;
+import wold.routing.Topology;
 import wold.runtime.ByteReader;
 import wold.runtime.LoopContext;
 import wold.runtime.MessageHandler;
@@ -45,6 +46,7 @@ public final class PlacementHost implements MessageHandler, Membership {
     private final ItemExpiry expiry;
     private @Nullable MapGossip gossip;
     private @Nullable JoinProtocol join;
+    private @Nullable LivenessTracker liveness;
     private @Nullable Controller controller;
     private long appliedVersion = -1;
 
@@ -134,8 +136,8 @@ public final class PlacementHost implements MessageHandler, Membership {
             case ControlMessage.Join request -> join.handleJoin(request.member());
             case ControlMessage.JoinRefusal refusal -> join.handleRefusal(refusal);
             case ControlMessage.Heartbeat heartbeat -> {
-                if (controller != null) {
-                    controller.handleHeartbeat(senderId, heartbeat);
+                if (liveness != null) {
+                    liveness.recordHeartbeat(senderId, heartbeat, context.getNanos());
                 }
             }
             case ControlMessage.FinishedMoves report -> {
@@ -147,12 +149,22 @@ public final class PlacementHost implements MessageHandler, Membership {
     }
 
     private void runController() {
-        ReplicaStatus status =
-                collaborators.getLeaderStatus().apply(context.getTopology().getShardCount());
+        Topology topology = context.getTopology();
+        int metadataShard = topology.getShardCount();
+        if (!topology.isCandidate(metadataShard, context.self().id())) {
+            liveness = null;
+            controller = null;
+            return;
+        }
+        if (liveness == null) {
+            liveness = new LivenessTracker(context.settings(), context.getNanos());
+        }
+        liveness.advanceTime(topology, context.getNanos());
+        ReplicaStatus status = collaborators.getLeaderStatus().apply(metadataShard);
         if (status == null) {
             controller = null;
         } else if (controller == null || controller.getTerm() != status.term()) {
-            controller = new Controller(context, metadata, dropper, status.term());
+            controller = new Controller(context, metadata, dropper, liveness, status.term());
         } else {
             controller.runStep();
         }

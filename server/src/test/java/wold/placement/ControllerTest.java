@@ -63,6 +63,15 @@ class ControllerTest {
     }
 
     @Test
+    void newControllerContinuesReplacementDelay() {
+        cluster.runFor(2_000);
+        cluster.stopNode(3);
+        cluster.runFor(25_000);
+        cluster.stopNode(4);
+        cluster.runUntil(7_000, () -> getTopology().hasState(3, State.DEAD));
+    }
+
+    @Test
     void rebuildsDestroyedSiteOnNewNodes() {
         cluster.stopNode(1);
         cluster.stopNode(4);

@@ -35,13 +35,22 @@ class LivenessTrackerTest {
         assertThat(listDeadIds()).containsExactly(1);
     }
 
+    @Test
+    void pauseOfTrackerDoesNotCountAsSilence() {
+        runForSeconds(5, 1, 2, 3, 4, 5, 6);
+        nowNanos += SECONDS.toNanos(100);
+        runForSeconds(1, 4);
+        assertThat(listDeadIds()).isEmpty();
+    }
+
     private void runForSeconds(int secondCount, int... liveIds) {
         for (int second = 0; second < secondCount; second++) {
             nowNanos += SECONDS.toNanos(1);
             for (int nodeId : liveIds) {
                 tracker.recordHeartbeat(nodeId, new ControlMessage.Heartbeat(List.of(0L, 0L, 0L)), nowNanos);
             }
-            topology = tracker.updateStates(topology, nowNanos);
+            tracker.advanceTime(topology, nowNanos);
+            topology = tracker.updateStates(topology);
         }
     }
 
