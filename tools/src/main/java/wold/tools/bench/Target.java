@@ -80,7 +80,7 @@ public final class Target implements AutoCloseable {
         return new int[] {siteNames.indexOf(site)};
     }
 
-    private static SslContextBuilder configureTls(@Nullable String caFile, boolean http2) {
+    public static SslContextBuilder configureTls(@Nullable String caFile, boolean http2) {
         SslContextBuilder builder = SslContextBuilder.forClient()
                 .applicationProtocolConfig(new ApplicationProtocolConfig(
                         ApplicationProtocolConfig.Protocol.ALPN,

@@ -41,6 +41,17 @@ public final class BlockingClient implements AutoCloseable {
         return reply.join();
     }
 
+    /** Sends one request to the first site, with an invocation id that the caller repeats when it resends. */
+    public Reply sendInvocation(String operation, byte[] body, String invocationId) {
+        LoopClient client = clients.getFirst();
+        AsciiString target = LoopClient.createTarget(operation);
+        var reply = new CompletableFuture<Reply>();
+        client.getLoop()
+                .execute(() ->
+                        client.sendInvocation(sites[0], target, body, new AsciiString(invocationId), reply::complete));
+        return reply.join();
+    }
+
     /** Repeats an idempotent request until its reply is a success or a permanent error, or the deadline passes. */
     public Reply sendWithRetries(String operation, byte[] body) {
         long startNanos = System.nanoTime();

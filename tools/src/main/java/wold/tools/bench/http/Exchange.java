@@ -21,6 +21,11 @@ final class Exchange {
     private int retryAfterMillis = RetryPolicy.NO_HINT;
     private byte[] responseBody = EMPTY;
     private int responseLength;
+    private @Nullable CharSequence date;
+
+    /** The caller's invocation id, which replaces the random one. */
+    @Nullable
+    AsciiString invocationId;
 
     Exchange(
             AsciiString target,
@@ -44,7 +49,8 @@ final class Exchange {
         return body;
     }
 
-    void acceptHeaders(int status, int retryAfterMillis) {
+    void acceptHeaders(int status, int retryAfterMillis, @Nullable CharSequence date) {
+        this.date = date;
         this.status = status;
         this.retryAfterMillis = retryAfterMillis;
     }
@@ -63,7 +69,11 @@ final class Exchange {
                 responseLength == responseBody.length ? responseBody : Arrays.copyOf(responseBody, responseLength);
         responseBody = EMPTY;
         node.recordResponse(status);
-        complete(new Reply(status, body, retryAfterMillis));
+        var reply = new Reply(status, body, retryAfterMillis);
+        if (date != null && reply.isClockSkewed()) {
+            node.correctClock(date);
+        }
+        complete(reply);
     }
 
     boolean isComplete() {

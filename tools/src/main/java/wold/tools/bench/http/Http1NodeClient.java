@@ -125,7 +125,8 @@ final class Http1NodeClient extends NodeClient {
                 keepAlive = HttpUtil.isKeepAlive(response);
                 current.acceptHeaders(
                         response.status().code(),
-                        response.headers().getInt(RequestHeaders.RETRY_AFTER, RetryPolicy.NO_HINT));
+                        response.headers().getInt(RequestHeaders.RETRY_AFTER, RetryPolicy.NO_HINT),
+                        response.headers().get(HttpHeaderNames.DATE));
             }
             if (message instanceof HttpContent content) {
                 current.acceptData(content.content());

@@ -177,7 +177,8 @@ final class Http2Link extends Http2EventAdapter {
         if (exchange != null) {
             exchange.acceptHeaders(
                     AsciiString.of(headers.status()).parseInt(),
-                    headers.getInt(RequestHeaders.RETRY_AFTER, RetryPolicy.NO_HINT));
+                    headers.getInt(RequestHeaders.RETRY_AFTER, RetryPolicy.NO_HINT),
+                    headers.get(HttpHeaderNames.DATE));
             if (endStream) {
                 exchangeByStreamId.remove(streamId).finishResponse();
             }

@@ -85,6 +85,14 @@ public final class LoopClient implements AutoCloseable {
         node.send(exchange);
     }
 
+    /** As {@link #send}, with an invocation id that the caller repeats when it resends a plain write. */
+    void sendInvocation(int site, AsciiString target, byte[] body, AsciiString invocationId, Consumer<Reply> callback) {
+        var exchange = new Exchange(target, body, true, System.nanoTime() + timeoutNanos, selectNode(site), callback);
+        exchange.invocationId = invocationId;
+        exchanges.add(exchange);
+        exchange.node.send(exchange);
+    }
+
     private NodeClient selectNode(int site) {
         NodeClient node = findAvailableNode(site);
         if (node != null) {

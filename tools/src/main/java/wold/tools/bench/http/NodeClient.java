@@ -11,6 +11,8 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.AsciiString;
 import java.net.URI;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
 import java.util.concurrent.TimeUnit;
 
 /** One loop's connections to one node, and whether that node is considered available. */
@@ -26,6 +28,7 @@ abstract sealed class NodeClient permits Http1NodeClient, Http2NodeClient {
     final URI uri;
     private final ClientSettings settings;
     private boolean available = true;
+    private long clockOffsetMillis;
     private long lastResponseNanos = System.nanoTime() - SILENCE_NANOS;
 
     /** Whether a probe is in flight. Owned by {@link LoopClient}. */
@@ -56,6 +59,16 @@ abstract sealed class NodeClient permits Http1NodeClient, Http2NodeClient {
 
     final boolean isSecure() {
         return settings.sslContext() != null;
+    }
+
+    final long getSigningTimeMillis() {
+        return System.currentTimeMillis() + clockOffsetMillis;
+    }
+
+    /** Adopts the node's clock from a {@code Date} header, as stock SDKs do. */
+    final void correctClock(CharSequence date) {
+        Instant nodeTime = DateTimeFormatter.RFC_1123_DATE_TIME.parse(date, Instant::from);
+        clockOffsetMillis = nodeTime.toEpochMilli() - System.currentTimeMillis();
     }
 
     final void recordResponse(int status) {

@@ -42,6 +42,11 @@ public record Reply(int status, byte[] body, int retryAfterMillis) {
         return matchedCount == errorName.length() && offset < body.length && body[offset] == '"';
     }
 
+    /** Returns whether the node refused the request because its signing time is too far from the node's clock. */
+    public boolean isClockSkewed() {
+        return isError("InvalidSignatureException") && getText().contains("from the server's time");
+    }
+
     public boolean isThrottled() {
         return isError("ThrottlingException");
     }

@@ -28,7 +28,7 @@ final class RequestHeaders {
     /** Returns names and values alternately. {@code host} is signed, but the caller adds it. */
     AsciiString[] createHeaders(AsciiString host, Exchange exchange, byte[] body) {
         RequestSigner.Signature signature =
-                signer.sign(host, exchange.target, body, 0, body.length, System.currentTimeMillis());
+                signer.sign(host, exchange.target, body, 0, body.length, exchange.node.getSigningTimeMillis());
         AsciiString[] headers = new AsciiString[exchange.hasInvocationId ? 16 : 14];
         headers[0] = HttpHeaderNames.CONTENT_TYPE;
         headers[1] = CONTENT_TYPE;
@@ -47,7 +47,9 @@ final class RequestHeaders {
         if (exchange.hasInvocationId) {
             ThreadLocalRandom random = ThreadLocalRandom.current();
             headers[14] = INVOCATION_ID;
-            headers[15] = new AsciiString(new UUID(random.nextLong(), random.nextLong()).toString());
+            headers[15] = exchange.invocationId != null
+                    ? exchange.invocationId
+                    : new AsciiString(new UUID(random.nextLong(), random.nextLong()).toString());
         }
         return headers;
     }

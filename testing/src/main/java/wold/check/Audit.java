@@ -1,0 +1,128 @@
+package wold.check;
+
+import static wold.tools.bench.http.BlockingClient.sleepMillis;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import wold.history.Outcome;
+import wold.tools.bench.Parallel;
+
+/** Checks through the API that items are writable, and reads their final state into the history. */
+final class Audit {
+    private static final int CONCURRENCY = 32;
+    private static final int RETRY_DELAY_MILLIS = 50;
+    private static final int SCAN_LIMIT = 500;
+
+    /** Enough random keys to reach every node's shards. */
+    private static final int PROBE_KEY_COUNT = 200;
+
+    /** How long an item may stay pending once its shards serve. Generous, for a machine with starved cores. */
+    private static final Duration PENDING_TIMEOUT = Duration.ofSeconds(30);
+
+    private final NodeClients clients;
+    private final Recorder recorder;
+    private final KeySpace keys;
+    private final WriteFactory writes;
+    private final Findings findings;
+
+    Audit(NodeClients clients, Recorder recorder, KeySpace keys, WriteFactory writes, Findings findings) {
+        this.clients = clients;
+        this.recorder = recorder;
+        this.keys = keys;
+        this.writes = writes;
+        this.findings = findings;
+    }
+
+    /** Throws {@link BrokenPromiseException} if {@code condition} has not held within {@code timeout}. */
+    static void waitUntil(Promise promise, Duration timeout, Supplier<String> expectation, BooleanSupplier condition) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new BrokenPromiseException(
+                        promise, "expected within " + timeout.toSeconds() + " s: " + expectation.get());
+            }
+            sleepMillis(RETRY_DELAY_MILLIS);
+        }
+    }
+
+    /** Waits until transactions on fresh items all over the key space have committed. */
+    void waitForCommits(Duration timeout) {
+        List<String> freshKeys =
+                Stream.generate(keys::createFreshKey).limit(PROBE_KEY_COUNT).toList();
+        writeItems(freshKeys, Promise.MAJORITY_COMMITS, timeout);
+    }
+
+    /** A pending item cancels every transaction that touches it, so a commit proves that none of its items was. */
+    void checkNotPending(List<String> checkedKeys) {
+        writeItems(checkedKeys, Promise.NO_PENDING_ITEM, PENDING_TIMEOUT);
+        findings.addEvidence(Promise.NO_PENDING_ITEM, checkedKeys.size());
+    }
+
+    /** Reads every key that the run has used. */
+    void readAllItems(Duration timeout) {
+        processChunks(
+                keys.listKeys(),
+                chunk -> readUntilAnswered(
+                        timeout,
+                        () -> recorder.sendRead(
+                                clients.drawNode(),
+                                recorder.requests.createTransactGet(chunk),
+                                body -> Replies.decodeTransactGet(body, chunk))));
+    }
+
+    /** Scans the table, which also finds an item that no client has written. */
+    void scanTable(Duration timeout) {
+        String nextKey = null;
+        do {
+            String startKey = nextKey;
+            JsonNode page = readUntilAnswered(
+                    timeout,
+                    () -> recorder.sendRead(
+                            clients.drawNode(),
+                            recorder.requests.createScan(startKey, SCAN_LIMIT),
+                            body -> Replies.decodePage(
+                                    body, startKey == null ? keys.listKeys() : keys.getKeysAfter(startKey))));
+            nextKey = Replies.findLastEvaluatedKey(page);
+        } while (nextKey != null);
+    }
+
+    private void writeItems(List<String> writtenKeys, Promise promise, Duration timeout) {
+        processChunks(writtenKeys, chunk -> {
+            TrackedWrite[] write = {writes.createCredits(chunk)};
+            Outcome[] outcome = {Outcome.Status.UNKNOWN};
+            waitUntil(promise, timeout, () -> "a commit on keys=" + chunk + "; last outcome=" + outcome[0], () -> {
+                if (outcome[0].isFinal() || !write[0].isResendable()) {
+                    write[0] = writes.createCredits(chunk);
+                }
+                outcome[0] = recorder.sendWrite(clients.drawNode(), write[0]);
+                return outcome[0] == Outcome.Status.COMMITTED;
+            });
+        });
+    }
+
+    private static JsonNode readUntilAnswered(Duration timeout, Supplier<@Nullable JsonNode> read) {
+        JsonNode[] body = new JsonNode[1];
+        waitUntil(Promise.MAJORITY_COMMITS, timeout, () -> "an answer to a read of the final state", () -> {
+            JsonNode answer = read.get();
+            if (answer != null) {
+                body[0] = answer;
+            }
+            return answer != null;
+        });
+        return body[0];
+    }
+
+    private static void processChunks(List<String> allKeys, Consumer<List<String>> action) {
+        List<List<String>> chunks = allKeys.stream()
+                .gather(Gatherers.windowFixed(WriteFactory.MAX_ITEM_COUNT))
+                .toList();
+        Parallel.runTasks(chunks.size(), CONCURRENCY, index -> action.accept(chunks.get((int) index)));
+    }
+}

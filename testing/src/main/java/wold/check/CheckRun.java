@@ -1,0 +1,140 @@
+package wold.check;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import wold.history.HistoryChecker;
+import wold.history.Violation;
+import wold.tools.bench.BenchException;
+import wold.tools.bench.Parallel;
+import wold.tools.bench.Tables;
+import wold.tools.bench.http.BlockingClient;
+import wold.tools.cluster.ClusterFile;
+import wold.tools.cluster.CommandException;
+
+/** One run against any cluster: a new table, the recorded load, the final audit and the summary. */
+final class CheckRun implements AutoCloseable {
+    private static final int CREATE_TABLE_ATTEMPTS = 20;
+    private static final int REPLAY_CONCURRENCY = 64;
+
+    final Findings findings = new Findings();
+    final KeySpace keys = new KeySpace();
+    final NodeClients clients;
+    final Recorder recorder;
+    final WriteFactory writes;
+    final Workload workload;
+    final Audit audit;
+    final Duration recoveryTimeout;
+
+    private final PrintWriter progress;
+    private final long startNanos = System.nanoTime();
+    private final NavigableMap<Long, String> stepByNanos = new TreeMap<>();
+    private CommitTimeline.Gap longestGap = new CommitTimeline.Gap(startNanos, 0);
+    private boolean hasFinalState;
+
+    /** {@code replayAge} is zero for no timed replays. */
+    CheckRun(ClusterFile cluster, Duration replayAge, Duration recoveryTimeout, PrintWriter progress) {
+        this.recoveryTimeout = recoveryTimeout;
+        this.progress = progress;
+        clients = new NodeClients(cluster);
+        recorder = new Recorder(clients, new Requests("check-" + UUID.randomUUID()), findings);
+        writes = new WriteFactory(keys, recorder);
+        workload = new Workload(clients, recorder, keys, writes, findings, replayAge.toMillis());
+        audit = new Audit(clients, recorder, keys, writes, findings);
+        if (!replayAge.isZero()) {
+            findings.requireEvidence(Promise.TOKEN_WINDOW);
+        }
+        stepByNanos.put(startNanos, "start");
+    }
+
+    /** Prints a step with the time of day, which node logs share, and the monotonic time, which the history uses. */
+    synchronized void logStep(String step) {
+        long nowNanos = System.nanoTime();
+        stepByNanos.put(nowNanos, step);
+        progress.printf(
+                "%1$tT.%1$tL nanos=%2$d commits=%3$d %4$s%n",
+                LocalTime.now(ZoneId.systemDefault()), nowNanos, findings.getEvidenceCount(Promise.DURABILITY), step);
+        progress.flush();
+    }
+
+    void startLoad(int ratePerSecond) {
+        createTable();
+        audit.waitForCommits(recoveryTimeout);
+        logStep("start the load on table " + recorder.requests.tableName());
+        recorder.commits.takeLongestGap(System.nanoTime());
+        workload.startLoad(ratePerSecond);
+    }
+
+    /** Stops the load, waits for the cluster, and audits the final state. */
+    void finishLoad() throws InterruptedException {
+        logStep("stop the load");
+        workload.stopLoad();
+        longestGap = recorder.commits.takeLongestGap(System.nanoTime());
+        if (!workload.awaitOperations(recoveryTimeout.toSeconds())) {
+            throw new BrokenPromiseException(
+                    Promise.MAJORITY_COMMITS, "tokens have no outcome after " + recoveryTimeout.toSeconds() + " s");
+        }
+        audit.waitForCommits(recoveryTimeout);
+        logStep("audit");
+        List<TrackedWrite> sample = workload.sampleWrites();
+        Parallel.runTasks(sample.size(), REPLAY_CONCURRENCY, index -> workload.resolveWrite(sample.get((int) index)));
+        audit.checkNotPending(keys.listKeys());
+        audit.readAllItems(recoveryTimeout);
+        audit.scanTable(recoveryTimeout);
+        hasFinalState = true;
+    }
+
+    /** Checks the history and returns the summary. */
+    String checkHistory() {
+        workload.close();
+        long windowNanos = TimeUnit.SECONDS.toNanos(TrackedWrite.TOKEN_WINDOW_SECONDS);
+        for (var violation : HistoryChecker.findViolations(recorder.listEvents(), windowNanos)) {
+            // A run that ended early has already failed, and has not read back its last writes.
+            if (hasFinalState || violation.rule() != Violation.Rule.NO_LOST_WRITE) {
+                findings.addViolation(Promise.findByRule(violation.rule()), violation.message());
+            }
+        }
+        String step = Objects.requireNonNull(
+                        stepByNanos.floorEntry(longestGap.startNanos() + longestGap.lengthNanos() / 2))
+                .getValue();
+        return findings.formatSummary()
+                + "longest gap without a commit: %.2f s, after \"%s\"%nresult: %s%n"
+                        .formatted(longestGap.lengthNanos() / 1e9, step, findings.isPassed() ? "passed" : "FAILED");
+    }
+
+    void writeEvidence(Path directory) throws IOException {
+        Files.write(directory.resolve("violations.txt"), findings.listViolations());
+        Iterable<String> lines = recorder.listEvents().stream().map(Object::toString)::iterator;
+        Files.write(directory.resolve("history.txt"), lines);
+    }
+
+    private void createTable() {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                BlockingClient client = clients.getClient(clients.drawNode());
+                Tables.createTable(client, recorder.requests.tableName(), List.of("pk", "sk"), "S");
+                return;
+            } catch (BenchException exception) {
+                if (attemptCount == CREATE_TABLE_ATTEMPTS) {
+                    throw new CommandException("cannot create the table: " + exception.getMessage(), exception);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        workload.close();
+        clients.close();
+    }
+}
