@@ -114,8 +114,9 @@ final class CheckRun implements AutoCloseable {
 
     void writeEvidence(Path directory) throws IOException {
         Files.write(directory.resolve("violations.txt"), findings.listViolations());
-        Iterable<String> lines = recorder.listEvents().stream().map(Object::toString)::iterator;
-        Files.write(directory.resolve("history.txt"), lines);
+        try (var writer = new PrintWriter(Files.newBufferedWriter(directory.resolve("history.txt")))) {
+            recorder.listEvents().forEach(writer::println);
+        }
     }
 
     private void createTable() {
