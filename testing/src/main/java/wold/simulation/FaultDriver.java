@@ -4,6 +4,7 @@ import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.SimulatedCluster.ANY_MACHINE;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ final class FaultDriver {
     private static final long MIN_DURATION_NANOS = 10 * MILLISECOND;
     private static final long FOCUSED_ODDS = 8;
     private static final double FOLLOW_UP_PROBABILITY = 0.25;
+    private static final int STORM_LEADER_COUNT = 6;
     private static final long MAX_CLOCK_JUMP_MILLIS = 3_600_000;
 
     private final SimulatedCluster cluster;
@@ -101,7 +103,8 @@ final class FaultDriver {
     private void injectFault(Fault fault, SimulatedMachine machine, long durationNanos) {
         switch (fault) {
             case KILL -> drawGroup(machine).forEach(target -> target.killProcess(drawDowntime(durationNanos)));
-            case POWER_LOSS ->
+            case GRACEFUL_STOP -> drawGroup(machine).forEach(target -> stopGracefully(target, durationNanos));
+ case POWER_LOSS ->
                 drawGroup(machine).stream()
                         .filter(this::mayLoseMarker)
                         .forEach(target -> target.cutPower(drawDowntime(durationNanos)));
@@ -111,9 +114,13 @@ final class FaultDriver {
             case ONE_WAY_PARTITION -> scheduleRepair(durationNanos, networkFaults.cutOneWay(drawGroup(machine)));
             case LINK_FAILURES -> scheduleRepair(durationNanos, networkFaults.cutRandomLinks());
             case NETWORK_NOISE -> scheduleRepair(2 * durationNanos, networkFaults.addNoise());
-            case MESSAGE_TYPE_FILTER -> scheduleRepair(2 * durationNanos, networkFaults.filterMessageTypes());
-            case SHARD_FILTER -> filterShard(machine, durationNanos);
+            case MESSAGE_TYPE_FILTER -> filterMessageTypes(2 * durationNanos);
+            case SHARD_FILTER -> scheduleRepair(2 * durationNanos, networkFaults.filterShard(machine));
             case STALE_LEADER -> cutOffLeader(machine, 2 * durationNanos);
+            case ELECTION_STORM -> {
+                scheduleRepair(2 * durationNanos, networkFaults.dropAppends());
+                killSuccessiveLeaders(machine, STORM_LEADER_COUNT);
+            }
             case SLOW_DISK -> drawGroup(machine).forEach(target -> slowDownDisk(target, durationNanos));
             case FULL_DISK -> drawGroup(machine).forEach(target -> fillDisk(target, durationNanos));
             case FAILED_SYNC -> machine.disk.failNextSync = mayLoseMarker(machine);
@@ -134,11 +141,12 @@ final class FaultDriver {
     }
 
     /** With a short token window, some outages outlast it, so that entries would expire in flight. */
-    private void filterShard(SimulatedMachine machine, long durationNanos) {
-        boolean outlastsWindow = cluster.settings.hasShortTokenWindow() && scheduler.random.nextBoolean();
-        scheduleRepair(
-                durationNanos + (outlastsWindow ? cluster.settings.getTokenWindowNanos() : 0),
-                networkFaults.filterShard(machine));
+    private void filterMessageTypes(long durationNanos) {
+        if (cluster.settings.hasShortTokenWindow() && scheduler.random.nextBoolean()) {
+            scheduleRepair(durationNanos + cluster.settings.getTokenWindowNanos(), networkFaults.dropProtocolTypes());
+        } else {
+            scheduleRepair(durationNanos, networkFaults.filterMessageTypes());
+        }
     }
 
     /** Cuts one shard's leader off from its followers only, so that it keeps answering while they elect another. */
@@ -152,6 +160,30 @@ final class FaultDriver {
                 return;
             }
         }
+    }
+
+    /** Hands leadership off as a terminated node does, and exits whether or not that has finished. */
+    private void stopGracefully(SimulatedMachine machine, long durationNanos) {
+        SimulatedProcess process = machine.getProcess();
+        if (process != null) {
+            process.loops.forEach(loop -> loop.execute(() -> loop.getNodeLoop().getRaft().beginShutdown()));
+            process.scheduleTask(durationNanos / 2, () -> machine.killProcess(durationNanos / 2));
+        }
+    }
+
+    /** Kills each new leader within about a round trip, which leaves logs with conflicting tails of many terms. */
+    private void killSuccessiveLeaders(SimulatedMachine machine, int remainingCount) {
+        long maxDelayNanos = 3 * Collections.max(cluster.settings.siteDelayNanos()) + cluster.settings.tickNanos();
+        scheduler.scheduleTask(scheduler.random.nextLong(maxDelayNanos), () -> {
+            if (active) {
+                machine.killProcess(scheduler.random.nextLong(4 * maxDelayNanos));
+            }
+            if (active && remainingCount > 1) {
+                cluster.faultPoints.armFault(
+                        (_, name, _) -> name.equals("raft.afterElection"),
+                        leader -> killSuccessiveLeaders(leader, remainingCount - 1));
+            }
+        });
     }
 
     private void pauseProcess(SimulatedMachine machine, long durationNanos) {

@@ -31,6 +31,7 @@ record FaultPlan(
     /** The kinds of fault. */
     enum Fault {
         KILL,
+        GRACEFUL_STOP,
         POWER_LOSS,
         PAUSE,
         ISOLATE_SITE,
@@ -41,6 +42,7 @@ record FaultPlan(
         MESSAGE_TYPE_FILTER,
         SHARD_FILTER,
         STALE_LEADER,
+        ELECTION_STORM,
         SLOW_DISK,
         FULL_DISK,
         FAILED_SYNC,

@@ -9,6 +9,7 @@ import wold.simulation.SimulatedNetwork.Noise;
 /** Draws network faults. Each method starts one and returns the action that ends it. */
 final class NetworkFaults {
     private static final int TYPE_COUNT = 112;
+ private static final int APPEND_TYPE = RaftHost.FIRST_MESSAGE_TYPE;
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
@@ -52,6 +53,19 @@ final class NetworkFaults {
         types.clear(0, scheduler.random.nextBoolean() ? RaftHost.FIRST_MESSAGE_TYPE : RaftHost.LAST_MESSAGE_TYPE + 1);
         scheduler.printTrace(() -> "filter types=" + types);
         return addFilter((_, _, type, _) -> types.get(type));
+    }
+
+    /** Loses every message of a few kinds above Raft, which stalls the attempts that reach those steps. */
+    Runnable dropProtocolTypes() {
+        BitSet types = drawSubset(TYPE_COUNT, 0.15);
+        types.clear(0, RaftHost.LAST_MESSAGE_TYPE + 1);
+        scheduler.printTrace(() -> "drop types=" + types);
+        return network.addFilter((_, _, type, _) -> types.get(type) ? MessageFilter.DROP : MessageFilter.PASS);
+    }
+
+    /** Loses half of Raft's appends, so that followers get only part of a new leader's tail. */
+    Runnable dropAppends() {
+        return network.addFilter((_, _, type, _) -> type == APPEND_TYPE && scheduler.random.nextBoolean() ? MessageFilter.DROP : MessageFilter.PASS);
     }
 
     /** Loses or delays one shard's replication, or its commit protocol, on all machines or on one. */

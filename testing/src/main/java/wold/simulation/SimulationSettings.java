@@ -161,7 +161,7 @@ record SimulationSettings(
                 scheduler.drawLogUniform(4 * heartbeatNanos, standard.electionTimeoutNanos()),
                 scheduler.drawLogUniform(4 << 10, 1 << 20),
                 (int) scheduler.drawLogUniform(2 << 10, 1 << 20),
-                (int) scheduler.drawLogUniform(32, 16 << 10),
+                (int) scheduler.drawLogUniform(8, 16 << 10),
                 (int) scheduler.drawLogUniform(8 << 10, 64 << 10),
                 (int) scheduler.drawLogUniform(256, 16 << 10),
                 scheduler.random.nextInt(1, 5),
