@@ -104,7 +104,7 @@ final class FaultDriver {
         switch (fault) {
             case KILL -> drawGroup(machine).forEach(target -> target.killProcess(drawDowntime(durationNanos)));
             case GRACEFUL_STOP -> drawGroup(machine).forEach(target -> stopGracefully(target, durationNanos));
- case POWER_LOSS ->
+            case POWER_LOSS ->
                 drawGroup(machine).stream()
                         .filter(this::mayLoseMarker)
                         .forEach(target -> target.cutPower(drawDowntime(durationNanos)));
@@ -166,7 +166,8 @@ final class FaultDriver {
     private void stopGracefully(SimulatedMachine machine, long durationNanos) {
         SimulatedProcess process = machine.getProcess();
         if (process != null) {
-            process.loops.forEach(loop -> loop.execute(() -> loop.getNodeLoop().getRaft().beginShutdown()));
+            process.loops.forEach(
+                    loop -> loop.execute(() -> loop.getNodeLoop().getRaft().beginShutdown()));
             process.scheduleTask(durationNanos / 2, () -> machine.killProcess(durationNanos / 2));
         }
     }

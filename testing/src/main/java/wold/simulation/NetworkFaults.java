@@ -9,7 +9,7 @@ import wold.simulation.SimulatedNetwork.Noise;
 /** Draws network faults. Each method starts one and returns the action that ends it. */
 final class NetworkFaults {
     private static final int TYPE_COUNT = 112;
- private static final int APPEND_TYPE = RaftHost.FIRST_MESSAGE_TYPE;
+    private static final int APPEND_TYPE = RaftHost.FIRST_MESSAGE_TYPE;
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
@@ -65,7 +65,8 @@ final class NetworkFaults {
 
     /** Loses half of Raft's appends, so that followers get only part of a new leader's tail. */
     Runnable dropAppends() {
-        return network.addFilter((_, _, type, _) -> type == APPEND_TYPE && scheduler.random.nextBoolean() ? MessageFilter.DROP : MessageFilter.PASS);
+        return network.addFilter((_, _, type, _) ->
+                type == APPEND_TYPE && scheduler.random.nextBoolean() ? MessageFilter.DROP : MessageFilter.PASS);
     }
 
     /** Loses or delays one shard's replication, or its commit protocol, on all machines or on one. */
