@@ -21,7 +21,7 @@ import wold.runtime.ShardStore;
 public final class TokenLedger {
     private static final int HEADER_WORDS = 5;
     private static final int CLOCK_UNIT_MILLIS = 250;
-    private static final int CHUNK_WORDS = 64 * 1024;
+    private static final int CHUNK_WORDS = 4096;
     private static final int LOAD_BATCH_BYTES = 1 << 20;
     private static final byte[] CHUNK_KEY_PREFIX = {0, 0, 0, 0, 2};
     private static final byte[] CHUNK_KEY_END = {0, 0, 0, 0, 3};
@@ -86,11 +86,11 @@ public final class TokenLedger {
         if (index != null && index.hasRoomFor(offset)) {
             index.indexRecord(offset);
         } else {
-            rebuildIndex();
-        }
-    }
+            rebuildIndex(); }
+// Saving as chunks fill keeps a checkpoint's pause short.
+if (records.getTail() / CHUNK_WORDS != offset / CHUNK_WORDS) { saveChunks(); } }
 
-    public @Nullable LedgerEntry findEntry(Digest token) {
+public @Nullable LedgerEntry findEntry(Digest token) {
         long offset = index == null ? TokenIndex.NOT_FOUND : index.findOffset(token.high(), token.low());
         if (offset == TokenIndex.NOT_FOUND) {
             return null;

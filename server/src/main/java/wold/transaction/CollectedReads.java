@@ -42,7 +42,8 @@ final class CollectedReads {
         }
     }
 
-    void removeExpired(long nowMillis) {
-        reads.removeIf(read -> read.deadlineMillis < nowMillis);
+    /** Returns whether none is left. */
+boolean removeExpired(long nowMillis) { reads.removeIf(read -> read.deadlineMillis < nowMillis);
+return reads.isEmpty();
     }
 }

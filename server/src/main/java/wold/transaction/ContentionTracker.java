@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Long2LongHashMap;
 import wold.item.KeyLayout;
+import wold.runtime.Clock;
 
 /** One loop's memory of recent conflicts: retry slots for its participants, and hot items for its coordinators. */
 final class ContentionTracker {
@@ -16,51 +17,64 @@ final class ContentionTracker {
     private static final int REPORTED_KEY_COUNT = 10;
     /** A later slot is of no use to a client that gives up after one second. */
     private static final int MAX_SLOT_DELAY_MILLIS = 700;
-    /** Covers the variation of hold times and of the retries' travel times. */
-    private static final int SLOT_MARGIN_MILLIS = 3;
+    /** Covers the variation of the retries' travel times. */
+    private static final double SLOT_MARGIN_MILLIS = 2;
+    /** A hold that a pause or a failover has lengthened says nothing about the next one. */
+    private static final double MAX_DEVIATION_MILLIS = 8;
 
     private static final class Contention {
         long conflictCount;
         long lastConflictMillis;
-        long nextSlotMillis;
+        double nextSlotMillis;
     }
 
     private final TimerWheel timers;
     private final RandomGenerator random;
     private final Map<ItemKey, Contention> contentionByKey = new HashMap<>();
     private final Long2LongHashMap conflictMillisByPrefix = new Long2LongHashMap(-1);
+    private final Clock clock;
     private double meanHoldMillis;
+    private double holdDeviationMillis;
 
-    ContentionTracker(TimerWheel timers, RandomGenerator random) {
+    ContentionTracker(TimerWheel timers, Clock clock, RandomGenerator random) {
+this.clock = clock;
         this.timers = timers;
         this.random = random;
         timers.schedule(SWEEP_MILLIS, this::removeExpired);
     }
 
-    /** A committing attempt held its marks for {@code millis}. */
-    void recordHold(long millis) {
-        meanHoldMillis = meanHoldMillis == 0 ? millis : meanHoldMillis + (millis - meanHoldMillis) / 32;
+    /** A committing attempt has held its marks from {@code markNanos} until now. */
+    void recordHold(long markNanos) {
+        double errorMillis = (clock.getNanos() - markNanos) / 1e6 - meanHoldMillis;
+        if (meanHoldMillis == 0) {
+            meanHoldMillis = errorMillis;
+        } else {
+            meanHoldMillis += Math.clamp(errorMillis, -meanHoldMillis / 2, meanHoldMillis / 2) / 32;
+            holdDeviationMillis += (Math.min(Math.abs(errorMillis), MAX_DEVIATION_MILLIS) - holdDeviationMillis) / 32;
+        }
     }
 
     /**
      * Records a conflict and returns the delay until the rejected writer's slot. Slots are one hold time apart. They
      * reserve nothing: a writer that finds the item free takes it.
+     *
+     * @param retryTravelMillis the least time until the writer's retry can be here
      */
-    int assignSlot(ItemKey key) {
-        long nowMillis = timers.getNowMillis();
-        int spacingMillis = (int) Math.min(meanHoldMillis + SLOT_MARGIN_MILLIS, MAX_SLOT_DELAY_MILLIS / 2.0);
+    int assignSlot(ItemKey key, long markNanos, int retryTravelMillis) {
+        double nowMillis = clock.getNanos() / 1e6;
+        double spacingMillis = meanHoldMillis + 2 * holdDeviationMillis + SLOT_MARGIN_MILLIS;
         Contention contention = contentionByKey.size() < MAX_TRACKED_ITEMS
                 ? contentionByKey.computeIfAbsent(key, _ -> new Contention())
                 : contentionByKey.getOrDefault(key, new Contention());
         contention.conflictCount++;
-        contention.lastConflictMillis = nowMillis;
-        // The cancellation takes about one hold time to become durable, so no retry arrives earlier than that.
-        long delayMillis = Math.max(spacingMillis, contention.nextSlotMillis - nowMillis);
-        if (delayMillis > MAX_SLOT_DELAY_MILLIS) {
-            return random.nextInt(spacingMillis, MAX_SLOT_DELAY_MILLIS);
+        contention.lastConflictMillis = timers.getNowMillis();
+        double slotMillis = Math.max(contention.nextSlotMillis, Math.max(markNanos / 1e6 + spacingMillis, nowMillis + retryTravelMillis));
+        if (slotMillis - nowMillis > MAX_SLOT_DELAY_MILLIS) {
+            // The item is oversubscribed. This writer returns after those with slots, at a time of its own.
+            return MAX_SLOT_DELAY_MILLIS + random.nextInt(MAX_SLOT_DELAY_MILLIS);
         }
-        contention.nextSlotMillis = nowMillis + delayMillis + spacingMillis;
-        return (int) delayMillis;
+        contention.nextSlotMillis = slotMillis + spacingMillis;
+        return (int) Math.max(1, Math.round(slotMillis - nowMillis));
     }
 
     /** A participant reported a conflict on {@code key} to a coordinator of this loop. */

@@ -1,9 +1,8 @@
 package wold.transaction;
 
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import org.agrona.collections.Long2ObjectHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.transaction.Attempt.Part;
@@ -11,101 +10,96 @@ import wold.transaction.Attempt.Phase;
 
 /** A leader's role as the owner of tokens: it drives each attempt from Begin to End, its predecessors' included. */
 final class Coordinator {
-    private static final int FIRST_CHECK_MILLIS = 60;
-    private static final int UNDECIDED_CHECK_MILLIS = 25;
-    private static final int DECIDED_CHECK_MILLIS = 150;
+    private static final int FIRST_CHECK_MILLIS = 100;
+    private static final int UNDECIDED_CHECK_MILLIS = 30;
+    private static final int DECIDED_CHECK_MILLIS = 200;
 
     private final LoopServices services;
-    private final LeaderLog log;
-    /** Every attempt whose End has not been applied, by the index of its Begin. */
-    private final Long2ObjectHashMap<Attempt> attemptsByIndex = new Long2ObjectHashMap<>();
-    /** The same attempts, except those whose void Decision has been applied. */
-    private final Map<Digest, Attempt> attemptsByToken = new HashMap<>();
+    private final AttemptTable attempts;
+    private final Consumer<Attempt> check = this::checkAttempt;
 
-    Coordinator(LoopServices services, LeaderLog log) {
+    Coordinator(LoopServices services) {
         this.services = services;
-        this.log = log;
+        attempts = new AttemptTable(services.context.random().nextLong());
     }
 
-    @Nullable
-    Attempt findAttempt(Digest token) {
-        return attemptsByToken.get(token);
+    /** Returns the token's latest attempt, unless the applied ledger has taken its place. */
+    @Nullable Attempt findAttempt(ShardLeader leader, Digest token) {
+        return attempts.findByToken(leader, token);
     }
 
-    /** Takes over the attempts that earlier leaders left unfinished. */
-    void recoverAttempts(ShardState state) {
-        for (ShardState.StoredAttempt stored : state.getAttempts()) {
-            Attempt attempt = new Attempt(
-                    new Position(log.shard, stored.term, stored.index),
-                    stored.begin,
-                    Phase.RECOVERING,
-                    services.timers.getNowMillis());
-            if (stored.decision != null) {
-                attempt.outcome = Outcome.decode(stored.decision.outcome());
-                stored.decision.voteIds().forEach(voteId -> attempt.getPart(voteId.shard()).voteId = voteId);
-            }
-            addAttempt(attempt);
+    /** Must precede any new entry for the token, which the void attempt would otherwise hide or outlive. */
+    void forgetVoidAttempt(ShardLeader leader, Digest token) {
+        Attempt attempt = attempts.findByToken(leader, token);
+        if (attempt != null) {
+            attempts.removeToken(attempt);
+        }
+    }
+
+    void recoverAttempts(ShardLeader leader) {
+        for (ShardState.StoredAttempt stored : leader.state.getAttempts()) {
+            Attempt attempt = addAttempt(leader, new Position(leader.shard, stored.term, stored.index), stored.begin);
             if (stored.decision == null) {
+                services.admission.addUndecided(1);
                 sendToUnanswered(attempt);
-            } else {
-                finalizeAttempt(attempt);
+                continue;
+            }
+            attempt.outcome = Outcome.decode(stored.decision.outcome());
+            stored.decision.voteIds().forEach(voteId -> attempt.getPart(voteId.shard()).voteId = voteId);
+            finalizeAttempt(attempt);
+            if (attempt.isVoid()) {
+                // The ledger has it, or the outcome of a later attempt.
+                attempts.removeToken(attempt);
             }
         }
     }
 
-    void startAttempt(Caller caller, Command.Begin begin, List<Operation> operations, @Nullable Position voidAttempt) {
-        Attempt attempt = new Attempt(
-                log.getPosition(log.appendCommand(begin, true)), begin, Phase.VOTING, services.timers.getNowMillis());
-        attempt.assignOperations(operations);
+    void startAttempt(ShardLeader leader, Caller caller, Request.Submit submit, int[] operationShards, @Nullable Position voidAttempt) {
+        if (voidAttempt != null) {
+            forgetVoidAttempt(leader, submit.token());
+        }
+        var begin = new Command.Begin(submit.token(), submit.payload(), operationShards);
+        Attempt attempt = addAttempt(leader, leader.getPosition(leader.appendCommand(begin, true)), begin);
+        attempt.assignOperations(submit.operations());
         attempt.voidAttempt = voidAttempt;
-        attempt.callers.add(caller);
-        attempt.reportsTentative = log.canUseNotice(caller);
-        addAttempt(attempt);
-        if (ProtocolSteps.STORM_CONTROL) {
-            deferHotParts(attempt);
-        }
-        if (ProtocolSteps.PARALLEL_COMMIT) {
-            sendToUnanswered(attempt);
-        }
-        log.awaitCommit(() -> {
-            services.reach("coordinator.afterBeginCommitted");
-            attempt.beginCommitted = true;
-            if (!ProtocolSteps.PARALLEL_COMMIT) {
-                sendToUnanswered(attempt);
-            }
-            decideIfComplete(attempt);
-        });
+        attempt.firstCaller = caller;
+        attempt.retryTravelMillis = submit.roundTripMillis();
+        attempt.reportsTentative = leader.canUseNotice(caller);
+        services.admission.addUndecided(1);
+        deferHotParts(attempt);
+        sendToUnanswered(attempt);
         services.reach("coordinator.afterBeginAppended");
     }
 
     /** Answers a resent token with the attempt's outcome, or with "in progress" if that takes too long. */
     void addCaller(Attempt attempt, Caller caller) {
-        if (isReportable(attempt) && attempt.outcome instanceof Outcome.Final(Result result)) {
-            log.reply(caller, result);
+        // An outcome that durable votes fixed in this term is final at once; a recovered one, with its Decision.
+        if ((attempt.hasCommittedDecision() || attempt.term == attempt.leader.term) && attempt.outcome instanceof Outcome.Final(Result result)) {
+            attempt.leader.reply(caller, result);
             return;
         }
-        attempt.callers.add(caller);
+        if (attempt.otherCallers.isEmpty()) {
+            attempt.otherCallers = new ArrayList<>();
+        }
+        attempt.otherCallers.add(caller);
         services.timers.schedule(services.settings.markWaitMillis(), () -> {
-            if (attempt.callers.remove(caller)) {
-                log.reply(caller, new Result.InProgress());
+            if (!attempt.otherCallers.isEmpty() && attempt.otherCallers.remove(caller)) {
+                attempt.leader.reply(caller, new Result.InProgress());
             }
         });
     }
 
-    void handleMessage(int senderId, Message.ParticipantMessage message) {
-        Attempt attempt = attemptsByIndex.get(message.attempt().index());
-        if (attempt != null && attempt.id.term() != message.attempt().term()) {
-            attempt = null;
-        }
+    void handleMessage(ShardLeader leader, int senderId, Message.ParticipantMessage message) {
+        Attempt attempt = attempts.findById(leader, message.attempt());
         switch (message) {
-            case Message.OrphanQuery query -> answerOrphanQuery(senderId, query, attempt);
+            case Message.OrphanQuery query -> answerOrphanQuery(leader, senderId, query, attempt);
             case Message.VoteReport report -> {
                 if (attempt != null && attempt.phase == Phase.VOTING) {
                     handleVote(attempt, report);
                 }
             }
             case Message.QueryAnswer answer -> {
-                if (attempt != null && attempt.phase == Phase.RECOVERING && answer.queryTerm() == log.term) {
+                if (attempt != null && attempt.phase == Phase.RECOVERING && answer.queryTerm() == leader.term) {
                     handleQueryAnswer(attempt, answer);
                 }
             }
@@ -120,25 +114,11 @@ final class Coordinator {
         }
     }
 
-    void stopServing() {
-        for (Attempt attempt : attemptsByIndex.values()) {
-            if (attempt.outcome == null) {
-                services.admission.addUndecided(-1);
-            }
-            attempt.callers.forEach(caller -> log.requestRetry(caller, true));
-            attempt.callers.clear();
-        }
-    }
-
-    private void addAttempt(Attempt attempt) {
-        attemptsByIndex.put(attempt.id.index(), attempt);
-        if (!(attempt.outcome instanceof Outcome.Voided)) {
-            attemptsByToken.put(attempt.begin.token(), attempt);
-        }
-        if (attempt.outcome == null) {
-            services.admission.addUndecided(1);
-        }
-        services.timers.schedule(FIRST_CHECK_MILLIS, () -> checkAttempt(attempt));
+    private Attempt addAttempt(ShardLeader leader, Position id, Command.Begin begin) {
+        var attempt = new Attempt(leader, id, begin, attempts.hashToken(begin.token()), services.timers.getNowMillis(), check);
+        attempts.addAttempt(attempt);
+        services.timers.schedule(FIRST_CHECK_MILLIS, attempt);
+        return attempt;
     }
 
     /**
@@ -178,13 +158,14 @@ final class Coordinator {
             // The first Release may have arrived while the participant was loading an item.
             sendResolve(attempt, part, null);
         }
-        if (ProtocolSteps.PARALLEL_COMMIT
-                && !attempt.released
+        if (!attempt.released
                 && !part.reasons.isEmpty()
                 && (report.durable() || !attempt.committedNoticeSent)) {
             releaseAttempt(attempt);
         }
-        if (!decideIfComplete(attempt) && (attempt.reportsTentative || attempt.released)) {
+        if (attempt.hasAllAnswers()) {
+attempt.leader.awaitCommit(attempt.index, () -> decideAttempt(attempt));
+} else if (attempt.reportsTentative || attempt.released) {
             prepareDeferredParts(attempt);
             sendNoticeIfComplete(attempt);
         }
@@ -209,15 +190,16 @@ final class Coordinator {
     }
 
     private void sendNoticeIfComplete(Attempt attempt) {
-        if (attempt.noticeSent || attempt.callers.isEmpty() || !log.canUseNotice(attempt.callers.getFirst())) {
+        Caller caller = attempt.firstCaller;
+        if (attempt.noticeSent || caller == null || !attempt.leader.canUseNotice(caller)) {
             return;
         }
         if (attempt.computeOutcome() instanceof Outcome.Final outcome) {
             attempt.noticeSent = true;
             attempt.committedNoticeSent = outcome.isCommitted();
             List<Position> positions = attempt.listVoteIds();
-            positions.add(attempt.id);
-            log.sendNotice(attempt.callers.getFirst(), attempt.addRetrySlot(outcome.result()), positions, false);
+            positions.add(attempt.getId());
+            attempt.leader.sendNotice(caller, attempt.addRetrySlot(outcome.result()), positions, false);
             services.reach("coordinator.afterNotice");
         }
     }
@@ -232,20 +214,19 @@ final class Coordinator {
         services.reach("coordinator.afterRelease");
     }
 
-    private boolean decideIfComplete(Attempt attempt) {
-        if (attempt.phase != Phase.VOTING || !attempt.beginCommitted || !attempt.hasAllAnswers()) {
-            return false;
-        }
+    /** Begin and every vote have committed, which fixes the outcome. */
+    private void decideAttempt(Attempt attempt) {
         services.reach("coordinator.afterVotesDurable");
         Outcome outcome = attempt.computeOutcome();
-        appendDecision(attempt, outcome, !ProtocolSteps.PARALLEL_COMMIT);
-        if (ProtocolSteps.PARALLEL_COMMIT && outcome instanceof Outcome.Final(Result result)) {
+        appendDecision(attempt, outcome, false);
+        if (outcome instanceof Outcome.Final(Result result)) {
             if (outcome.isCommitted()) {
-                attempt.parts.forEach(part -> sendResolve(attempt, part, part.voteId));
+                for (Part part : attempt.parts) {
+                    sendResolve(attempt, part, part.voteId);
+                }
             }
             replyToCallers(attempt, result);
         }
-        return true;
     }
 
     private void handleQueryAnswer(Attempt attempt, Message.QueryAnswer answer) {
@@ -264,18 +245,16 @@ final class Coordinator {
     }
 
     private void appendDecision(Attempt attempt, Outcome outcome, boolean urgent) {
+        ShardLeader leader = attempt.leader;
         List<Position> voteIds = outcome.isCommitted() ? attempt.listVoteIds() : List.of();
-        log.appendCommand(
-                new Command.Decision(attempt.id.index(), log.getClockMillis(), outcome.encode(), voteIds),
+        leader.appendCommand(
+                new Command.Decision(attempt.index, leader.getClockMillis(), outcome.encode(), voteIds),
                 urgent || outcome instanceof Outcome.Voided);
         attempt.outcome = outcome;
         attempt.enterPhase(Phase.DECIDED);
         services.admission.addUndecided(-1);
         countOutcome(outcome);
-        log.awaitCommit(() -> finalizeAttempt(attempt));
-        if (outcome instanceof Outcome.Voided) {
-            log.awaitExpeditedApply(() -> releaseVoidToken(attempt));
-        }
+        leader.awaitCommit(() -> finalizeAttempt(attempt));
         services.reach("coordinator.afterDecisionAppended");
     }
 
@@ -286,65 +265,55 @@ final class Coordinator {
         sendToUnanswered(attempt);
         if (attempt.outcome instanceof Outcome.Final(Result result)) {
             replyToCallers(attempt, result);
+        } else {
+            requestRetries(attempt);
         }
-        if (!isCommitted(attempt)) {
+        if (!attempt.isCommitted()) {
             // A participant that misses this Finalize asks about its orphan vote.
             endAttempt(attempt);
         }
     }
 
-    /** The next attempt must find the void one in the ledger, so this waits until the Decision is applied. */
-    private void releaseVoidToken(Attempt attempt) {
-        attemptsByToken.remove(attempt.begin.token(), attempt);
-        attempt.callers.forEach(caller -> log.requestRetry(caller, true));
-        attempt.callers.clear();
-    }
-
     private void endAttempt(Attempt attempt) {
-        attempt.phase = Phase.ENDING;
-        log.appendCommand(new Command.End(attempt.id.index()), false);
-        log.awaitApply(() -> {
-            attempt.phase = Phase.ENDED;
-            attemptsByIndex.remove(attempt.id.index());
-            attemptsByToken.remove(attempt.begin.token(), attempt);
-        });
+        attempt.phase = Phase.ENDED;
+        attempt.endIndex = attempt.leader.appendCommand(new Command.End(attempt.index), false);
         services.reach("coordinator.afterEndAppended");
     }
 
-    private void answerOrphanQuery(int senderId, Message.OrphanQuery query, @Nullable Attempt attempt) {
+    private void answerOrphanQuery(ShardLeader leader, int senderId, Message.OrphanQuery query, @Nullable Attempt attempt) {
         // Without the term check, a deposed leader would release the votes of its successor's attempts.
         boolean abandoned = attempt == null
-                ? log.term >= query.attempt().term()
-                : attempt.phase.compareTo(Phase.FINALIZING) >= 0 && !isCommitted(attempt);
+                ? leader.term >= query.attempt().term()
+                : attempt.hasCommittedDecision() && !attempt.isCommitted();
         if (abandoned) {
-            services.sendMessage(
-                    senderId, query.participantShard(), new Message.OrphanRelease(query.attempt(), query.voteId()));
+            services.sendMessage(senderId, query.participantShard(), new Message.OrphanRelease(query.attempt(), query.voteId()));
         }
     }
 
-    /** Gives up on overdue votes, and repeats the messages that went unanswered or to a former leader. */
+    /** Forgets a finished attempt; else gives up on overdue votes, and repeats the messages that went unanswered. */
     private void checkAttempt(Attempt attempt) {
-        if (!log.isServing() || attempt.phase.compareTo(Phase.ENDING) >= 0) {
+        if (!attempt.leader.isServing() || (attempt.phase == Phase.ENDED && attempt.leader.isApplied(attempt.endIndex))) {
+            attempts.removeAttempt(attempt);
+            if (attempt.outcome == null) {
+                services.admission.addUndecided(-1);
+            }
+            requestRetries(attempt);
             return;
         }
         long nowMillis = services.timers.getNowMillis();
-        if (attempt.phase == Phase.VOTING
-                && !attempt.noticeSent
-                && !attempt.hasAllAnswers()
+        if (attempt.phase == Phase.VOTING && !attempt.noticeSent && !attempt.hasAllAnswers()
                 && nowMillis - attempt.startMillis > services.settings.voteTimeoutMillis()) {
             releaseAttempt(attempt);
-            appendDecision(attempt, new Outcome.Voided(attempt.id), true);
+            appendDecision(attempt, new Outcome.Voided(attempt.getId()), true);
         }
-        if (attempt.phase != Phase.DECIDED
-                && (ProtocolSteps.PARALLEL_COMMIT || attempt.beginCommitted || attempt.phase != Phase.VOTING)) {
+        if (attempt.phase != Phase.DECIDED && attempt.phase != Phase.ENDED) {
             for (Part part : attempt.parts) {
                 if (!part.answered && !part.deferred && isResendDue(part, nowMillis)) {
                     sendToPart(attempt, part);
                 }
             }
         }
-        services.timers.schedule(
-                attempt.outcome == null ? UNDECIDED_CHECK_MILLIS : DECIDED_CHECK_MILLIS, () -> checkAttempt(attempt));
+        services.timers.schedule(attempt.outcome == null ? UNDECIDED_CHECK_MILLIS : DECIDED_CHECK_MILLIS, attempt);
     }
 
     private boolean isResendDue(Part part, long nowMillis) {
@@ -366,11 +335,11 @@ final class Coordinator {
         Message message = switch (attempt.phase) {
             case VOTING ->
                 new Message.Prepare(
-                        attempt.id, part.operations, attempt.voidAttempt, attempt.released, attempt.reportsTentative);
-            case RECOVERING -> new Message.Query(attempt.id, log.term);
+                        attempt.getId(), part.operations, attempt.voidAttempt, attempt.released, attempt.reportsTentative, attempt.retryTravelMillis);
+            case RECOVERING -> new Message.Query(attempt.getId(), attempt.leader.term);
             case FINALIZING ->
-                new Message.Resolve(attempt.id, log.term, isCommitted(attempt) ? part.voteId : null, true);
-            case DECIDED, ENDING, ENDED -> null;
+                new Message.Resolve(attempt.getId(), attempt.leader.term, attempt.isCommitted() ? part.voteId : null, true);
+            case DECIDED, ENDED -> null;
         };
         if (message != null) {
             part.lastTargetId = services.sendToShard(part.shard, message);
@@ -379,24 +348,15 @@ final class Coordinator {
     }
 
     private void sendResolve(Attempt attempt, Part part, @Nullable Position voteId) {
-        services.sendToShard(part.shard, new Message.Resolve(attempt.id, log.term, voteId, false));
+        services.sendToShard(part.shard, new Message.Resolve(attempt.getId(), attempt.leader.term, voteId, false));
     }
 
     private void replyToCallers(Attempt attempt, Result result) {
-        for (Caller caller : attempt.callers) {
-            log.reply(caller, attempt.addRetrySlot(result));
-        }
-        attempt.callers.clear();
+        attempt.answerCallers(caller -> attempt.leader.reply(caller, attempt.addRetrySlot(result)));
     }
 
-    /** An outcome that durable votes fixed in this term is final at once; a recovered one, with its Decision. */
-    private boolean isReportable(Attempt attempt) {
-        return attempt.phase.compareTo(Phase.FINALIZING) >= 0
-                || (ProtocolSteps.PARALLEL_COMMIT && attempt.id.term() == log.term);
-    }
-
-    private static boolean isCommitted(Attempt attempt) {
-        return attempt.outcome != null && attempt.outcome.isCommitted();
+    private void requestRetries(Attempt attempt) {
+        attempt.answerCallers(caller -> attempt.leader.requestRetry(caller, true));
     }
 
     private void countOutcome(Outcome outcome) {

@@ -7,9 +7,25 @@ import wold.raft.Replica;
 import wold.runtime.PeerStatus;
 
 /** A serving leader's log for one term: appends commands, and delays actions and replies until the tail commits. */
-final class LeaderLog {
-    private record Waiter(
-            long index, long confirmationRound, @Nullable Caller caller, Runnable action) {}
+abstract class LeaderLog {
+    /** Long enough for most entries to be committed and applied, so that one timer visit cleans up after them. */
+    static final int CLEANUP_MILLIS = 300;
+
+    /** An element of a queue in index order. */
+    private static final class Waiter {
+        final long index;
+        final long confirmationRound;
+        final @Nullable Caller caller;
+        final Runnable action;
+        @Nullable Waiter next;
+
+        Waiter(long index, long confirmationRound, @Nullable Caller caller, Runnable action) {
+            this.index = index;
+            this.confirmationRound = confirmationRound;
+            this.caller = caller;
+            this.action = action;
+        }
+    }
 
     /** A larger result is not sent twice, so it gets no notice. */
     private static final int MAX_NOTICE_ITEM_BYTES = 64 * 1024;
@@ -20,9 +36,11 @@ final class LeaderLog {
     private final LoopServices services;
     private final long clockOriginMillis;
     private final long startNanos;
-    private final ArrayDeque<Waiter> commitWaiters = new ArrayDeque<>();
-    private final ArrayDeque<Waiter> confirmationWaiters = new ArrayDeque<>();
-    private final ArrayDeque<Waiter> applyWaiters = new ArrayDeque<>();
+    private @Nullable Waiter firstCommitWaiter;
+    private @Nullable Waiter lastCommitWaiter;
+    /** Null while empty, as it nearly always is. */
+    private @Nullable ArrayDeque<Waiter> confirmationWaiters;
+
     private boolean serving = true;
 
     LeaderLog(Replica replica, LoopServices services, long shardClockMillis) {
@@ -65,30 +83,42 @@ final class LeaderLog {
         return index <= replica.getCommitIndex();
     }
 
-    /** Runs {@code action} once every entry appended so far has committed, unless the term ends first. */
-    void awaitCommit(Runnable action) {
-        addWaiter(commitWaiters, new Waiter(replica.getLastIndex(), 0, null, action));
+    boolean isApplied(long index) {
+        return index <= replica.getAppliedIndex();
     }
 
-    /** Like {@link #awaitCommit}, but waits until the entries are in the applied state, up to one batch interval later. */
-    void awaitApply(Runnable action) {
-        if (replica.getAppliedIndex() == replica.getLastIndex()) {
+    /** Runs {@code action} once every entry appended so far has committed, unless the term ends first. */
+    void awaitCommit(Runnable action) {
+        addWaiter(new Waiter(replica.getLastIndex(), 0, null, action));
+    }
+
+    /** Runs {@code action} once the entry at {@code index} has committed, unless the term ends first. */
+    void awaitCommit(long index, Runnable action) {
+        if (isCommitted(index)) {
             action.run();
+            return;
+        }
+        // Waiters of later entries may be queued already, and this one must not wait for those.
+        Waiter waiter = new Waiter(index, 0, null, action);
+        Waiter previous = null;
+        waiter.next = firstCommitWaiter;
+        while (waiter.next != null && waiter.next.index <= index) {
+            previous = waiter.next;
+            waiter.next = previous.next;
+        }
+        if (previous == null) {
+            firstCommitWaiter = waiter;
         } else {
-            applyWaiters.add(new Waiter(replica.getLastIndex(), 0, null, action));
+            previous.next = waiter;
+        }
+        if (waiter.next == null) {
+            lastCommitWaiter = waiter;
         }
     }
 
-    /** Like {@link #awaitApply}, for an action that a caller waits for. */
-    void awaitExpeditedApply(Runnable action) {
-        replica.expediteEntries();
-        replica.expediteApply();
-        awaitApply(action);
-    }
-
-    /** Like {@link #awaitCommit}, and also waits for a majority to confirm the term. */
+    /** Like {@link #awaitCommit(Runnable)}, and also waits for a majority to confirm the term. */
     void awaitConfirmation(Runnable action) {
-        addWaiter(confirmationWaiters, new Waiter(replica.getLastIndex(), replica.requestConfirmation(), null, action));
+        addWaiter(new Waiter(replica.getLastIndex(), replica.requestConfirmation(), null, action));
     }
 
     /** Sends a result that rests on the tail. */
@@ -107,8 +137,7 @@ final class LeaderLog {
 
     /** Returns whether the caller's own site can learn of a commit before a reply from here reaches it. */
     boolean canUseNotice(Caller caller) {
-        return ProtocolSteps.SITE_REPLIES
-                && !services.router.isInOwnSite(caller.nodeId())
+        return  !services.router.isInOwnSite(caller.nodeId())
                 && replica.formsMajorityWithLeader();
     }
 
@@ -128,26 +157,33 @@ final class LeaderLog {
     }
 
     void runDueWaiters() {
-        runDueWaiters(commitWaiters);
-        runDueWaiters(confirmationWaiters);
-    }
-
-    void runApplyWaiters() {
-        while (!applyWaiters.isEmpty() && applyWaiters.getFirst().index <= replica.getAppliedIndex()) {
-            applyWaiters.removeFirst().action.run();
+        for (Waiter waiter = firstCommitWaiter; waiter != null && isCommitted(waiter.index); waiter = firstCommitWaiter) {
+            firstCommitWaiter = waiter.next;
+            waiter.next = null;
+            waiter.action.run();
+        }
+        while (confirmationWaiters != null && isDue(confirmationWaiters.getFirst())) {
+            Waiter waiter = confirmationWaiters.removeFirst();
+            if (confirmationWaiters.isEmpty()) {
+                confirmationWaiters = null;
+            }
+            waiter.action.run();
         }
     }
 
     void stopServing() {
         serving = false;
-        applyWaiters.clear();
-        for (ArrayDeque<Waiter> waiters : List.of(commitWaiters, confirmationWaiters)) {
-            for (Waiter waiter : waiters) {
-                if (waiter.caller != null) {
-                    requestRetry(waiter.caller, true);
-                }
-            }
-            waiters.clear();
+        for (; firstCommitWaiter != null; firstCommitWaiter = firstCommitWaiter.next) {
+            abandonWaiter(firstCommitWaiter);
+        }
+        if (confirmationWaiters != null) {
+            confirmationWaiters.forEach(this::abandonWaiter);
+        }
+    }
+
+    private void abandonWaiter(Waiter waiter) {
+        if (waiter.caller != null) {
+            requestRetry(waiter.caller, true);
         }
     }
 
@@ -158,27 +194,30 @@ final class LeaderLog {
             sendNotice(caller, result, List.of(getPosition(index)), confirmsTerm);
         }
         addWaiter(
-                confirmsTerm ? confirmationWaiters : commitWaiters,
                 new Waiter(
                         index, confirmsTerm ? replica.requestConfirmation() : 0, caller, () -> reply(caller, result)));
     }
 
-    private void addWaiter(ArrayDeque<Waiter> waiters, Waiter waiter) {
+    private void addWaiter(Waiter waiter) {
         if (isDue(waiter)) {
             waiter.action.run();
+        } else if (waiter.confirmationRound > 0) {
+            if (confirmationWaiters == null) {
+                confirmationWaiters = new ArrayDeque<>(2);
+            }
+            confirmationWaiters.add(waiter);
         } else {
-            waiters.add(waiter);
-        }
-    }
-
-    private void runDueWaiters(ArrayDeque<Waiter> waiters) {
-        while (!waiters.isEmpty() && isDue(waiters.getFirst())) {
-            waiters.removeFirst().action.run();
+            if (firstCommitWaiter == null || lastCommitWaiter == null) {
+                firstCommitWaiter = waiter;
+            } else {
+                lastCommitWaiter.next = waiter;
+            }
+            lastCommitWaiter = waiter;
         }
     }
 
     private boolean isDue(Waiter waiter) {
-        return isCommitted(waiter.index) && waiter.confirmationRound <= replica.getConfirmedRound();
+        return isCommitted(waiter.index) && (waiter.confirmationRound == 0 || waiter.confirmationRound <= replica.getConfirmedRound());
     }
 
     private static long getItemBytes(Result result) {

@@ -33,7 +33,7 @@ final class LoopServices {
         this.router = router;
         this.settings = settings;
         timers = new TimerWheel(context.clock());
-        contention = new ContentionTracker(timers, context.random());
+        contention = new ContentionTracker(timers, context.clock(), context.random());
         admission = new Admission(storage, ledgerPages, settings);
         codec = new MessageCodec(outbox);
     }

@@ -3,20 +3,38 @@ package wold.transaction;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wold.transaction.Command.Resolution;
 
-/** The exclusive hold that one yes vote has on its items. Readers may wait for it; writers never do. */
+/**
+ * The changes of one yes vote or plain write, from their evaluation until the store has them. While PENDING it is an
+ * exclusive hold on its items: readers may wait for it, and writers never do.
+ */
 final class Mark {
-    final List<ItemChange> changes;
-    private @Nullable List<Runnable> readers;
-    private boolean cleared;
+    final ShardLeader leader;
+    final TailItems.Item[] items;
+    final long createdNanos;
+    Resolution resolution = Resolution.PENDING;
+    /** The index of the entry that resolved it. */
+    long resolvedIndex;
+    /** Its neighbours in the leader's list. */
+    @Nullable Mark newer;
 
-    Mark(List<ItemChange> changes) {
-        this.changes = changes;
+    @Nullable Mark older;
+    private @Nullable List<Runnable> readers;
+
+    Mark(ShardLeader leader, int itemCount, long createdNanos) {
+        this.leader = leader;
+        this.createdNanos = createdNanos;
+        items = new TailItems.Item[itemCount];
     }
 
-    /** Runs {@code reader} at the moment that the mark is cleared, before another writer can take the items. */
+    boolean isPending() {
+        return resolution == Resolution.PENDING;
+    }
+
+    /** Runs {@code reader} at the moment that the mark is resolved, before another writer can take the items. */
     void addReader(Runnable reader) {
-        if (cleared) {
+        if (!isPending()) {
             reader.run();
             return;
         }
@@ -27,7 +45,6 @@ final class Mark {
     }
 
     void resumeReaders() {
-        cleared = true;
         if (readers != null) {
             readers.forEach(Runnable::run);
             readers = null;

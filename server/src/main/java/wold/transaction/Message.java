@@ -55,13 +55,14 @@ sealed interface Message {
      * @param voidAttempt the token's previous attempt, whose marks this message releases
      * @param released whether the attempt is already released, so that a yes vote must not keep its marks
      * @param reportsTentative whether the coordinator has a use for a yes vote before it is durable
+     * @param retryTravelMillis the least time from a conflict until the client's retry is back at the participant
      */
     record Prepare(
             Position attempt,
             List<Operation> operations,
             @Nullable Position voidAttempt,
             boolean released,
-            boolean reportsTentative)
+            boolean reportsTentative, int retryTravelMillis)
             implements CoordinatorMessage {
         @Override
         public long senderTerm() {

@@ -1,10 +1,7 @@
 package wold.transaction;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.PeerStatus;
 import wold.transaction.Command.Resolution;
@@ -13,125 +10,119 @@ import wold.transaction.Command.Resolution;
  * A leader's role as the owner of items: it votes, resolves each vote once, and fences deposed coordinators. It never
  * releases a vote on its own timer.
  */
+@SuppressWarnings("ReferenceEquality")
 final class Participant {
-    /** A vote in the tail state. */
-    private static final class Vote {
-        final Position attempt;
-        final Position id;
+    private static final int CHECK_MILLIS = 100;
+
+    /** A vote in the tail state. It is its own timer task, and its fields are inline, to save cache misses. */
+    private final class Vote extends ChainedTable.Entry<Vote> implements Runnable {
+        final ShardLeader leader;
+        final int attemptShard;
+        final long attemptTerm;
+        final long attemptIndex;
+        final long term;
+        final long index;
         final List<Reason> reasons;
         final long createdMillis;
         Resolution resolution = Resolution.PENDING;
+        /** Null for a no vote, and once the store reflects the resolution. */
+        @Nullable Mark mark;
 
-        @Nullable
-        Mark mark;
-
+        boolean dropped;
         int coordinatorId = PeerStatus.NO_NODE;
         int slotDelayMillis;
 
-        Vote(Position attempt, Position id, List<Reason> reasons, long createdMillis) {
-            this.attempt = attempt;
-            this.id = id;
+        Vote(ShardLeader leader, Position attempt, long term, long index, List<Reason> reasons, long createdMillis) {
+            super(hashVote(leader, attempt));
+            this.leader = leader;
+            attemptShard = attempt.shard();
+            attemptTerm = attempt.term();
+            attemptIndex = attempt.index();
+            this.term = term;
+            this.index = index;
             this.reasons = reasons;
             this.createdMillis = createdMillis;
+        }
+
+        Position getAttempt() {
+            return new Position(attemptShard, attemptTerm, attemptIndex);
+        }
+
+        Position getId() {
+            return new Position(leader.shard, term, index);
+        }
+
+        @Override
+        public void run() {
+            checkVote(this);
         }
     }
 
     private final LoopServices services;
-    private final ShardState state;
-    private final LeaderLog log;
     private final TailItems items;
-    /** Oldest first. */
-    private final Map<Position, Vote> votesByAttempt = new LinkedHashMap<>();
-    /** The fences appended in this term; the older ones are in {@link #state}. */
-    private final Long2LongHashMap fenceTermsByShard = new Long2LongHashMap(0);
+    private final ChainedTable<Vote> votes = new ChainedTable<>();
 
-    Participant(LoopServices services, ShardState state, LeaderLog log, TailItems items) {
+    Participant(LoopServices services, TailItems items) {
         this.services = services;
-        this.state = state;
-        this.log = log;
         this.items = items;
-        // An inherited vote counts as old, so that the first sweep asks whether its Begin survived.
+    }
+
+    void recoverVotes(ShardLeader leader) {
+        // An inherited vote counts as old, so that its first check asks whether its Begin survived.
         long createdMillis = services.timers.getNowMillis() - services.settings.resendMillis();
-        for (ShardState.StoredVote stored : state.getVotes()) {
-            Vote vote = new Vote(
-                    stored.vote.attempt(),
-                    new Position(log.shard, stored.term, stored.index),
-                    stored.vote.reasons(),
-                    createdMillis);
+        for (ShardState.StoredVote stored : leader.state.getVotes()) {
+            Vote vote = new Vote(leader, stored.vote.attempt(), stored.term, stored.index, stored.vote.reasons(), createdMillis);
             vote.resolution = stored.resolution;
             if (vote.resolution == Resolution.PENDING && vote.reasons.isEmpty()) {
-                vote.mark = items.addMark(ItemChange.decodeAll(stored.vote.changes()));
+                vote.mark = items.addMark(leader, ItemChange.decodeAll(stored.vote.changes()));
             }
-            votesByAttempt.put(vote.attempt, vote);
+            votes.addEntry(vote);
+            services.timers.schedule(0, vote);
         }
     }
 
-    void handleMessage(int senderId, Message.CoordinatorMessage message) {
-        if (message.senderTerm() < getFenceTerm(message.attempt().shard())) {
+    void handleMessage(ShardLeader leader, int senderId, Message.CoordinatorMessage message) {
+        if (leader.isFenced(message.attempt().shard(), message.senderTerm())) {
             return;
         }
         switch (message) {
-            case Message.Prepare prepare -> handlePrepare(senderId, prepare);
-            case Message.Resolve resolve -> handleResolve(senderId, resolve);
-            case Message.Query query -> handleQuery(senderId, query);
+            case Message.Prepare prepare -> handlePrepare(leader, senderId, prepare);
+            case Message.Resolve resolve -> handleResolve(leader, senderId, resolve);
+            case Message.Query query -> handleQuery(leader, senderId, query);
         }
     }
 
-    void handleOrphanRelease(Message.OrphanRelease release) {
-        Vote vote = votesByAttempt.get(release.attempt());
-        if (vote != null && vote.id.equals(release.voteId())) {
+    void handleOrphanRelease(ShardLeader leader, Message.OrphanRelease release) {
+        Vote vote = findVote(leader, release.attempt());
+        if (vote != null && vote.getId().equals(release.voteId())) {
             services.reach("participant.beforeOrphanRelease");
             resolveVote(vote, Resolution.RELEASED, true);
         }
     }
 
-    /** Asks the coordinator shards about votes that are held for long. */
-    void queryOrphans() {
-        long nowMillis = services.timers.getNowMillis();
-        for (Vote vote : votesByAttempt.values()) {
-            if (nowMillis - vote.createdMillis < services.settings.resendMillis()) {
-                return;
-            }
-            services.sendToShard(vote.attempt.shard(), new Message.OrphanQuery(vote.attempt, vote.id));
-        }
-    }
-
-    long getOldestMarkMillis() {
-        for (Vote vote : votesByAttempt.values()) {
-            if (vote.mark != null) {
-                return services.timers.getNowMillis() - vote.createdMillis;
-            }
-        }
-        return 0;
-    }
-
-    private void handlePrepare(int senderId, Message.Prepare prepare) {
-        Vote voidVote = prepare.voidAttempt() == null ? null : votesByAttempt.get(prepare.voidAttempt());
+    private void handlePrepare(ShardLeader leader, int senderId, Message.Prepare prepare) {
+        Vote voidVote = prepare.voidAttempt() == null ? null : findVote(leader, prepare.voidAttempt());
         if (voidVote != null) {
             resolveVote(voidVote, Resolution.RELEASED, false);
         }
-        Vote vote = votesByAttempt.get(prepare.attempt());
+        Vote vote = findVote(leader, prepare.attempt());
         if (vote == null) {
-            if (!log.isAcceptingWork()) {
+            if (!leader.isAcceptingWork()) {
                 // Leadership is moving or the log is far ahead of the followers. The coordinator repeats the Prepare.
-                services.sendMessage(
-                        senderId,
-                        prepare.attempt().shard(),
-                        new Message.NotLeader(log.shard, services.context.nodeId()));
+                services.sendMessage(senderId, prepare.attempt().shard(), new Message.NotLeader(leader.shard, services.context.nodeId()));
                 return;
             }
-            vote = appendVote(prepare);
+            vote = appendVote(leader, prepare);
         }
         if (vote == null) {
-            items.loadItems(
-                    prepare.operations().stream().map(Operation::key).toList(), () -> handleMessage(senderId, prepare));
+            items.loadItems(leader, prepare.operations().stream().map(Operation::key).toList(), () -> handleMessage(leader, senderId, prepare));
             return;
         }
         vote.coordinatorId = senderId;
         if (prepare.released()) {
             resolveVote(vote, Resolution.RELEASED, false);
         }
-        if (log.isCommitted(vote.id.index())) {
+        if (leader.isCommitted(vote.index)) {
             reportVote(vote, true);
         } else if (prepare.reportsTentative() || !vote.reasons.isEmpty()) {
             reportVote(vote, false);
@@ -139,12 +130,12 @@ final class Participant {
     }
 
     /** Returns null, having changed nothing, if an item must be loaded first. */
-    private @Nullable Vote appendVote(Message.Prepare prepare) {
+    private @Nullable Vote appendVote(ShardLeader leader, Message.Prepare prepare) {
         List<Operation> operations = prepare.operations();
         List<ItemChange> changes = new ArrayList<>(operations.size());
         List<Reason> reasons = new ArrayList<>(operations.size());
-        for (Operation operation : operations) {
-            TailItems.Effect effect = items.evaluate(operation);
+        for (int index = 0; index < operations.size(); index++) {
+            TailItems.Effect effect = items.evaluate(leader, operations.get(index));
             if (effect == null) {
                 return null;
             }
@@ -157,106 +148,112 @@ final class Participant {
         var command = yes
                 ? new Command.Vote(prepare.attempt(), List.of(), ItemChange.encodeAll(changes, services.scratch))
                 : new Command.Vote(prepare.attempt(), reasons, ItemChange.NO_CHANGES);
-        Vote vote = new Vote(
-                prepare.attempt(),
-                log.getPosition(log.appendCommand(command, true)),
-                command.reasons(),
-                services.timers.getNowMillis());
-        votesByAttempt.put(vote.attempt, vote);
-        if (yes) {
-            vote.mark = items.addMark(changes);
-        } else {
-            vote.slotDelayMillis = assignSlot(operations, reasons);
-        }
-        log.awaitCommit(() -> {
+        Vote vote = new Vote(leader, prepare.attempt(), leader.term, leader.appendCommand(command, true), command.reasons(), services.timers.getNowMillis());
+        leader.awaitCommit(() -> {
             services.reach("participant.afterVoteCommitted");
             reportVote(vote, true);
         });
+        if (yes) {
+            vote.mark = items.addMark(leader, changes);
+        } else {
+            vote.slotDelayMillis = assignSlot(leader, prepare, reasons);
+        }
+        votes.addEntry(vote);
+        services.timers.schedule(LeaderLog.CLEANUP_MILLIS, vote);
         services.reach("participant.afterVoteAppended");
         return vote;
     }
 
-    private int assignSlot(List<Operation> operations, List<Reason> reasons) {
+    private int assignSlot(ShardLeader leader, Message.Prepare prepare, List<Reason> reasons) {
         int delayMillis = 0;
         for (int index = 0; index < reasons.size(); index++) {
             if (reasons.get(index).code() == Reason.Code.CONFLICT) {
-                delayMillis = Math.max(
-                        delayMillis,
-                        services.contention.assignSlot(
-                                new ItemKey(operations.get(index).key())));
+                byte[] key = prepare.operations().get(index).key();
+                delayMillis = Math.max(delayMillis, services.contention.assignSlot(new ItemKey(key), items.getMarkNanos(leader, key), prepare.retryTravelMillis()));
             }
         }
         return delayMillis;
     }
 
     private void reportVote(Vote vote, boolean durable) {
-        services.sendMessage(
-                vote.coordinatorId,
-                vote.attempt.shard(),
-                new Message.VoteReport(vote.attempt, vote.id, durable, vote.reasons, vote.slotDelayMillis));
+        services.sendMessage(vote.coordinatorId, vote.attemptShard, new Message.VoteReport(vote.getAttempt(), vote.getId(), durable, vote.reasons, vote.slotDelayMillis));
     }
 
-    private void handleResolve(int senderId, Message.Resolve resolve) {
+    private void handleResolve(ShardLeader leader, int senderId, Message.Resolve resolve) {
         Position attempt = resolve.attempt();
-        Vote vote = votesByAttempt.get(attempt);
+        Vote vote = findVote(leader, attempt);
         if (vote != null) {
             // A vote under another id came from a duplicate Prepare after the committed vote was dropped.
-            resolveVote(
-                    vote,
-                    vote.id.equals(resolve.voteId()) ? Resolution.INSTALLED : Resolution.RELEASED,
-                    resolve.drop());
+            resolveVote(vote, vote.getId().equals(resolve.voteId()) ? Resolution.INSTALLED : Resolution.RELEASED, resolve.drop());
             services.reach(resolve.drop() ? "participant.afterFinalizeAppended" : "participant.afterResolveAppended");
         }
         if (resolve.drop() && resolve.voteId() != null) {
             if (vote == null) {
                 // A deposed leader may lack the vote. It cannot commit this entry, so it cannot acknowledge.
-                log.appendCommand(new Command.AdvanceClock(log.getClockMillis()), false);
+                leader.appendCommand(new Command.AdvanceClock(leader.getClockMillis()), false);
             }
-            log.awaitCommit(() -> services.sendMessage(
-                    senderId, attempt.shard(), new Message.FinalizeAcknowledgement(attempt, log.shard)));
+            leader.awaitCommit(() -> services.sendMessage(senderId, attempt.shard(), new Message.FinalizeAcknowledgement(attempt, leader.shard)));
         }
     }
 
     private void resolveVote(Vote vote, Resolution resolution, boolean drop) {
-        if (vote.resolution == Resolution.PENDING) {
+        boolean wasPending = vote.resolution == Resolution.PENDING;
+        if (wasPending) {
             vote.resolution = resolution;
         } else if (!drop) {
             return;
         }
-        log.appendCommand(new Command.Resolve(vote.id.index(), vote.resolution, drop), false);
+        long index = vote.leader.appendCommand(new Command.Resolve(vote.index, vote.resolution, drop), false);
         if (drop) {
-            votesByAttempt.remove(vote.attempt);
+            vote.dropped = true;
+            votes.removeEntry(vote);
         }
-        Mark mark = vote.mark;
-        if (mark != null) {
-            vote.mark = null;
-            if (resolution == Resolution.INSTALLED && vote.id.term() == log.term) {
-                services.contention.recordHold(services.timers.getNowMillis() - vote.createdMillis);
+        if (wasPending && vote.mark != null) {
+            if (resolution == Resolution.INSTALLED && vote.term == vote.leader.term) {
+                services.contention.recordHold(vote.mark.createdNanos);
             }
-            items.clearMark(mark, resolution == Resolution.INSTALLED);
+            items.resolveMark(vote.mark, resolution, index);
         }
     }
 
-    private void handleQuery(int senderId, Message.Query query) {
+    private void handleQuery(ShardLeader leader, int senderId, Message.Query query) {
         Position attempt = query.attempt();
         // Appended for every query: its commit also proves that this leader was current when it looked for the vote.
-        log.appendCommand(new Command.Fence(attempt.shard(), query.senderTerm()), true);
-        fenceTermsByShard.put(attempt.shard(), query.senderTerm());
+        leader.appendCommand(new Command.Fence(attempt.shard(), query.senderTerm()), true);
+        leader.addFence(attempt.shard(), query.senderTerm());
         services.reach("participant.afterFenceAppended");
-        Vote vote = votesByAttempt.get(attempt);
+        Vote vote = findVote(leader, attempt);
         var answer = vote == null
-                ? new Message.QueryAnswer(attempt, log.shard, query.senderTerm(), null, List.of(), false)
-                : new Message.QueryAnswer(
-                        attempt,
-                        log.shard,
-                        query.senderTerm(),
-                        vote.id,
-                        vote.reasons,
-                        vote.resolution == Resolution.RELEASED);
-        log.awaitCommit(() -> services.sendMessage(senderId, attempt.shard(), answer));
+                ? new Message.QueryAnswer(attempt, leader.shard, query.senderTerm(), null, List.of(), false)
+                : new Message.QueryAnswer(attempt, leader.shard, query.senderTerm(), vote.getId(), vote.reasons, vote.resolution == Resolution.RELEASED);
+        leader.awaitCommit(() -> services.sendMessage(senderId, attempt.shard(), answer));
     }
 
-    private long getFenceTerm(int coordinatorShard) {
-        return Math.max(fenceTermsByShard.get(coordinatorShard), state.getFenceTerm(coordinatorShard));
+    /** Forgets what is finished, and asks the coordinator shard about a vote that is held for long. */
+    private void checkVote(Vote vote) {
+        if (vote.mark != null && items.removeIfApplied(vote.mark)) {
+            vote.mark = null;
+        }
+        if (!vote.leader.isServing()) {
+            votes.removeEntry(vote);
+        } else if (!vote.dropped || vote.mark != null) {
+            if (!vote.dropped && services.timers.getNowMillis() - vote.createdMillis >= services.settings.resendMillis()) {
+                services.sendToShard(vote.attemptShard, new Message.OrphanQuery(vote.getAttempt(), vote.getId()));
+            }
+            services.timers.schedule(CHECK_MILLIS, vote);
+        }
+    }
+
+    private @Nullable Vote findVote(ShardLeader leader, Position attempt) {
+        Vote vote = votes.getChain(hashVote(leader, attempt));
+        while (vote != null && !(vote.attemptIndex == attempt.index() && vote.attemptShard == attempt.shard()
+                && vote.attemptTerm == attempt.term() && vote.leader == leader)) {
+            vote = vote.next;
+        }
+        return vote;
+    }
+
+    private static int hashVote(ShardLeader leader, Position attempt) {
+        return ChainedTable.mixBits(attempt.index() ^ (long) attempt.shard() << 24 ^ (long) leader.shard << 36);
     }
 }

@@ -8,23 +8,21 @@ import wold.ledger.LedgerEntry;
 /** Writes one item in one log entry, without a mark. */
 final class PlainWriter {
     private final LoopServices services;
-    private final LeaderLog log;
     private final TailItems items;
     private final TailTokens tokens;
 
-    PlainWriter(LoopServices services, LeaderLog log, TailItems items, TailTokens tokens) {
+    PlainWriter(LoopServices services, TailItems items, TailTokens tokens) {
         this.services = services;
-        this.log = log;
         this.items = items;
         this.tokens = tokens;
     }
 
-    void handleWrite(Caller caller, Request.Write write) {
+    void handleWrite(ShardLeader leader, Caller caller, Request.Write write) {
         Operation operation = write.operation();
         Digest requestId = write.requestId();
-        LedgerEntry entry = requestId == null ? null : tokens.findEntry(requestId);
+        LedgerEntry entry = requestId == null ? null : tokens.findEntry(leader, requestId);
         if (requestId != null && entry != null) {
-            tokens.replyFromEntry(
+            tokens.replyFromEntry(leader, 
                     caller,
                     requestId,
                     entry.payload().equals(computePayload(operation))
@@ -33,32 +31,32 @@ final class PlainWriter {
                             : new Result.Mismatch());
             return;
         }
-        if (!log.isAcceptingWork()) {
-            log.requestRetry(caller, false);
+        if (!leader.isAcceptingWork()) {
+            leader.requestRetry(caller, false);
             return;
         }
         // The metadata group is exempt, so that an operator can add nodes to an overloaded or full cluster.
-        Result refusal = log.shard == services.router.getShardCount() ? null : services.admission.findRefusal();
+        Result refusal = leader.shard == services.router.getShardCount() ? null : services.admission.findRefusal();
         if (refusal != null) {
-            log.reply(caller, refusal);
+            leader.reply(caller, refusal);
             return;
         }
-        TailItems.Effect effect = items.evaluate(operation);
+        TailItems.Effect effect = items.evaluate(leader, operation);
         if (effect == null) {
-            items.loadItems(List.of(operation.key()), () -> handleWrite(caller, write));
+            items.loadItems(leader, List.of(operation.key()), () -> handleWrite(leader, caller, write));
         } else {
-            appendWrite(caller, write, effect);
+            appendWrite(leader, caller, write, effect);
         }
     }
 
-    void handleDropTable(Caller caller, int tableId) {
-        log.appendCommand(new Command.DropTable(tableId), true);
-        items.dropTable(tableId);
-        log.replyAfterCommit(caller, Outcome.Final.COMMITTED.result());
+    void handleDropTable(ShardLeader leader, Caller caller, int tableId) {
+        leader.appendCommand(new Command.DropTable(tableId), true);
+        leader.dropTable(tableId);
+        leader.replyAfterCommit(caller, Outcome.Final.COMMITTED.result());
     }
 
     /** A rejected write is appended too: the commit confirms this leader, and a delayed duplicate stays rejected. */
-    private void appendWrite(Caller caller, Request.Write write, TailItems.Effect effect) {
+    private void appendWrite(ShardLeader leader, Caller caller, Request.Write write, TailItems.Effect effect) {
         byte[] program = write.operation().program();
         ItemChange change = effect.change();
         Result result = change == null
@@ -68,15 +66,15 @@ final class PlainWriter {
                         WritePrograms.returnsNewItem(program) ? change.value() : null);
         byte[] changes =
                 change == null ? ItemChange.NO_CHANGES : ItemChange.encodeAll(List.of(change), services.scratch);
-        if (write.requestId() == null) {
-            log.appendCommand(new Command.Write(changes), true);
-        } else {
-            tokens.appendResult(write.requestId(), computePayload(write.operation()), result, changes);
-        }
+        long index = write.requestId() == null
+                ? leader.appendCommand(new Command.Write(changes), true)
+                : tokens.appendResult(leader, write.requestId(), computePayload(write.operation()), result, changes);
         if (change != null && change.isWrite()) {
-            items.addWrite(change);
+            Mark mark = items.addMark(leader, List.of(change));
+            items.resolveMark(mark, Command.Resolution.INSTALLED, index);
+            services.timers.repeatUntil(LeaderLog.CLEANUP_MILLIS, () -> items.removeIfApplied(mark));
         }
-        log.replyAfterCommit(caller, result);
+        leader.replyAfterCommit(caller, result);
         services.reach("writer.afterWriteAppended");
     }
 

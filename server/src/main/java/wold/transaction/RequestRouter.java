@@ -2,9 +2,9 @@ package wold.transaction;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import wold.routing.Router;
 import wold.runtime.PeerStatus;
@@ -12,18 +12,22 @@ import wold.runtime.PeerStatus;
 /** One loop's outstanding requests: sends each to its shard's leader, and again until it is answered or too late. */
 final class RequestRouter {
     private static final int FIRST_CHECK_MILLIS = 90;
-    private static final int CHECK_MILLIS = 25;
+    private static final int CHECK_MILLIS = 40;
     private static final int RETRY_DELAY_MILLIS = 15;
     private static final int IMMEDIATE_REDIRECT_COUNT = 2;
 
-    private static final class PendingRequest {
+    /** It is its own timer task. Ids are consecutive, so the table is walked in order. */
+    private final class PendingRequest extends ChainedTable.Entry<PendingRequest> implements Runnable {
+ final long id;
         final int shard;
-        final Request request;
+        @Nullable Request request;
+
         final long deadlineMillis;
-        final BiConsumer<Result, @Nullable Position> callback;
+        /** Null once the request is answered. */
+@Nullable BiConsumer<Result, @Nullable Position> callback;
         int sendCount;
         int targetId = PeerStatus.NO_NODE;
-        long sendMillis;
+        long sendNanos;
         /** Whether the last transmission has had no answer. */
         boolean outstanding;
         /** Whether a transmission before the last one may have been appended. */
@@ -34,26 +38,37 @@ final class RequestRouter {
 
         List<Position> uncommittedPositions = List.of();
 
-        PendingRequest(
-                int shard, Request request, long deadlineMillis, BiConsumer<Result, @Nullable Position> callback) {
+        PendingRequest(long id, int shard, Request request, long deadlineMillis, BiConsumer<Result, @Nullable Position> callback) {
+super((int) id);
+this.id = id;
             this.shard = shard;
             this.request = request;
             this.deadlineMillis = deadlineMillis;
             this.callback = callback;
         }
+
+@Override
+public void run() { checkRequest(this); }
     }
 
     private final LoopServices services;
     private final Router router;
-    private final Long2ObjectHashMap<PendingRequest> requestsById = new Long2ObjectHashMap<>();
+    private final ChainedTable<PendingRequest> requestsById = new ChainedTable<>();
     /** Starts at random, so that a reply meant for an earlier process of this node matches nothing. */
     private long nextRequestId;
+
+    /** Follows the median, so that a pause does not move it. */
+    private double roundTripMillis;
 
     RequestRouter(LoopServices services) {
         this.services = services;
         router = services.router;
         nextRequestId = services.context.random().nextLong();
     }
+
+    int getRoundTripMillis() {
+ return (int) Math.round(roundTripMillis);
+}
 
     void sendRequest(int shard, Request request, Consumer<Result> callback) {
         startRequest(shard, request, (result, _) -> callback.accept(result));
@@ -67,16 +82,14 @@ final class RequestRouter {
                     .execute(() -> callback.accept(new Result.Refused(Result.Cause.NO_MAJORITY), null));
             return;
         }
-        long requestId = nextRequestId++;
-        var pending = new PendingRequest(
-                shard, request, services.timers.getNowMillis() + services.settings.requestTimeoutMillis(), callback);
-        requestsById.put(requestId, pending);
-        transmit(requestId, pending);
-        services.timers.schedule(FIRST_CHECK_MILLIS, () -> checkRequest(requestId));
+        var pending = new PendingRequest(nextRequestId++, shard, request, services.timers.getNowMillis() + services.settings.requestTimeoutMillis(), callback);
+        requestsById.addEntry(pending);
+        transmit(pending);
+        services.timers.schedule(FIRST_CHECK_MILLIS, pending);
     }
 
     void handleReply(int senderId, long requestId, Result result, @Nullable Position position) {
-        PendingRequest pending = requestsById.get(requestId);
+        PendingRequest pending = findRequest(requestId);
         if (pending == null) {
             return;
         }
@@ -86,13 +99,12 @@ final class RequestRouter {
             // An earlier transmission of this request is running or may yet arrive, so this is not its answer.
             pending.outstanding = false;
         } else {
-            complete(requestId, pending, result, position);
+            complete(pending, result, position);
         }
     }
 
     void handleRetry(int senderId, Message.Retry retry) {
-        long requestId = retry.requestId();
-        PendingRequest pending = requestsById.get(requestId);
+PendingRequest pending = findRequest(retry.requestId());
         if (pending == null || !pending.outstanding || retry.sendCount() != pending.sendCount) {
             return;
         }
@@ -102,14 +114,14 @@ final class RequestRouter {
             router.recordRedirect(pending.shard, senderId, retry.leaderId());
         }
         if (pending.sendCount <= IMMEDIATE_REDIRECT_COUNT && router.getTarget(pending.shard) != senderId) {
-            resendIfDue(requestId);
+            resendIfDue(pending);
         } else {
-            services.timers.schedule(RETRY_DELAY_MILLIS, () -> resendIfDue(requestId));
+            services.timers.schedule(RETRY_DELAY_MILLIS, () -> resendIfDue(pending));
         }
     }
 
     void handleNotice(Message.Notice notice) {
-        PendingRequest pending = requestsById.get(notice.requestId());
+        PendingRequest pending = findRequest(notice.requestId());
         if (pending == null || pending.noticeResult != null) {
             return;
         }
@@ -125,35 +137,33 @@ final class RequestRouter {
     }
 
     void handleWatched(Message.Watched watched) {
-        PendingRequest pending = requestsById.get(watched.requestId());
+        PendingRequest pending = findRequest(watched.requestId());
         if (pending != null
                 && pending.noticeResult != null
                 && pending.uncommittedPositions.remove(watched.position())
                 && pending.uncommittedPositions.isEmpty()) {
-            complete(watched.requestId(), pending, pending.noticeResult, null);
+            complete(pending, pending.noticeResult, null);
         }
     }
 
-    private void checkRequest(long requestId) {
-        PendingRequest pending = requestsById.get(requestId);
-        if (pending == null) {
+    private void checkRequest(PendingRequest pending) {
+if (pending.callback == null) {
             return;
         }
         if (services.timers.getNowMillis() >= pending.deadlineMillis || !router.canReachMajority()) {
-            complete(requestId, pending, createTimeoutResult(pending), null);
+            complete(pending, createTimeoutResult(pending), null);
             return;
         }
-        resendIfDue(requestId);
-        services.timers.schedule(CHECK_MILLIS, () -> checkRequest(requestId));
+        resendIfDue(pending);
+        services.timers.schedule(CHECK_MILLIS, pending);
     }
 
-    private void resendIfDue(long requestId) {
-        PendingRequest pending = requestsById.get(requestId);
-        if (pending == null) {
+    private void resendIfDue(PendingRequest pending) {
+if (pending.callback == null) {
             return;
         }
         if (pending.outstanding && router.getTarget(pending.shard) == pending.targetId) {
-            if (services.timers.getNowMillis() - pending.sendMillis < getResendMillis(pending.request)) {
+            if (getElapsedMillis(pending) < getResendMillis(pending.request)) {
                 return;
             }
             // A slow leader is the usual cause of the first timeout, and another replica would only redirect.
@@ -165,38 +175,55 @@ final class RequestRouter {
         // Nothing deduplicates a write without a request id.
         if (!(mayHaveStarted && pending.request instanceof Request.Write write && write.requestId() == null)) {
             pending.mayHaveStarted = mayHaveStarted;
-            transmit(requestId, pending);
+            transmit(pending);
         } else if (!pending.outstanding) {
-            complete(requestId, pending, new Result.Unknown(), null);
+            complete(pending, new Result.Unknown(), null);
         }
     }
 
     /** A read of several shards retries by itself, and a second copy would only double its work. */
-    private int getResendMillis(Request request) {
+    private int getResendMillis(@Nullable Request request) {
         return request instanceof Request.ReadShards
                 ? services.settings.requestTimeoutMillis() / 2
                 : services.settings.resendMillis();
     }
 
-    private void transmit(long requestId, PendingRequest pending) {
-        pending.sendMillis = services.timers.getNowMillis();
-        int timeoutMillis = (int) Math.max(0, pending.deadlineMillis - pending.sendMillis);
-        pending.targetId = services.sendToShard(
-                pending.shard,
-                new Message.Call(
-                        requestId, ++pending.sendCount, services.context.loopIndex(), timeoutMillis, pending.request));
+    private void transmit(PendingRequest pending) {
+        pending.sendNanos = services.context.clock().getNanos();
+        int timeoutMillis = (int) Math.max(0, pending.deadlineMillis - services.timers.getNowMillis());
+        pending.targetId = services.sendToShard(pending.shard,
+                new Message.Call(pending.id, ++pending.sendCount, services.context.loopIndex(), timeoutMillis, Objects.requireNonNull(pending.request)));
         pending.outstanding = pending.targetId != PeerStatus.NO_NODE;
     }
 
-    private void complete(long requestId, PendingRequest pending, Result result, @Nullable Position position) {
-        requestsById.remove(requestId);
-        pending.callback.accept(
+    private void complete(PendingRequest pending, Result result, @Nullable Position position) {
+        BiConsumer<Result, @Nullable Position> callback = Objects.requireNonNull(pending.callback);
+        requestsById.removeEntry(pending);
+        // The timer wheel still refers to the request, and must not keep its payload alive.
+        pending.callback = null;
+        pending.request = null;
+        if (result instanceof Result.Committed) {
+            double errorMillis = getElapsedMillis(pending) - roundTripMillis;
+            roundTripMillis += roundTripMillis == 0 ? errorMillis : Math.signum(errorMillis) * Math.max(0.1, roundTripMillis / 100);
+        }
+        callback.accept(
                 result instanceof Result.Cancelled(List<Reason> reasons, int slotDelayMillis) && slotDelayMillis > 0
                         // A retry takes as long to reach the item as this request did, so the whole round trip counts.
-                        ? new Result.Cancelled(reasons, (int)
-                                Math.max(0, slotDelayMillis - (services.timers.getNowMillis() - pending.sendMillis)))
+                        ? new Result.Cancelled(reasons, (int) Math.max(0, Math.round(slotDelayMillis - getElapsedMillis(pending))))
                         : result,
                 position);
+    }
+
+    private double getElapsedMillis(PendingRequest pending) {
+        return (services.context.clock().getNanos() - pending.sendNanos) / 1e6;
+    }
+
+    private @Nullable PendingRequest findRequest(long requestId) {
+        PendingRequest pending = requestsById.getChain((int) requestId);
+        while (pending != null && pending.id != requestId) {
+            pending = pending.next;
+        }
+        return pending;
     }
 
     private static Result createTimeoutResult(PendingRequest pending) {
@@ -208,8 +235,9 @@ final class RequestRouter {
                 : new Result.Unknown();
     }
 
-    private static boolean isWrite(Request request) {
+    private static boolean isWrite(@Nullable Request request) {
         return switch (request) {
+case null -> false;
             case Request.Submit _, Request.Revoke _, Request.Write _, Request.DropTable _ -> true;
             case Request.Describe _, Request.Read _, Request.Collect _, Request.Validate _, Request.ReadShards _ ->
                 false;

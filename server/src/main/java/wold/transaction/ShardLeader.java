@@ -1,117 +1,56 @@
 package wold.transaction;
 
-/** The roles and the tail state of a serving leader. It is built for one term and discarded whole when that ends. */
-final class ShardLeader {
-    private static final int SWEEP_MILLIS = 100;
-    /** An idle shard's ledger expires by clock entries; they come this many times per retention period. */
-    private static final int CLOCK_ENTRIES_PER_RETENTION = 60;
+import org.agrona.collections.IntHashSet;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+import wold.item.KeyLayout;
+import wold.ledger.TokenLedger;
+import wold.raft.Replica;
+import wold.runtime.ShardStore;
 
-    private final LoopServices services;
-    private final RequestRouter requests;
-    private final ShardState state;
-    private final LeaderLog log;
-    private final CollectedReads collectedReads = new CollectedReads();
-    private final TailItems items;
-    private final Participant participant;
-    private final Coordinator coordinator;
-    private final TokenRequests tokenRequests;
-    private final PlainWriter writer;
-    private final ShardReader reader;
+/**
+ * A serving leader for one term: its log, and the part of its tail state that is not in the loop's shared tables.
+ * Nearly every message finds its shard cold in the CPU cache, so the common case reads this one object.
+ */
+final class ShardLeader extends LeaderLog {
+    final ShardState state;
+    final ShardStore store;
+    final TokenLedger ledger;
+    /** The newest of the marks and plain writes that are pending or not yet applied. */
+    @Nullable Mark newestMark;
+    /** Null while no multi-shard read is between its passes here. */
+    @Nullable CollectedReads collectedReads;
 
-    ShardLeader(LoopServices services, RequestRouter requests, ShardState state, LeaderLog log) {
-        this.services = services;
-        this.requests = requests;
+    private final Long2LongHashMap fenceTermsByShard = new Long2LongHashMap(0);
+    private final IntHashSet droppedTableIds = new IntHashSet();
+    private long highestFenceTerm;
+    private int highestDroppedTableId;
+
+    ShardLeader(Replica replica, LoopServices services, ShardState state) {
+        super(replica, services, state.getLedger().getClockMillis());
         this.state = state;
-        this.log = log;
-        TailTokens tokens = new TailTokens(state.getLedger(), log);
-        items = new TailItems(state, log, collectedReads::recordWrite);
-        participant = new Participant(services, state, log, items);
-        coordinator = new Coordinator(services, log);
-        tokenRequests = new TokenRequests(services, log, tokens, coordinator);
-        writer = new PlainWriter(services, log, items, tokens);
-        reader = new ShardReader(services, state.getStore(), log, items, collectedReads);
+        store = state.getStore();
+        ledger = state.getLedger();
+        state.getFenceTermsByShard().forEachLong((coordinatorShard, fenceTerm) -> addFence((int) coordinatorShard, fenceTerm));
+        state.getDroppedTableIds().forEachInt(this::dropTable);
     }
 
-    void startServing() {
-        coordinator.recoverAttempts(state);
-        sweep();
+    void addFence(int coordinatorShard, long fenceTerm) {
+        fenceTermsByShard.put(coordinatorShard, fenceTerm);
+        highestFenceTerm = Math.max(highestFenceTerm, fenceTerm);
     }
 
-    void stopServing() {
-        log.stopServing();
-        coordinator.stopServing();
+    boolean isFenced(int coordinatorShard, long senderTerm) {
+        return senderTerm < highestFenceTerm && senderTerm < fenceTermsByShard.get(coordinatorShard);
     }
 
-    void runDueWaiters() {
-        log.runDueWaiters();
+    void dropTable(int tableId) {
+        droppedTableIds.add(tableId);
+        highestDroppedTableId = Math.max(highestDroppedTableId, tableId);
     }
 
-    void runApplyWaiters() {
-        log.runApplyWaiters();
-    }
-
-    int getMarkCount() {
-        return items.getMarkCount();
-    }
-
-    long getOldestMarkMillis() {
-        return participant.getOldestMarkMillis();
-    }
-
-    void handleMessage(int senderId, Message.LeaderMessage message, long arrivalMillis) {
-        switch (message) {
-            case Message.Call call ->
-                handleRequest(
-                        new Caller(
-                                senderId,
-                                call.loopIndex(),
-                                call.requestId(),
-                                call.sendCount(),
-                                arrivalMillis + call.timeoutMillis()),
-                        call.request());
-            case Message.CoordinatorMessage fromCoordinator -> participant.handleMessage(senderId, fromCoordinator);
-            case Message.ParticipantMessage fromParticipant -> coordinator.handleMessage(senderId, fromParticipant);
-            case Message.OrphanRelease release -> participant.handleOrphanRelease(release);
-        }
-    }
-
-    private void handleRequest(Caller caller, Request request) {
-        if (services.timers.getNowMillis() > caller.deadlineMillis()) {
-            return;
-        }
-        switch (request) {
-            case Request.Submit submit -> tokenRequests.handleSubmit(caller, submit);
-            case Request.Describe describe -> tokenRequests.handleDescribe(caller, describe.token());
-            case Request.Revoke revoke -> tokenRequests.handleRevoke(caller, revoke.token());
-            case Request.Write write -> writer.handleWrite(caller, write);
-            case Request.DropTable drop -> writer.handleDropTable(caller, drop.tableId());
-            case Request.Read read -> reader.handleRead(caller, read.selection());
-            case Request.Collect collect -> reader.handleCollect(caller, collect);
-            case Request.Validate validate -> reader.handleValidate(caller, validate);
-            case Request.ReadShards(Request.Keys keys) ->
-                new MultiShardKeyRead(
-                                services, requests, keys, caller.deadlineMillis(), result -> log.reply(caller, result))
-                        .startRound();
-            case Request.ReadShards(Request.Range range) ->
-                new MultiShardScan(
-                                services, requests, range, caller.deadlineMillis(), result -> log.reply(caller, result))
-                        .startRound();
-        }
-    }
-
-    private void sweep() {
-        if (!log.isServing()) {
-            return;
-        }
-        participant.queryOrphans();
-        collectedReads.removeExpired(services.timers.getNowMillis());
-        long clockMillis = log.getClockMillis();
-        if (state.getLedger().getRecordCount() > 0
-                && log.isCommitted(log.getTailPosition().index())
-                && clockMillis - state.getLedger().getClockMillis()
-                        > services.settings.tokenRetentionMillis() / CLOCK_ENTRIES_PER_RETENTION) {
-            log.appendCommand(new Command.AdvanceClock(clockMillis), false);
-        }
-        services.timers.schedule(SWEEP_MILLIS, this::sweep);
+    boolean isTableDropped(byte[] key) {
+        int tableId = KeyLayout.getTableId(key);
+        return tableId <= highestDroppedTableId && droppedTableIds.contains(tableId);
     }
 }

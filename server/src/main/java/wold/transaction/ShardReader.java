@@ -17,70 +17,67 @@ import wold.runtime.ShardStore;
  * a mark may already have been reported. Readers never block writers.
  */
 final class ShardReader {
+    private static final int APPLY_POLL_MILLIS = 50;
+
     /** {@code onEvaluation} runs at each moment that the read may turn out to be evaluated at. */
-    private record Read(Caller caller, long startMillis, Runnable onEvaluation, Consumer<Result> onResult) {}
+    private record Read(ShardLeader leader, Caller caller, long startMillis, Runnable onEvaluation, Consumer<Result> onResult) {}
 
     private final LoopServices services;
-    private final ShardStore store;
-    private final LeaderLog log;
     private final TailItems items;
-    private final CollectedReads collectedReads;
 
     ShardReader(
-            LoopServices services, ShardStore store, LeaderLog log, TailItems items, CollectedReads collectedReads) {
+            LoopServices services, TailItems items) {
         this.services = services;
-        this.store = store;
-        this.log = log;
         this.items = items;
-        this.collectedReads = collectedReads;
     }
 
-    void handleRead(Caller caller, Request.Selection selection) {
+    void handleRead(ShardLeader leader, Caller caller, Request.Selection selection) {
         evaluate(
-                new Read(
-                        caller,
+                new Read(leader, caller,
                         services.timers.getNowMillis(),
                         () -> {},
-                        result -> log.replyAfterConfirmation(caller, result)),
+                        result -> leader.replyAfterConfirmation(caller, result)),
                 selection);
     }
 
-    void handleCollect(Caller caller, Request.Collect collect) {
-        Position[] evaluatedAt = {log.getTailPosition()};
+    void handleCollect(ShardLeader leader, Caller caller, Request.Collect collect) {
+        Position[] evaluatedAt = {leader.getTailPosition()};
         Runnable onEvaluation = () -> {
-            evaluatedAt[0] = log.getTailPosition();
-            collectedReads.addRead(collect.readId(), evaluatedAt[0], collect.selection(), caller.deadlineMillis());
+            evaluatedAt[0] = leader.getTailPosition();
+if (leader.collectedReads == null) { leader.collectedReads = new CollectedReads(); }
+leader.collectedReads.addRead(collect.readId(), evaluatedAt[0], collect.selection(), caller.deadlineMillis());
         };
         Consumer<Result> onResult = result -> services.sendMessage(
                 caller.nodeId(), caller.loopIndex(), new Message.Collected(caller.requestId(), result, evaluatedAt[0]));
-        evaluate(new Read(caller, services.timers.getNowMillis(), onEvaluation, onResult), collect.selection());
+        evaluate(new Read(leader, caller, services.timers.getNowMillis(), onEvaluation, onResult), collect.selection());
     }
 
-    void handleValidate(Caller caller, Request.Validate validate) {
+    void handleValidate(ShardLeader leader, Caller caller, Request.Validate validate) {
+        CollectedReads collectedReads = leader.collectedReads == null ? new CollectedReads() : leader.collectedReads;
         Request.Selection selection = collectedReads.findRead(validate.readId(), validate.collectedAt());
         boolean valid = validate.ignoresWrites()
-                ? validate.collectedAt().term() == log.term
-                : selection != null && !hasWriteMark(selection);
+                ? validate.collectedAt().term() == leader.term
+                : selection != null && !hasWriteMark(leader, selection);
         if (valid) {
-            log.replyAfterConfirmation(caller, Outcome.Final.COMMITTED.result());
+            leader.replyAfterConfirmation(caller, Outcome.Final.COMMITTED.result());
             // A resent second pass must not fail, and overtake this reply, only because the first copy has arrived.
-            log.awaitConfirmation(() -> collectedReads.removeRead(validate.readId()));
+            leader.awaitConfirmation(() -> collectedReads.removeRead(validate.readId()));
         } else {
             collectedReads.removeRead(validate.readId());
-            log.reply(caller, new Result.Absent());
+            leader.reply(caller, new Result.Absent());
         }
     }
 
-    private boolean hasWriteMark(Request.Selection selection) {
+    private boolean hasWriteMark(ShardLeader leader, Request.Selection selection) {
         return switch (selection) {
-            case Request.Keys keys -> keys.keys().stream().anyMatch(key -> items.findWriteMark(key) != null);
+            case Request.Keys keys -> keys.keys().stream().anyMatch(key -> items.findWriteMark(leader, key) != null);
             case Request.Range range ->
-                items.listDifferences(range.range()).stream().anyMatch(difference -> difference.writeMark() != null);
+                items.listDifferences(leader, range.range()).stream().anyMatch(difference -> difference.writeMark() != null);
         };
     }
 
     private void evaluate(Read read, Request.Selection selection) {
-        if (services.timers.getNowMillis() > read.caller.deadlineMillis()) {
+        if (!read.leader.isServing() || services.timers.getNowMillis() > read.caller.deadlineMillis()) {
             return;
         }
         switch (selection) {
@@ -91,18 +88,19 @@ final class ShardReader {
 
     @SuppressWarnings("ReferenceEquality")
     private void evaluateKeys(Read read, Request.Keys selection) {
+ShardLeader leader = read.leader;
         List<byte[]> keys = selection.keys();
         List<byte @Nullable []> values = new ArrayList<>(keys.size());
         BitSet unread = new BitSet();
         Mark firstMark = null;
         boolean hasColdItem = false;
         for (int index = 0; index < keys.size(); index++) {
-            if (items.isTableDropped(keys.get(index))) {
-                log.reply(read.caller, new Result.Refused(Result.Cause.TABLE_DELETED));
+            if (leader.isTableDropped(keys.get(index))) {
+                leader.reply(read.caller, new Result.Refused(Result.Cause.TABLE_DELETED));
                 return;
             }
-            Mark mark = items.findWriteMark(keys.get(index));
-            byte[] value = mark == null ? items.getValue(keys.get(index)) : null;
+            Mark mark = items.findWriteMark(leader, keys.get(index));
+            byte[] value = mark == null ? items.getValue(leader, keys.get(index)) : null;
             hasColdItem |= value == ShardStore.NOT_CACHED;
             values.add(value);
             if (mark != null) {
@@ -111,7 +109,7 @@ final class ShardReader {
             }
         }
         if (hasColdItem) {
-            items.loadItems(keys, () -> evaluate(read, selection));
+            items.loadItems(leader, keys, () -> evaluate(read, selection));
         } else if (firstMark == null
                 || (selection.allowSubset() && hasWaited(read) && unread.cardinality() < keys.size())) {
             read.onEvaluation.run();
@@ -122,19 +120,20 @@ final class ShardReader {
     }
 
     private void evaluateRange(Read read, Request.Range selection) {
-        if (items.isTableDropped(selection.range().start())) {
-            log.reply(read.caller, new Result.Refused(Result.Cause.TABLE_DELETED));
+ShardLeader leader = read.leader;
+        if (leader.isTableDropped(selection.range().start())) {
+            leader.reply(read.caller, new Result.Refused(Result.Cause.TABLE_DELETED));
             return;
         }
-        List<TailItems.Difference> differences = items.listDifferences(selection.range());
+        List<TailItems.Difference> differences = items.listDifferences(leader, selection.range());
         read.onEvaluation.run();
         // Each difference can delete one stored row.
         int maxRows = (int) Math.min(Integer.MAX_VALUE, (long) selection.maxRows() + differences.size());
-        store.scan(selection.range(), selection.descending(), maxRows, selection.maxBytes(), rows -> {
-            if (!log.isServing()) {
+        leader.store.scan(selection.range(), selection.descending(), maxRows, selection.maxBytes(), rows -> {
+            if (!leader.isServing()) {
                 return;
             }
-            if (items.isTableDropped(selection.range().start())) {
+            if (leader.isTableDropped(selection.range().start())) {
                 evaluate(read, selection);
             } else {
                 boolean exhausted = rows.size() < maxRows
@@ -176,7 +175,7 @@ final class ShardReader {
             }
         } else if (page.isEmpty() && !exhausted) {
             // Unapplied deletes cover every row that was read.
-            log.awaitExpeditedApply(() -> evaluate(read, selection));
+            services.timers.schedule(APPLY_POLL_MILLIS, () -> evaluate(read, selection));
         } else {
             read.onResult.accept(new Result.Page(page, exhausted));
         }

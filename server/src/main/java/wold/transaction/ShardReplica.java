@@ -2,7 +2,7 @@ package wold.transaction;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+
 import org.jspecify.annotations.Nullable;
 import wold.ledger.TokenLedger;
 import wold.raft.Replica;
@@ -19,11 +19,11 @@ final class ShardReplica implements StateMachine {
     private record HeldMessage(int senderId, Message.LeaderMessage message, long arrivalMillis) {}
 
     private final LoopServices services;
-    private final RequestRouter requests;
+    private final LeaderRoles roles;
     private final Replica replica;
     private final ShardState state;
     private final CommitWatches watches;
-    private final Consumer<ShardReplica> onClosed;
+    private final Runnable onClosed;
     private @Nullable ShardLeader leader;
     /** Messages that wait here for an election to end, so that their senders need not poll. */
     private List<HeldMessage> heldMessages = new ArrayList<>();
@@ -33,12 +33,12 @@ final class ShardReplica implements StateMachine {
 
     ShardReplica(
             LoopServices services,
-            RequestRouter requests,
+            LeaderRoles roles,
             Replica replica,
             ShardStore store,
-            Consumer<ShardReplica> onClosed) {
+            Runnable onClosed) {
         this.services = services;
-        this.requests = requests;
+        this.roles = roles;
         this.replica = replica;
         this.onClosed = onClosed;
         state = new ShardState(
@@ -61,7 +61,7 @@ final class ShardReplica implements StateMachine {
 
     void handleMessage(int senderId, Message.LeaderMessage message, long arrivalMillis) {
         if (leader != null) {
-            leader.handleMessage(senderId, message, arrivalMillis);
+            roles.handleMessage(leader, senderId, message, arrivalMillis);
             return;
         }
         boolean electing = replica.getLeaderId() == PeerStatus.NO_NODE
@@ -107,20 +107,12 @@ final class ShardReplica implements StateMachine {
     }
 
     @Override
-    public void onApplied() {
-        if (leader != null) {
-            leader.runApplyWaiters();
-        }
-    }
+public void onApplied() {}
 
-    @Override
-    public void onServingStarted() {
-        leader = new ShardLeader(
-                services,
-                requests,
-                state,
-                new LeaderLog(replica, services, state.getLedger().getClockMillis()));
-        leader.startServing();
+@Override
+public void onServingStarted() {
+        leader = new ShardLeader(replica, services, state);
+        roles.startServing(leader);
         releaseHeldMessages();
     }
 
@@ -137,7 +129,7 @@ final class ShardReplica implements StateMachine {
         closed = true;
         onServingStopped();
         state.close();
-        onClosed.accept(this);
+        onClosed.run();
     }
 
     private void holdMessage(HeldMessage held) {

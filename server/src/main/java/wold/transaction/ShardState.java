@@ -76,8 +76,7 @@ final class ShardState {
         return votesByIndex.values();
     }
 
-    long getFenceTerm(int coordinatorShard) {
-        return fenceTermsByShard.get(coordinatorShard);
+    Long2LongHashMap getFenceTermsByShard() { return fenceTermsByShard;
     }
 
     IntHashSet getDroppedTableIds() {

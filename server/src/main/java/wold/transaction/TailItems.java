@@ -1,180 +1,200 @@
 package wold.transaction;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
-import org.agrona.collections.IntHashSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wold.expression.Evaluation;
 import wold.expression.WritePrograms;
-import wold.item.KeyLayout;
+import wold.runtime.Clock;
 import wold.runtime.Invariants;
 import wold.runtime.KeyRange;
 import wold.runtime.ShardStore;
+import wold.transaction.Command.Resolution;
 
-/** A leader's items in their tail state: the store, under the marks and the writes that are not yet applied. */
+/** The items of a loop's leaders in their tail state: the stores, under the marks and the writes not yet applied. */
+@SuppressWarnings("ReferenceEquality")
 final class TailItems {
     /** An item with a write mark, an unapplied write, or both. */
-    record Difference(
-            byte[] key, @Nullable Mark writeMark, @Nullable ItemChange unappliedWrite) {}
+    record Difference(byte[] key, @Nullable Mark writeMark, @Nullable ItemChange unappliedWrite) {}
 
     /** Exactly one of {@code change} and a reason other than NONE. */
     record Effect(@Nullable ItemChange change, Reason reason, byte @Nullable [] oldItem) {}
 
-    private static final class TailItem {
-        @Nullable
-        Mark mark;
+    /** The newest change to a key. Its mark's state says what it means, so resolving a mark touches no item. */
+    static final class Item extends ChainedTable.Entry<Item> {
+        final Mark mark;
+        final ItemChange change;
+        /** The latest earlier write, which the store may not have yet. */
+        final @Nullable ItemChange earlierWrite;
+        /** Whether a newer change to the key has replaced it in the table. */
+        boolean superseded;
 
-        boolean markedForWrite;
+        Item(int hash, Mark mark, ItemChange change, @Nullable ItemChange earlierWrite) {
+            super(hash);
+            this.mark = mark;
+            this.change = change;
+            this.earlierWrite = earlierWrite;
+        }
 
-        @Nullable
-        ItemChange unappliedWrite;
+        @Nullable Mark getWriteMark() {
+            return mark.isPending() && change.isWrite() ? mark : null;
+        }
+
+        @Nullable ItemChange getLatestWrite() {
+            return mark.resolution == Resolution.INSTALLED && change.isWrite() ? change : earlierWrite;
+        }
     }
 
-    private final ShardStore store;
-    private final LeaderLog log;
-    private final Consumer<byte[]> writeListener;
-    private final IntHashSet droppedTableIds = new IntHashSet();
-    private final Map<ItemKey, TailItem> itemsByKey = new HashMap<>();
-    private int markCount;
+    private final Clock clock;
+    private final Hasher64 hasher;
+    private final ChainedTable<Item> table = new ChainedTable<>();
 
-    TailItems(ShardState state, LeaderLog log, Consumer<byte[]> writeListener) {
-        this.store = state.getStore();
-        this.log = log;
-        this.writeListener = writeListener;
-        droppedTableIds.addAll(state.getDroppedTableIds());
+    TailItems(LoopServices services) {
+        clock = services.context.clock();
+        hasher = Hashing.xxh3_64(services.context.random().nextLong());
     }
 
-    int getMarkCount() {
-        return markCount;
+    @Nullable Mark findWriteMark(ShardLeader leader, byte[] key) {
+        Item item = findItem(leader, key, hashKey(key));
+        return item == null ? null : item.getWriteMark();
     }
 
-    void dropTable(int tableId) {
-        droppedTableIds.add(tableId);
-    }
-
-    boolean isTableDropped(byte[] key) {
-        return !droppedTableIds.isEmpty() && droppedTableIds.contains(KeyLayout.getTableId(key));
-    }
-
-    @Nullable
-    Mark findWriteMark(byte[] key) {
-        TailItem item = itemsByKey.get(new ItemKey(key));
-        return item != null && item.markedForWrite ? item.mark : null;
+    /** Returns when the item's mark was created. The item must be marked. */
+    long getMarkNanos(ShardLeader leader, byte[] key) {
+        return Objects.requireNonNull(findItem(leader, key, hashKey(key))).mark.createdNanos;
     }
 
     /** Returns the value without any pending write, null if there is none, or {@link ShardStore#NOT_CACHED}. */
-    byte @Nullable [] getValue(byte[] key) {
-        return getValue(key, itemsByKey.get(new ItemKey(key)));
+    byte @Nullable [] getValue(ShardLeader leader, byte[] key) {
+        return getValue(leader, key, findItem(leader, key, hashKey(key)));
     }
 
     /** Evaluates an operation against the tail. Returns null if the item must be loaded first. */
-    @SuppressWarnings("ReferenceEquality")
-    @Nullable
-    Effect evaluate(Operation operation) {
+    @Nullable Effect evaluate(ShardLeader leader, Operation operation) {
         byte[] key = operation.key();
-        if (isTableDropped(key)) {
+        if (leader.isTableDropped(key)) {
             return new Effect(null, Reason.TABLE_DELETED, null);
         }
-        TailItem item = itemsByKey.get(new ItemKey(key));
-        if (item != null && item.mark != null) {
+        Item item = findItem(leader, key, hashKey(key));
+        if (item != null && item.mark.isPending()) {
             return new Effect(null, Reason.CONFLICT, null);
         }
-        byte[] value = WritePrograms.readsItem(operation.program()) ? getValue(key, item) : null;
+        byte[] value = WritePrograms.readsItem(operation.program()) ? getValue(leader, key, item) : null;
         if (value == ShardStore.NOT_CACHED) {
             return null;
         }
         return switch (WritePrograms.evaluate(operation.program(), value)) {
             case Evaluation.Write write -> new Effect(new ItemChange(key, true, write.newItem()), Reason.NONE, value);
             case Evaluation.Unchanged _ -> new Effect(new ItemChange(key, false, null), Reason.NONE, value);
-            case Evaluation.ConditionFailed failed ->
-                new Effect(null, new Reason(Reason.Code.CONDITION_FAILED, failed.oldItem()), value);
+            case Evaluation.ConditionFailed failed -> new Effect(null, new Reason(Reason.Code.CONDITION_FAILED, failed.oldItem()), value);
             case Evaluation.Invalid invalid -> new Effect(null, Reason.createInvalid(invalid.message()), value);
         };
     }
 
     /** Runs {@code action} when {@code keys} are cached, unless the term has ended by then. */
-    void loadItems(List<byte[]> keys, Runnable action) {
-        store.load(keys, () -> {
-            if (log.isServing()) {
+    void loadItems(ShardLeader leader, List<byte[]> keys, Runnable action) {
+        leader.store.load(keys, () -> {
+            if (leader.isServing()) {
                 action.run();
             }
         });
     }
 
-    Mark addMark(List<ItemChange> changes) {
-        Mark mark = new Mark(changes);
-        for (ItemChange change : changes) {
-            TailItem item = getOrAddItem(change.key());
-            if (item.mark != null) {
-                throw Invariants.createViolation("shard=%d has two pending votes on one item", log.shard);
+    /** The caller must call {@link #removeIfApplied} until that returns true. */
+    Mark addMark(ShardLeader leader, List<ItemChange> changes) {
+        Mark mark = new Mark(leader, changes.size(), clock.getNanos());
+        for (int index = 0; index < changes.size(); index++) {
+            ItemChange change = changes.get(index);
+            int hash = hashKey(change.key());
+            Item earlier = findItem(leader, change.key(), hash);
+            if (earlier != null) {
+                if (earlier.mark.isPending()) {
+                    throw Invariants.createViolation("shard=%d has two pending votes on one item", leader.shard);
+                }
+                earlier.superseded = true;
+                table.removeEntry(earlier);
             }
-            item.mark = mark;
-            item.markedForWrite = change.isWrite();
+            mark.items[index] = new Item(hash, mark, change, earlier == null ? null : earlier.getLatestWrite());
+            table.addEntry(mark.items[index]);
         }
-        markCount += changes.size();
+        mark.older = leader.newestMark;
+        if (mark.older != null) {
+            mark.older.newer = mark;
+        }
+        leader.newestMark = mark;
         return mark;
     }
 
-    /** Clears a mark whose resolving entry is the last one in the log. */
-    void clearMark(Mark mark, boolean install) {
-        for (ItemChange change : mark.changes) {
-            TailItem item = getOrAddItem(change.key());
-            item.mark = null;
-            item.markedForWrite = false;
-            if (install && change.isWrite()) {
-                addWrite(item, change);
-            } else {
-                removeIfApplied(change.key(), item);
+    void resolveMark(Mark mark, Resolution resolution, long index) {
+        mark.resolution = resolution;
+        mark.resolvedIndex = index;
+        CollectedReads collectedReads = mark.leader.collectedReads;
+        if (collectedReads != null && resolution == Resolution.INSTALLED) {
+            for (Item item : mark.items) {
+                if (item.change.isWrite()) {
+                    collectedReads.recordWrite(item.change.key());
+                }
             }
         }
-        markCount -= mark.changes.size();
         mark.resumeReaders();
     }
 
-    /** Adds a write whose entry is the last one in the log. */
-    void addWrite(ItemChange change) {
-        addWrite(getOrAddItem(change.key()), change);
+    /** Forgets a mark if the store reflects its resolution, or its leader's term has ended. */
+    boolean removeIfApplied(Mark mark) {
+        ShardLeader leader = mark.leader;
+        if (leader.isServing() && (mark.isPending() || !leader.isApplied(mark.resolvedIndex))) {
+            return false;
+        }
+        for (Item item : mark.items) {
+            if (!item.superseded) {
+                table.removeEntry(item);
+            }
+        }
+        if (mark.older != null) {
+            mark.older.newer = mark.newer;
+        }
+        if (mark.newer != null) {
+            mark.newer.older = mark.older;
+        } else {
+            leader.newestMark = mark.older;
+        }
+        // A promoted mark would otherwise keep its neighbours alive through young collections.
+        mark.older = null;
+        mark.newer = null;
+        return true;
     }
 
     /** Returns, in no order, the items of {@code range} that a read cannot take from the store alone. */
-    List<Difference> listDifferences(KeyRange range) {
+    List<Difference> listDifferences(ShardLeader leader, KeyRange range) {
         List<Difference> differences = new ArrayList<>();
-        itemsByKey.forEach((key, item) -> {
-            if ((item.markedForWrite || item.unappliedWrite != null) && range.contains(key.bytes())) {
-                differences.add(
-                        new Difference(key.bytes(), item.markedForWrite ? item.mark : null, item.unappliedWrite));
+        for (Mark mark = leader.newestMark; mark != null; mark = mark.older) {
+            for (Item item : mark.items) {
+                if (!item.superseded && range.contains(item.change.key()) && (item.getWriteMark() != null || item.getLatestWrite() != null)) {
+                    differences.add(new Difference(item.change.key(), item.getWriteMark(), item.getLatestWrite()));
+                }
             }
-        });
-        return Collections.unmodifiableList(differences);
-    }
-
-    @SuppressWarnings("ReferenceEquality")
-    private void addWrite(TailItem item, ItemChange change) {
-        item.unappliedWrite = change;
-        writeListener.accept(change.key());
-        log.awaitApply(() -> {
-            if (item.unappliedWrite == change) {
-                item.unappliedWrite = null;
-                removeIfApplied(change.key(), item);
-            }
-        });
-    }
-
-    private byte @Nullable [] getValue(byte[] key, @Nullable TailItem item) {
-        return item != null && item.unappliedWrite != null ? item.unappliedWrite.value() : store.get(key);
-    }
-
-    private TailItem getOrAddItem(byte[] key) {
-        return itemsByKey.computeIfAbsent(new ItemKey(key), _ -> new TailItem());
-    }
-
-    private void removeIfApplied(byte[] key, TailItem item) {
-        if (item.mark == null && item.unappliedWrite == null) {
-            itemsByKey.remove(new ItemKey(key));
         }
+        return differences;
+    }
+
+    private int hashKey(byte[] key) {
+        return hasher.hashBytesToInt(key);
+    }
+
+    private @Nullable Item findItem(ShardLeader leader, byte[] key, int hash) {
+        Item item = table.getChain(hash);
+        while (item != null && !(item.hash == hash && item.mark.leader == leader && Arrays.equals(item.change.key(), key))) {
+            item = item.next;
+        }
+        return item;
+    }
+
+    private static byte @Nullable [] getValue(ShardLeader leader, byte[] key, @Nullable Item item) {
+        ItemChange write = item == null ? null : item.getLatestWrite();
+        return write != null ? write.value() : leader.store.get(key);
     }
 }

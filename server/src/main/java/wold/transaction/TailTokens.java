@@ -5,39 +5,56 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.ledger.LedgerEntry;
-import wold.ledger.TokenLedger;
 
-/** A leader's ledger in its tail state: the applied ledger, under the records that are not yet applied. */
+/** The ledgers of a loop's leaders in their tail state: the applied records, under those that are not yet applied. */
+@SuppressWarnings("ReferenceEquality")
 final class TailTokens {
-    private final TokenLedger ledger;
-    private final LeaderLog log;
-    private final Map<Digest, LedgerEntry> unappliedByToken = new HashMap<>();
+    private record UnappliedRecord(ShardLeader leader, long index, LedgerEntry entry) {}
 
-    TailTokens(TokenLedger ledger, LeaderLog log) {
-        this.ledger = ledger;
-        this.log = log;
+    /** A request id is chosen by a client, who could send the same one to two shards. */
+    private record ShardToken(int shard, Digest token) {}
+
+    private final TimerWheel timers;
+    private final Map<ShardToken, UnappliedRecord> unappliedByToken = new HashMap<>();
+
+    TailTokens(LoopServices services) {
+        timers = services.timers;
     }
 
-    @Nullable
-    LedgerEntry findEntry(Digest token) {
-        LedgerEntry entry = unappliedByToken.isEmpty() ? null : unappliedByToken.get(token);
-        return entry != null ? entry : ledger.findEntry(token);
+    @Nullable LedgerEntry findEntry(ShardLeader leader, Digest token) {
+        UnappliedRecord unapplied = findUnapplied(leader, token);
+        return unapplied != null ? unapplied.entry : leader.ledger.findEntry(token);
     }
 
-    /** Appends a final result, together with the encoded item changes that it reports. */
-    void appendResult(Digest token, Digest payload, Result result, byte[] changes) {
+    /** Appends a final result, together with the encoded item changes that it reports, and returns the index. */
+    long appendResult(ShardLeader leader, Digest token, Digest payload, Result result, byte[] changes) {
         byte[] outcome = new Outcome.Final(result).encode();
-        log.appendCommand(new Command.RecordOutcome(token, payload, log.getClockMillis(), outcome, changes), true);
-        unappliedByToken.put(token, new LedgerEntry(payload, outcome));
-        log.awaitApply(() -> unappliedByToken.remove(token));
+        long index = leader.appendCommand(new Command.RecordOutcome(token, payload, leader.getClockMillis(), outcome, changes), true);
+        var key = new ShardToken(leader.shard, token);
+        var unapplied = new UnappliedRecord(leader, index, new LedgerEntry(payload, outcome));
+        unappliedByToken.put(key, unapplied);
+        timers.repeatUntil(LeaderLog.CLEANUP_MILLIS, () -> {
+            boolean finished = !leader.isServing() || leader.isApplied(index);
+            if (finished) {
+                unappliedByToken.remove(key, unapplied);
+            }
+            return finished;
+        });
+        return index;
     }
 
     /** Sends a result that rests on the token's ledger entry. */
-    void replyFromEntry(Caller caller, Digest token, Result result) {
-        if (unappliedByToken.containsKey(token)) {
-            log.replyAfterCommit(caller, result);
+    void replyFromEntry(ShardLeader leader, Caller caller, Digest token, Result result) {
+        UnappliedRecord unapplied = findUnapplied(leader, token);
+        if (unapplied != null && !leader.isCommitted(unapplied.index)) {
+            leader.replyAfterCommit(caller, result);
         } else {
-            log.reply(caller, result);
+            leader.reply(caller, result);
         }
+    }
+
+    private @Nullable UnappliedRecord findUnapplied(ShardLeader leader, Digest token) {
+        UnappliedRecord unapplied = unappliedByToken.isEmpty() ? null : unappliedByToken.get(new ShardToken(leader.shard, token));
+        return unapplied != null && unapplied.leader == leader ? unapplied : null;
     }
 }

@@ -2,6 +2,7 @@ package wold.transaction;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.Clock;
 
@@ -39,6 +40,15 @@ final class TimerWheel {
             slots.set(index, tasks);
         }
         tasks.add(task);
+    }
+
+    /** Runs {@code task} every {@code intervalMillis} until it returns true. */
+    void repeatUntil(long intervalMillis, BooleanSupplier task) {
+        schedule(intervalMillis, () -> {
+            if (!task.getAsBoolean()) {
+                repeatUntil(intervalMillis, task);
+            }
+        });
     }
 
     void tick() {

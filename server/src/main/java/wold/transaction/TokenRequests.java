@@ -11,83 +11,76 @@ final class TokenRequests {
     private static final Digest NO_PAYLOAD = new Digest(0, 0);
 
     private final LoopServices services;
-    private final LeaderLog log;
     private final TailTokens tokens;
     private final Coordinator coordinator;
 
-    TokenRequests(LoopServices services, LeaderLog log, TailTokens tokens, Coordinator coordinator) {
+    TokenRequests(LoopServices services, TailTokens tokens, Coordinator coordinator) {
         this.services = services;
-        this.log = log;
         this.tokens = tokens;
         this.coordinator = coordinator;
     }
 
-    void handleSubmit(Caller caller, Request.Submit submit) {
-        Attempt attempt = coordinator.findAttempt(submit.token());
+    void handleSubmit(ShardLeader leader, Caller caller, Request.Submit submit) {
+        Attempt attempt = coordinator.findAttempt(leader, submit.token());
         if (attempt != null) {
-            if (attempt.begin.payload().equals(submit.payload())) {
-                coordinator.addCaller(attempt, caller);
-            } else {
-                log.replyAfterCommit(caller, new Result.Mismatch());
-            }
+            if (!attempt.payload.equals(submit.payload())) { leader.replyAfterCommit(caller, new Result.Mismatch()); } else if (attempt.isVoid()) { startAttempt(leader, caller, submit, attempt.getId()); } else { coordinator.addCaller(attempt, caller); }
             return;
         }
-        LedgerEntry entry = tokens.findEntry(submit.token());
+        LedgerEntry entry = tokens.findEntry(leader, submit.token());
         if (entry == null) {
-            startAttempt(caller, submit, null);
+            startAttempt(leader, caller, submit, null);
             return;
         }
         Outcome outcome = Outcome.decode(entry.outcome());
         if (!entry.payload().equals(submit.payload()) && !(outcome instanceof Outcome.Final(Result.Revoked _))) {
-            tokens.replyFromEntry(caller, submit.token(), new Result.Mismatch());
+            tokens.replyFromEntry(leader, caller, submit.token(), new Result.Mismatch());
             return;
         }
         switch (outcome) {
-            case Outcome.Final(Result result) -> tokens.replyFromEntry(caller, submit.token(), result);
-            case Outcome.Voided(Position voidAttempt) -> startAttempt(caller, submit, voidAttempt);
+            case Outcome.Final(Result result) -> tokens.replyFromEntry(leader, caller, submit.token(), result);
+            case Outcome.Voided(Position voidAttempt) -> startAttempt(leader, caller, submit, voidAttempt);
         }
     }
 
-    void handleDescribe(Caller caller, Digest token) {
-        if (!answerIfKnown(caller, token)) {
-            log.replyAfterConfirmation(caller, new Result.Absent());
+    void handleDescribe(ShardLeader leader, Caller caller, Digest token) {
+        if (!answerIfKnown(leader, caller, token)) {
+            leader.replyAfterConfirmation(caller, new Result.Absent());
         }
     }
 
-    void handleRevoke(Caller caller, Digest token) {
-        if (!answerIfKnown(caller, token)) {
+    void handleRevoke(ShardLeader leader, Caller caller, Digest token) {
+        if (!answerIfKnown(leader, caller, token)) {
             Result result = services.admission.findRefusal();
             if (result == null) {
                 result = new Result.Revoked();
-                tokens.appendResult(token, NO_PAYLOAD, result, ItemChange.NO_CHANGES);
+coordinator.forgetVoidAttempt(leader, token);
+                tokens.appendResult(leader, token, NO_PAYLOAD, result, ItemChange.NO_CHANGES);
             }
-            tokens.replyFromEntry(caller, token, result);
+            tokens.replyFromEntry(leader, caller, token, result);
         }
     }
 
     /** Returns false if the token has neither an outcome nor a running attempt. */
-    private boolean answerIfKnown(Caller caller, Digest token) {
-        Attempt attempt = coordinator.findAttempt(token);
-        if (attempt != null) {
-            coordinator.addCaller(attempt, caller);
-            return true;
+    private boolean answerIfKnown(ShardLeader leader, Caller caller, Digest token) {
+        Attempt attempt = coordinator.findAttempt(leader, token);
+        if (attempt != null && !attempt.isVoid()) { coordinator.addCaller(attempt, caller); return true;
         }
-        LedgerEntry entry = tokens.findEntry(token);
+        LedgerEntry entry = tokens.findEntry(leader, token);
         if (entry != null && Outcome.decode(entry.outcome()) instanceof Outcome.Final(Result result)) {
-            tokens.replyFromEntry(caller, token, result);
+            tokens.replyFromEntry(leader, caller, token, result);
             return true;
         }
         return false;
     }
 
-    private void startAttempt(Caller caller, Request.Submit submit, @Nullable Position voidAttempt) {
-        if (!log.isAcceptingWork()) {
-            log.requestRetry(caller, false);
+    private void startAttempt(ShardLeader leader, Caller caller, Request.Submit submit, @Nullable Position voidAttempt) {
+        if (!leader.isAcceptingWork()) {
+            leader.requestRetry(caller, false);
             return;
         }
         Result refusal = services.admission.findRefusal();
         if (refusal != null) {
-            log.reply(caller, refusal);
+            leader.reply(caller, refusal);
             return;
         }
         int[] operationShards = new int[submit.operations().size()];
@@ -96,25 +89,23 @@ final class TokenRequests {
                     KeyLayout.getShard(submit.operations().get(index).key(), services.router.getShardCount());
             if (services.router.isLeaderless(operationShards[index])) {
                 // An attempt started now would hold the other participants' items until that election ends.
-                postponeSubmit(caller, submit);
+                postponeSubmit(leader, caller, submit);
                 return;
             }
         }
-        coordinator.startAttempt(
+        coordinator.startAttempt(leader, 
                 caller,
-                new Command.Begin(submit.token(), submit.payload(), operationShards),
-                submit.operations(),
-                voidAttempt);
+                submit, operationShards, voidAttempt);
     }
 
-    private void postponeSubmit(Caller caller, Request.Submit submit) {
+    private void postponeSubmit(ShardLeader leader, Caller caller, Request.Submit submit) {
         services.admission.addUndecided(1);
         services.timers.schedule(LEADERLESS_POLL_MILLIS, () -> {
             services.admission.addUndecided(-1);
-            if (!log.isServing()) {
-                log.requestRetry(caller, false);
+            if (!leader.isServing()) {
+                leader.requestRetry(caller, false);
             } else if (services.timers.getNowMillis() < caller.deadlineMillis()) {
-                handleSubmit(caller, submit);
+                handleSubmit(leader, caller, submit);
             }
         });
     }

@@ -1,8 +1,8 @@
 package wold.transaction;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 import wold.raft.Replica;
 import wold.raft.StateMachine;
 import wold.routing.Router;
@@ -19,12 +19,15 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
     private final LoopServices services;
     private final RequestRouter requests;
     private final Database database;
-    private final Int2ObjectHashMap<ShardReplica> replicasByShard = new Int2ObjectHashMap<>();
+    private final LeaderRoles roles;
+    private final @Nullable ShardReplica[] replicasByShard;
 
     public TransactionHost(
             LoopContext context, Outbox outbox, Router router, LoopStorage storage, TransactionSettings settings) {
         services = new LoopServices(context, outbox, router, storage, settings);
         requests = new RequestRouter(services);
+        roles = new LeaderRoles(services, requests);
+        replicasByShard = new ShardReplica[router.getShardCount() + 1];
         database = new RoutedDatabase(services, requests);
     }
 
@@ -45,8 +48,8 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
     public StateMachine createStateMachine(Replica replica, ShardStore store) {
         int shard = replica.getShard();
         var stateMachine =
-                new ShardReplica(services, requests, replica, store, closed -> replicasByShard.remove(shard, closed));
-        replicasByShard.put(shard, stateMachine);
+                new ShardReplica(services, roles, replica, store, () -> replicasByShard[shard] = null);
+        replicasByShard[shard] = stateMachine;
         return stateMachine;
     }
 
@@ -54,7 +57,7 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
     public void handleMessage(int senderId, int address, int type, ByteReader body) {
         switch (MessageCodec.readMessage(type, body)) {
             case Message.LeaderMessage message -> {
-                ShardReplica replica = replicasByShard.get(address);
+                ShardReplica replica = findReplica(address);
                 if (replica == null) {
                     services.redirectMessage(senderId, address, message, PeerStatus.NO_NODE);
                 } else {
@@ -62,7 +65,7 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
                 }
             }
             case Message.Watch watch -> {
-                ShardReplica replica = replicasByShard.get(address);
+                ShardReplica replica = findReplica(address);
                 if (replica != null) {
                     replica.addWatch(senderId, watch);
                 }
@@ -78,18 +81,26 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
     }
 
     public TransactionStatistics getStatistics() {
-        List<ShardState> states =
-                replicasByShard.values().stream().map(ShardReplica::getState).toList();
-        List<ShardLeader> leaders = replicasByShard.values().stream()
-                .map(ShardReplica::getLeader)
-                .filter(Objects::nonNull)
-                .toList();
+        List<ShardState> states = new ArrayList<>();
+        long markCount = 0;
+        long nowNanos = services.context.clock().getNanos();
+        long oldestMarkNanos = nowNanos;
+        for (ShardReplica replica : replicasByShard) {
+            if (replica == null) {
+                continue;
+            }
+            states.add(replica.getState());
+            ShardLeader leader = replica.getLeader();
+            for (Mark mark = leader == null ? null : leader.newestMark; mark != null; mark = mark.older) {
+                if (mark.isPending()) {
+                    markCount += mark.items.length;
+                    oldestMarkNanos = Math.min(oldestMarkNanos, mark.createdNanos);
+                }
+            }
+        }
         return new TransactionStatistics(
-                leaders.stream().mapToLong(ShardLeader::getMarkCount).sum(),
-                leaders.stream()
-                        .mapToLong(ShardLeader::getOldestMarkMillis)
-                        .max()
-                        .orElse(0),
+                markCount,
+                (nowNanos - oldestMarkNanos) / 1_000_000,
                 states.stream().mapToLong(state -> state.getVotes().size()).sum(),
                 states.stream().mapToLong(state -> state.getAttempts().size()).sum(),
                 states.stream()
@@ -102,6 +113,10 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
                 services.voidCount,
                 services.admission.getRefusedCount(),
                 services.contention.listContendedKeys());
+    }
+
+    private @Nullable ShardReplica findReplica(int shard) {
+        return shard < replicasByShard.length ? replicasByShard[shard] : null;
     }
 
     private void handleNotLeader(int senderId, Message.NotLeader notLeader) {

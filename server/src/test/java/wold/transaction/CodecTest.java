@@ -28,7 +28,7 @@ class CodecTest {
     private static final Request.Range RANGE = new Request.Range(new KeyRange(KEY, VALUE), true, 5, 6, false);
 
     private static final List<Message> MESSAGES = List.of(
-            createCall(new Request.Submit(TOKEN, PAYLOAD, List.of(OPERATION, OPERATION))),
+            createCall(new Request.Submit(TOKEN, PAYLOAD, List.of(OPERATION, OPERATION), 43)),
             createCall(new Request.Describe(TOKEN)),
             createCall(new Request.Revoke(TOKEN)),
             createCall(new Request.Write(TOKEN, OPERATION)),
@@ -48,7 +48,7 @@ class CodecTest {
             new Message.Watch(1, 2, VOTE, true),
             new Message.Watched(1, VOTE),
             new Message.NotLeader(1, 2),
-            new Message.Prepare(ATTEMPT, List.of(OPERATION), VOTE, true, false),
+            new Message.Prepare(ATTEMPT, List.of(OPERATION), VOTE, true, false, 43),
             new Message.Resolve(ATTEMPT, 6, null, true),
             new Message.Query(ATTEMPT, 6),
             new Message.VoteReport(ATTEMPT, VOTE, true, REASONS, 44),

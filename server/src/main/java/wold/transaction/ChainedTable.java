@@ -1,0 +1,81 @@
+package wold.transaction;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A hash table whose entries are their own chain nodes, shared by all shards of a loop. A lookup reads one slot and the
+ * entry, where a {@code HashMap} per shard would read five cache lines. The caller compares keys.
+ */
+final class ChainedTable<T extends ChainedTable.Entry<T>> {
+    /** An element of at most one table. */
+    abstract static class Entry<T extends Entry<T>> {
+        final int hash;
+        @Nullable T next;
+
+        Entry(int hash) {
+            this.hash = hash;
+        }
+    }
+
+    private static final int INITIAL_SLOT_COUNT = 16;
+    /** Every other entry in a chain is a cache miss, so most slots stay empty. */
+    private static final int SLOTS_PER_ENTRY = 3;
+
+    private @Nullable Object[] slots = new Object[INITIAL_SLOT_COUNT];
+    private int entryCount;
+
+    /** Returns the first entry of the chain that holds every entry with {@code hash}. */
+    @SuppressWarnings("unchecked")
+    @Nullable T getChain(int hash) {
+        return (T) slots[hash & (slots.length - 1)];
+    }
+
+    void addEntry(T entry) {
+        if (++entryCount * SLOTS_PER_ENTRY > slots.length) {
+            grow();
+        }
+        linkEntry(entry);
+    }
+
+    /** Does nothing if {@code entry} is not in the table. */
+    @SuppressWarnings("ReferenceEquality")
+    void removeEntry(T entry) {
+        T previous = null;
+        for (T current = getChain(entry.hash); current != null; current = current.next) {
+            if (current == entry) {
+                if (previous == null) {
+                    slots[entry.hash & (slots.length - 1)] = entry.next;
+                } else {
+                    previous.next = entry.next;
+                }
+                entry.next = null;
+                entryCount--;
+                return;
+            }
+            previous = current;
+        }
+    }
+
+    /** Spreads the bits of {@code value} over a hash. */
+    static int mixBits(long value) {
+        return (int) ((value * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
+    }
+
+    private void linkEntry(T entry) {
+        entry.next = getChain(entry.hash);
+        slots[entry.hash & (slots.length - 1)] = entry;
+    }
+
+    @SuppressWarnings("unchecked")
+    private void grow() {
+        @Nullable Object[] oldSlots = slots;
+        slots = new Object[oldSlots.length * 2];
+        for (Object first : oldSlots) {
+            for (T entry = (T) first; entry != null; ) {
+                T following = entry.next;
+                linkEntry(entry);
+                entry = following;
+            }
+        }
+    }
+}

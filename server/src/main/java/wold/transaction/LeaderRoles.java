@@ -1,0 +1,84 @@
+package wold.transaction;
+
+/** The roles that a loop plays for the shards that it leads. Passes each message to its role. */
+final class LeaderRoles {
+    private static final int SWEEP_MILLIS = 1_000;
+    /** An idle shard's ledger expires by clock entries; they come this many times per retention period. */
+    private static final int CLOCK_ENTRIES_PER_RETENTION = 60;
+
+    private final LoopServices services;
+    private final RequestRouter requests;
+    private final Participant participant;
+    private final Coordinator coordinator;
+    private final TokenRequests tokenRequests;
+    private final PlainWriter writer;
+    private final ShardReader reader;
+
+    LeaderRoles(LoopServices services, RequestRouter requests) {
+        this.services = services;
+        this.requests = requests;
+        TailTokens tokens = new TailTokens(services);
+        TailItems items = new TailItems(services);
+        participant = new Participant(services, items);
+        coordinator = new Coordinator(services);
+        tokenRequests = new TokenRequests(services, tokens, coordinator);
+        writer = new PlainWriter(services, items, tokens);
+        reader = new ShardReader(services, items);
+    }
+
+    /** Takes over the work that earlier leaders of the shard left unfinished. */
+    void startServing(ShardLeader leader) {
+        participant.recoverVotes(leader);
+        coordinator.recoverAttempts(leader);
+        // The random start spreads the sweeps of shards that were elected together.
+        services.timers.schedule(services.context.random().nextInt(SWEEP_MILLIS), () -> services.timers.repeatUntil(SWEEP_MILLIS, () -> sweepShard(leader)));
+    }
+
+    void handleMessage(ShardLeader leader, int senderId, Message.LeaderMessage message, long arrivalMillis) {
+        switch (message) {
+            case Message.Call call -> handleRequest(leader,
+                    new Caller(senderId, call.loopIndex(), call.requestId(), call.sendCount(), arrivalMillis + call.timeoutMillis()),
+                    call.request());
+            case Message.CoordinatorMessage fromCoordinator -> participant.handleMessage(leader, senderId, fromCoordinator);
+            case Message.ParticipantMessage fromParticipant -> coordinator.handleMessage(leader, senderId, fromParticipant);
+            case Message.OrphanRelease release -> participant.handleOrphanRelease(leader, release);
+        }
+    }
+
+    private void handleRequest(ShardLeader leader, Caller caller, Request request) {
+        if (services.timers.getNowMillis() > caller.deadlineMillis()) {
+            return;
+        }
+        switch (request) {
+            case Request.Submit submit -> tokenRequests.handleSubmit(leader, caller, submit);
+            case Request.Describe describe -> tokenRequests.handleDescribe(leader, caller, describe.token());
+            case Request.Revoke revoke -> tokenRequests.handleRevoke(leader, caller, revoke.token());
+            case Request.Write write -> writer.handleWrite(leader, caller, write);
+            case Request.DropTable drop -> writer.handleDropTable(leader, caller, drop.tableId());
+            case Request.Read read -> reader.handleRead(leader, caller, read.selection());
+            case Request.Collect collect -> reader.handleCollect(leader, caller, collect);
+            case Request.Validate validate -> reader.handleValidate(leader, caller, validate);
+            case Request.ReadShards(Request.Keys keys) ->
+                new MultiShardKeyRead(services, requests, keys, caller.deadlineMillis(), result -> leader.reply(caller, result)).startRound();
+            case Request.ReadShards(Request.Range range) ->
+                new MultiShardScan(services, requests, range, caller.deadlineMillis(), result -> leader.reply(caller, result)).startRound();
+        }
+    }
+
+    /** Returns whether the leader's term has ended. */
+    private boolean sweepShard(ShardLeader leader) {
+        if (!leader.isServing()) {
+            return true;
+        }
+        if (leader.collectedReads != null && leader.collectedReads.removeExpired(services.timers.getNowMillis())) {
+            leader.collectedReads = null;
+        }
+        long clockMillis = leader.getClockMillis();
+        if (leader.ledger.getRecordCount() > 0
+                && leader.isCommitted(leader.getTailPosition().index())
+                && clockMillis - leader.ledger.getClockMillis() > services.settings.tokenRetentionMillis() / CLOCK_ENTRIES_PER_RETENTION) {
+            leader.appendCommand(new Command.AdvanceClock(clockMillis), false);
+        }
+        return false;
+    }
+}
