@@ -86,11 +86,15 @@ public final class TokenLedger {
         if (index != null && index.hasRoomFor(offset)) {
             index.indexRecord(offset);
         } else {
-            rebuildIndex(); }
-// Saving as chunks fill keeps a checkpoint's pause short.
-if (records.getTail() / CHUNK_WORDS != offset / CHUNK_WORDS) { saveChunks(); } }
+            rebuildIndex();
+        }
+        // Saving as chunks fill keeps a checkpoint's pause short.
+        if (records.getTail() / CHUNK_WORDS != offset / CHUNK_WORDS) {
+            saveChunks();
+        }
+    }
 
-public @Nullable LedgerEntry findEntry(Digest token) {
+    public @Nullable LedgerEntry findEntry(Digest token) {
         long offset = index == null ? TokenIndex.NOT_FOUND : index.findOffset(token.high(), token.low());
         if (offset == TokenIndex.NOT_FOUND) {
             return null;

@@ -72,7 +72,8 @@ final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
     private final int[] operationShards;
     private final Consumer<Attempt> check;
     /** The request that started the attempt, until it is answered. */
-    @Nullable Caller firstCaller;
+    @Nullable
+    Caller firstCaller;
 
     List<Caller> otherCallers = List.of();
     long endIndex;
@@ -94,7 +95,13 @@ final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
     boolean committedNoticeSent;
     int slotDelayMillis;
 
-    Attempt(ShardLeader leader, Position id, Command.Begin begin, int tokenHash, long startMillis, Consumer<Attempt> check) {
+    Attempt(
+            ShardLeader leader,
+            Position id,
+            Command.Begin begin,
+            int tokenHash,
+            long startMillis,
+            Consumer<Attempt> check) {
         super(hashId(id));
         this.leader = leader;
         term = id.term();
@@ -163,7 +170,7 @@ final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
             part.operations = new ArrayList<>(2);
         }
         for (int operationIndex = 0; operationIndex < operations.size(); operationIndex++) {
-getPart(operationShards[operationIndex]).operations.add(operations.get(operationIndex));
+            getPart(operationShards[operationIndex]).operations.add(operations.get(operationIndex));
         }
     }
 

@@ -33,15 +33,18 @@ final class AttemptTable {
         byToken.removeEntry(attempt.tokenEntry);
     }
 
-    @Nullable Attempt findById(ShardLeader leader, Position id) {
+    @Nullable
+    Attempt findById(ShardLeader leader, Position id) {
         Attempt attempt = byId.getChain(Attempt.hashId(id));
-        while (attempt != null && !(attempt.index == id.index() && attempt.term == id.term() && attempt.leader == leader)) {
+        while (attempt != null
+                && !(attempt.index == id.index() && attempt.term == id.term() && attempt.leader == leader)) {
             attempt = attempt.next;
         }
         return attempt;
     }
 
-    @Nullable Attempt findByToken(ShardLeader leader, Digest token) {
+    @Nullable
+    Attempt findByToken(ShardLeader leader, Digest token) {
         int hash = hashToken(token);
         for (Attempt.TokenEntry entry = byToken.getChain(hash); entry != null; entry = entry.next) {
             if (entry.hash == hash && entry.token.equals(token) && entry.attempt.leader == leader) {

@@ -10,7 +10,9 @@ final class ChainedTable<T extends ChainedTable.Entry<T>> {
     /** An element of at most one table. */
     abstract static class Entry<T extends Entry<T>> {
         final int hash;
-        @Nullable T next;
+
+        @Nullable
+        T next;
 
         Entry(int hash) {
             this.hash = hash;
@@ -26,7 +28,8 @@ final class ChainedTable<T extends ChainedTable.Entry<T>> {
 
     /** Returns the first entry of the chain that holds every entry with {@code hash}. */
     @SuppressWarnings("unchecked")
-    @Nullable T getChain(int hash) {
+    @Nullable
+    T getChain(int hash) {
         return (T) slots[hash & (slots.length - 1)];
     }
 

@@ -43,7 +43,8 @@ final class CollectedReads {
     }
 
     /** Returns whether none is left. */
-boolean removeExpired(long nowMillis) { reads.removeIf(read -> read.deadlineMillis < nowMillis);
-return reads.isEmpty();
+    boolean removeExpired(long nowMillis) {
+        reads.removeIf(read -> read.deadlineMillis < nowMillis);
+        return reads.isEmpty();
     }
 }

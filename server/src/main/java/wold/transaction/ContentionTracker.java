@@ -37,7 +37,7 @@ final class ContentionTracker {
     private double holdDeviationMillis;
 
     ContentionTracker(TimerWheel timers, Clock clock, RandomGenerator random) {
-this.clock = clock;
+        this.clock = clock;
         this.timers = timers;
         this.random = random;
         timers.schedule(SWEEP_MILLIS, this::removeExpired);
@@ -68,7 +68,8 @@ this.clock = clock;
                 : contentionByKey.getOrDefault(key, new Contention());
         contention.conflictCount++;
         contention.lastConflictMillis = timers.getNowMillis();
-        double slotMillis = Math.max(contention.nextSlotMillis, Math.max(markNanos / 1e6 + spacingMillis, nowMillis + retryTravelMillis));
+        double slotMillis = Math.max(
+                contention.nextSlotMillis, Math.max(markNanos / 1e6 + spacingMillis, nowMillis + retryTravelMillis));
         if (slotMillis - nowMillis > MAX_SLOT_DELAY_MILLIS) {
             // The item is oversubscribed. This writer returns after those with slots, at a time of its own.
             return MAX_SLOT_DELAY_MILLIS + random.nextInt(MAX_SLOT_DELAY_MILLIS);

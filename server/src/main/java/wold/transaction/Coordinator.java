@@ -24,7 +24,8 @@ final class Coordinator {
     }
 
     /** Returns the token's latest attempt, unless the applied ledger has taken its place. */
-    @Nullable Attempt findAttempt(ShardLeader leader, Digest token) {
+    @Nullable
+    Attempt findAttempt(ShardLeader leader, Digest token) {
         return attempts.findByToken(leader, token);
     }
 
@@ -54,7 +55,12 @@ final class Coordinator {
         }
     }
 
-    void startAttempt(ShardLeader leader, Caller caller, Request.Submit submit, int[] operationShards, @Nullable Position voidAttempt) {
+    void startAttempt(
+            ShardLeader leader,
+            Caller caller,
+            Request.Submit submit,
+            int[] operationShards,
+            @Nullable Position voidAttempt) {
         if (voidAttempt != null) {
             forgetVoidAttempt(leader, submit.token());
         }
@@ -74,7 +80,8 @@ final class Coordinator {
     /** Answers a resent token with the attempt's outcome, or with "in progress" if that takes too long. */
     void addCaller(Attempt attempt, Caller caller) {
         // An outcome that durable votes fixed in this term is final at once; a recovered one, with its Decision.
-        if ((attempt.hasCommittedDecision() || attempt.term == attempt.leader.term) && attempt.outcome instanceof Outcome.Final(Result result)) {
+        if ((attempt.hasCommittedDecision() || attempt.term == attempt.leader.term)
+                && attempt.outcome instanceof Outcome.Final(Result result)) {
             attempt.leader.reply(caller, result);
             return;
         }
@@ -115,7 +122,8 @@ final class Coordinator {
     }
 
     private Attempt addAttempt(ShardLeader leader, Position id, Command.Begin begin) {
-        var attempt = new Attempt(leader, id, begin, attempts.hashToken(begin.token()), services.timers.getNowMillis(), check);
+        var attempt = new Attempt(
+                leader, id, begin, attempts.hashToken(begin.token()), services.timers.getNowMillis(), check);
         attempts.addAttempt(attempt);
         services.timers.schedule(FIRST_CHECK_MILLIS, attempt);
         return attempt;
@@ -158,14 +166,12 @@ final class Coordinator {
             // The first Release may have arrived while the participant was loading an item.
             sendResolve(attempt, part, null);
         }
-        if (!attempt.released
-                && !part.reasons.isEmpty()
-                && (report.durable() || !attempt.committedNoticeSent)) {
+        if (!attempt.released && !part.reasons.isEmpty() && (report.durable() || !attempt.committedNoticeSent)) {
             releaseAttempt(attempt);
         }
         if (attempt.hasAllAnswers()) {
-attempt.leader.awaitCommit(attempt.index, () -> decideAttempt(attempt));
-} else if (attempt.reportsTentative || attempt.released) {
+            attempt.leader.awaitCommit(attempt.index, () -> decideAttempt(attempt));
+        } else if (attempt.reportsTentative || attempt.released) {
             prepareDeferredParts(attempt);
             sendNoticeIfComplete(attempt);
         }
@@ -280,19 +286,22 @@ attempt.leader.awaitCommit(attempt.index, () -> decideAttempt(attempt));
         services.reach("coordinator.afterEndAppended");
     }
 
-    private void answerOrphanQuery(ShardLeader leader, int senderId, Message.OrphanQuery query, @Nullable Attempt attempt) {
+    private void answerOrphanQuery(
+            ShardLeader leader, int senderId, Message.OrphanQuery query, @Nullable Attempt attempt) {
         // Without the term check, a deposed leader would release the votes of its successor's attempts.
         boolean abandoned = attempt == null
                 ? leader.term >= query.attempt().term()
                 : attempt.hasCommittedDecision() && !attempt.isCommitted();
         if (abandoned) {
-            services.sendMessage(senderId, query.participantShard(), new Message.OrphanRelease(query.attempt(), query.voteId()));
+            services.sendMessage(
+                    senderId, query.participantShard(), new Message.OrphanRelease(query.attempt(), query.voteId()));
         }
     }
 
     /** Forgets a finished attempt; else gives up on overdue votes, and repeats the messages that went unanswered. */
     private void checkAttempt(Attempt attempt) {
-        if (!attempt.leader.isServing() || (attempt.phase == Phase.ENDED && attempt.leader.isApplied(attempt.endIndex))) {
+        if (!attempt.leader.isServing()
+                || (attempt.phase == Phase.ENDED && attempt.leader.isApplied(attempt.endIndex))) {
             attempts.removeAttempt(attempt);
             if (attempt.outcome == null) {
                 services.admission.addUndecided(-1);
@@ -301,7 +310,9 @@ attempt.leader.awaitCommit(attempt.index, () -> decideAttempt(attempt));
             return;
         }
         long nowMillis = services.timers.getNowMillis();
-        if (attempt.phase == Phase.VOTING && !attempt.noticeSent && !attempt.hasAllAnswers()
+        if (attempt.phase == Phase.VOTING
+                && !attempt.noticeSent
+                && !attempt.hasAllAnswers()
                 && nowMillis - attempt.startMillis > services.settings.voteTimeoutMillis()) {
             releaseAttempt(attempt);
             appendDecision(attempt, new Outcome.Voided(attempt.getId()), true);
@@ -335,10 +346,16 @@ attempt.leader.awaitCommit(attempt.index, () -> decideAttempt(attempt));
         Message message = switch (attempt.phase) {
             case VOTING ->
                 new Message.Prepare(
-                        attempt.getId(), part.operations, attempt.voidAttempt, attempt.released, attempt.reportsTentative, attempt.retryTravelMillis);
+                        attempt.getId(),
+                        part.operations,
+                        attempt.voidAttempt,
+                        attempt.released,
+                        attempt.reportsTentative,
+                        attempt.retryTravelMillis);
             case RECOVERING -> new Message.Query(attempt.getId(), attempt.leader.term);
             case FINALIZING ->
-                new Message.Resolve(attempt.getId(), attempt.leader.term, attempt.isCommitted() ? part.voteId : null, true);
+                new Message.Resolve(
+                        attempt.getId(), attempt.leader.term, attempt.isCommitted() ? part.voteId : null, true);
             case DECIDED, ENDED -> null;
         };
         if (message != null) {

@@ -17,7 +17,9 @@ abstract class LeaderLog {
         final long confirmationRound;
         final @Nullable Caller caller;
         final Runnable action;
-        @Nullable Waiter next;
+
+        @Nullable
+        Waiter next;
 
         Waiter(long index, long confirmationRound, @Nullable Caller caller, Runnable action) {
             this.index = index;
@@ -137,8 +139,7 @@ abstract class LeaderLog {
 
     /** Returns whether the caller's own site can learn of a commit before a reply from here reaches it. */
     boolean canUseNotice(Caller caller) {
-        return  !services.router.isInOwnSite(caller.nodeId())
-                && replica.formsMajorityWithLeader();
+        return !services.router.isInOwnSite(caller.nodeId()) && replica.formsMajorityWithLeader();
     }
 
     void sendNotice(Caller caller, Result result, List<Position> positions, boolean confirmsTerm) {
@@ -157,7 +158,9 @@ abstract class LeaderLog {
     }
 
     void runDueWaiters() {
-        for (Waiter waiter = firstCommitWaiter; waiter != null && isCommitted(waiter.index); waiter = firstCommitWaiter) {
+        for (Waiter waiter = firstCommitWaiter;
+                waiter != null && isCommitted(waiter.index);
+                waiter = firstCommitWaiter) {
             firstCommitWaiter = waiter.next;
             waiter.next = null;
             waiter.action.run();
@@ -193,9 +196,8 @@ abstract class LeaderLog {
         if (canUseNotice(caller) && getItemBytes(result) <= MAX_NOTICE_ITEM_BYTES) {
             sendNotice(caller, result, List.of(getPosition(index)), confirmsTerm);
         }
-        addWaiter(
-                new Waiter(
-                        index, confirmsTerm ? replica.requestConfirmation() : 0, caller, () -> reply(caller, result)));
+        addWaiter(new Waiter(
+                index, confirmsTerm ? replica.requestConfirmation() : 0, caller, () -> reply(caller, result)));
     }
 
     private void addWaiter(Waiter waiter) {
@@ -217,7 +219,8 @@ abstract class LeaderLog {
     }
 
     private boolean isDue(Waiter waiter) {
-        return isCommitted(waiter.index) && (waiter.confirmationRound == 0 || waiter.confirmationRound <= replica.getConfirmedRound());
+        return isCommitted(waiter.index)
+                && (waiter.confirmationRound == 0 || waiter.confirmationRound <= replica.getConfirmedRound());
     }
 
     private static long getItemBytes(Result result) {

@@ -31,16 +31,27 @@ final class LeaderRoles {
         participant.recoverVotes(leader);
         coordinator.recoverAttempts(leader);
         // The random start spreads the sweeps of shards that were elected together.
-        services.timers.schedule(services.context.random().nextInt(SWEEP_MILLIS), () -> services.timers.repeatUntil(SWEEP_MILLIS, () -> sweepShard(leader)));
+        services.timers.schedule(
+                services.context.random().nextInt(SWEEP_MILLIS),
+                () -> services.timers.repeatUntil(SWEEP_MILLIS, () -> sweepShard(leader)));
     }
 
     void handleMessage(ShardLeader leader, int senderId, Message.LeaderMessage message, long arrivalMillis) {
         switch (message) {
-            case Message.Call call -> handleRequest(leader,
-                    new Caller(senderId, call.loopIndex(), call.requestId(), call.sendCount(), arrivalMillis + call.timeoutMillis()),
-                    call.request());
-            case Message.CoordinatorMessage fromCoordinator -> participant.handleMessage(leader, senderId, fromCoordinator);
-            case Message.ParticipantMessage fromParticipant -> coordinator.handleMessage(leader, senderId, fromParticipant);
+            case Message.Call call ->
+                handleRequest(
+                        leader,
+                        new Caller(
+                                senderId,
+                                call.loopIndex(),
+                                call.requestId(),
+                                call.sendCount(),
+                                arrivalMillis + call.timeoutMillis()),
+                        call.request());
+            case Message.CoordinatorMessage fromCoordinator ->
+                participant.handleMessage(leader, senderId, fromCoordinator);
+            case Message.ParticipantMessage fromParticipant ->
+                coordinator.handleMessage(leader, senderId, fromParticipant);
             case Message.OrphanRelease release -> participant.handleOrphanRelease(leader, release);
         }
     }
@@ -59,9 +70,21 @@ final class LeaderRoles {
             case Request.Collect collect -> reader.handleCollect(leader, caller, collect);
             case Request.Validate validate -> reader.handleValidate(leader, caller, validate);
             case Request.ReadShards(Request.Keys keys) ->
-                new MultiShardKeyRead(services, requests, keys, caller.deadlineMillis(), result -> leader.reply(caller, result)).startRound();
+                new MultiShardKeyRead(
+                                services,
+                                requests,
+                                keys,
+                                caller.deadlineMillis(),
+                                result -> leader.reply(caller, result))
+                        .startRound();
             case Request.ReadShards(Request.Range range) ->
-                new MultiShardScan(services, requests, range, caller.deadlineMillis(), result -> leader.reply(caller, result)).startRound();
+                new MultiShardScan(
+                                services,
+                                requests,
+                                range,
+                                caller.deadlineMillis(),
+                                result -> leader.reply(caller, result))
+                        .startRound();
         }
     }
 
@@ -76,7 +99,8 @@ final class LeaderRoles {
         long clockMillis = leader.getClockMillis();
         if (leader.ledger.getRecordCount() > 0
                 && leader.isCommitted(leader.getTailPosition().index())
-                && clockMillis - leader.ledger.getClockMillis() > services.settings.tokenRetentionMillis() / CLOCK_ENTRIES_PER_RETENTION) {
+                && clockMillis - leader.ledger.getClockMillis()
+                        > services.settings.tokenRetentionMillis() / CLOCK_ENTRIES_PER_RETENTION) {
             leader.appendCommand(new Command.AdvanceClock(clockMillis), false);
         }
         return false;

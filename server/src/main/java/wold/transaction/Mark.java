@@ -17,9 +17,12 @@ final class Mark {
     /** The index of the entry that resolved it. */
     long resolvedIndex;
     /** Its neighbours in the leader's list. */
-    @Nullable Mark newer;
+    @Nullable
+    Mark newer;
 
-    @Nullable Mark older;
+    @Nullable
+    Mark older;
+
     private @Nullable List<Runnable> readers;
 
     Mark(ShardLeader leader, int itemCount, long createdNanos) {

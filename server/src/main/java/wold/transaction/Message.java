@@ -62,7 +62,8 @@ sealed interface Message {
             List<Operation> operations,
             @Nullable Position voidAttempt,
             boolean released,
-            boolean reportsTentative, int retryTravelMillis)
+            boolean reportsTentative,
+            int retryTravelMillis)
             implements CoordinatorMessage {
         @Override
         public long senderTerm() {

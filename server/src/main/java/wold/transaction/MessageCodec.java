@@ -91,7 +91,9 @@ final class MessageCodec {
                 ByteWriter writer = begin(nodeId, address, Type.PREPARE, prepare.attempt());
                 writeList(writer, prepare.operations(), FieldCodec::writeOperation);
                 writeNullablePosition(writer, prepare.voidAttempt());
-                writer.writeBoolean(prepare.released()).writeBoolean(prepare.reportsTentative()).writeVarint(prepare.retryTravelMillis());
+                writer.writeBoolean(prepare.released())
+                        .writeBoolean(prepare.reportsTentative())
+                        .writeVarint(prepare.retryTravelMillis());
             }
             case Message.Resolve resolve -> {
                 ByteWriter writer = begin(nodeId, address, Type.RESOLVE, resolve.attempt());
@@ -155,7 +157,10 @@ final class MessageCodec {
                 new Message.Prepare(
                         readPosition(reader),
                         readList(reader, FieldCodec::readOperation),
-                        readNullablePosition(reader), reader.readBoolean(), reader.readBoolean(), reader.readVarint());
+                        readNullablePosition(reader),
+                        reader.readBoolean(),
+                        reader.readBoolean(),
+                        reader.readVarint());
             case RESOLVE ->
                 new Message.Resolve(
                         readPosition(reader), reader.readVarlong(), readNullablePosition(reader), reader.readBoolean());

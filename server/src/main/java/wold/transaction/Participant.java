@@ -26,7 +26,8 @@ final class Participant {
         final long createdMillis;
         Resolution resolution = Resolution.PENDING;
         /** Null for a no vote, and once the store reflects the resolution. */
-        @Nullable Mark mark;
+        @Nullable
+        Mark mark;
 
         boolean dropped;
         int coordinatorId = PeerStatus.NO_NODE;
@@ -71,7 +72,8 @@ final class Participant {
         // An inherited vote counts as old, so that its first check asks whether its Begin survived.
         long createdMillis = services.timers.getNowMillis() - services.settings.resendMillis();
         for (ShardState.StoredVote stored : leader.state.getVotes()) {
-            Vote vote = new Vote(leader, stored.vote.attempt(), stored.term, stored.index, stored.vote.reasons(), createdMillis);
+            Vote vote = new Vote(
+                    leader, stored.vote.attempt(), stored.term, stored.index, stored.vote.reasons(), createdMillis);
             vote.resolution = stored.resolution;
             if (vote.resolution == Resolution.PENDING && vote.reasons.isEmpty()) {
                 vote.mark = items.addMark(leader, ItemChange.decodeAll(stored.vote.changes()));
@@ -109,13 +111,19 @@ final class Participant {
         if (vote == null) {
             if (!leader.isAcceptingWork()) {
                 // Leadership is moving or the log is far ahead of the followers. The coordinator repeats the Prepare.
-                services.sendMessage(senderId, prepare.attempt().shard(), new Message.NotLeader(leader.shard, services.context.nodeId()));
+                services.sendMessage(
+                        senderId,
+                        prepare.attempt().shard(),
+                        new Message.NotLeader(leader.shard, services.context.nodeId()));
                 return;
             }
             vote = appendVote(leader, prepare);
         }
         if (vote == null) {
-            items.loadItems(leader, prepare.operations().stream().map(Operation::key).toList(), () -> handleMessage(leader, senderId, prepare));
+            items.loadItems(
+                    leader,
+                    prepare.operations().stream().map(Operation::key).toList(),
+                    () -> handleMessage(leader, senderId, prepare));
             return;
         }
         vote.coordinatorId = senderId;
@@ -148,7 +156,13 @@ final class Participant {
         var command = yes
                 ? new Command.Vote(prepare.attempt(), List.of(), ItemChange.encodeAll(changes, services.scratch))
                 : new Command.Vote(prepare.attempt(), reasons, ItemChange.NO_CHANGES);
-        Vote vote = new Vote(leader, prepare.attempt(), leader.term, leader.appendCommand(command, true), command.reasons(), services.timers.getNowMillis());
+        Vote vote = new Vote(
+                leader,
+                prepare.attempt(),
+                leader.term,
+                leader.appendCommand(command, true),
+                command.reasons(),
+                services.timers.getNowMillis());
         leader.awaitCommit(() -> {
             services.reach("participant.afterVoteCommitted");
             reportVote(vote, true);
@@ -169,14 +183,20 @@ final class Participant {
         for (int index = 0; index < reasons.size(); index++) {
             if (reasons.get(index).code() == Reason.Code.CONFLICT) {
                 byte[] key = prepare.operations().get(index).key();
-                delayMillis = Math.max(delayMillis, services.contention.assignSlot(new ItemKey(key), items.getMarkNanos(leader, key), prepare.retryTravelMillis()));
+                delayMillis = Math.max(
+                        delayMillis,
+                        services.contention.assignSlot(
+                                new ItemKey(key), items.getMarkNanos(leader, key), prepare.retryTravelMillis()));
             }
         }
         return delayMillis;
     }
 
     private void reportVote(Vote vote, boolean durable) {
-        services.sendMessage(vote.coordinatorId, vote.attemptShard, new Message.VoteReport(vote.getAttempt(), vote.getId(), durable, vote.reasons, vote.slotDelayMillis));
+        services.sendMessage(
+                vote.coordinatorId,
+                vote.attemptShard,
+                new Message.VoteReport(vote.getAttempt(), vote.getId(), durable, vote.reasons, vote.slotDelayMillis));
     }
 
     private void handleResolve(ShardLeader leader, int senderId, Message.Resolve resolve) {
@@ -184,7 +204,10 @@ final class Participant {
         Vote vote = findVote(leader, attempt);
         if (vote != null) {
             // A vote under another id came from a duplicate Prepare after the committed vote was dropped.
-            resolveVote(vote, vote.getId().equals(resolve.voteId()) ? Resolution.INSTALLED : Resolution.RELEASED, resolve.drop());
+            resolveVote(
+                    vote,
+                    vote.getId().equals(resolve.voteId()) ? Resolution.INSTALLED : Resolution.RELEASED,
+                    resolve.drop());
             services.reach(resolve.drop() ? "participant.afterFinalizeAppended" : "participant.afterResolveAppended");
         }
         if (resolve.drop() && resolve.voteId() != null) {
@@ -192,7 +215,8 @@ final class Participant {
                 // A deposed leader may lack the vote. It cannot commit this entry, so it cannot acknowledge.
                 leader.appendCommand(new Command.AdvanceClock(leader.getClockMillis()), false);
             }
-            leader.awaitCommit(() -> services.sendMessage(senderId, attempt.shard(), new Message.FinalizeAcknowledgement(attempt, leader.shard)));
+            leader.awaitCommit(() -> services.sendMessage(
+                    senderId, attempt.shard(), new Message.FinalizeAcknowledgement(attempt, leader.shard)));
         }
     }
 
@@ -225,7 +249,13 @@ final class Participant {
         Vote vote = findVote(leader, attempt);
         var answer = vote == null
                 ? new Message.QueryAnswer(attempt, leader.shard, query.senderTerm(), null, List.of(), false)
-                : new Message.QueryAnswer(attempt, leader.shard, query.senderTerm(), vote.getId(), vote.reasons, vote.resolution == Resolution.RELEASED);
+                : new Message.QueryAnswer(
+                        attempt,
+                        leader.shard,
+                        query.senderTerm(),
+                        vote.getId(),
+                        vote.reasons,
+                        vote.resolution == Resolution.RELEASED);
         leader.awaitCommit(() -> services.sendMessage(senderId, attempt.shard(), answer));
     }
 
@@ -237,7 +267,8 @@ final class Participant {
         if (!vote.leader.isServing()) {
             votes.removeEntry(vote);
         } else if (!vote.dropped || vote.mark != null) {
-            if (!vote.dropped && services.timers.getNowMillis() - vote.createdMillis >= services.settings.resendMillis()) {
+            if (!vote.dropped
+                    && services.timers.getNowMillis() - vote.createdMillis >= services.settings.resendMillis()) {
                 services.sendToShard(vote.attemptShard, new Message.OrphanQuery(vote.getAttempt(), vote.getId()));
             }
             services.timers.schedule(CHECK_MILLIS, vote);
@@ -246,8 +277,11 @@ final class Participant {
 
     private @Nullable Vote findVote(ShardLeader leader, Position attempt) {
         Vote vote = votes.getChain(hashVote(leader, attempt));
-        while (vote != null && !(vote.attemptIndex == attempt.index() && vote.attemptShard == attempt.shard()
-                && vote.attemptTerm == attempt.term() && vote.leader == leader)) {
+        while (vote != null
+                && !(vote.attemptIndex == attempt.index()
+                        && vote.attemptShard == attempt.shard()
+                        && vote.attemptTerm == attempt.term()
+                        && vote.leader == leader)) {
             vote = vote.next;
         }
         return vote;

@@ -22,7 +22,8 @@ final class PlainWriter {
         Digest requestId = write.requestId();
         LedgerEntry entry = requestId == null ? null : tokens.findEntry(leader, requestId);
         if (requestId != null && entry != null) {
-            tokens.replyFromEntry(leader, 
+            tokens.replyFromEntry(
+                    leader,
                     caller,
                     requestId,
                     entry.payload().equals(computePayload(operation))

@@ -9,7 +9,7 @@ import wold.runtime.KeyRange;
 /** What a gateway asks of a shard's leader. */
 sealed interface Request {
     /** {@code roundTripMillis} is the time that the gateway's transactions usually take. */
-record Submit(Digest token, Digest payload, List<Operation> operations, int roundTripMillis) implements Request {}
+    record Submit(Digest token, Digest payload, List<Operation> operations, int roundTripMillis) implements Request {}
 
     record Describe(Digest token) implements Request {}
 

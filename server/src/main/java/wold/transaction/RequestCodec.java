@@ -33,7 +33,7 @@ final class RequestCodec {
                 writeDigest(writeType(writer, Type.SUBMIT), submit.token());
                 writeDigest(writer, submit.payload());
                 writeList(writer, submit.operations(), FieldCodec::writeOperation);
-writer.writeVarint(submit.roundTripMillis());
+                writer.writeVarint(submit.roundTripMillis());
             }
             case Request.Describe describe -> writeDigest(writeType(writer, Type.DESCRIBE), describe.token());
             case Request.Revoke revoke -> writeDigest(writeType(writer, Type.REVOKE), revoke.token());
@@ -60,7 +60,11 @@ writer.writeVarint(submit.roundTripMillis());
     static Request readRequest(ByteReader reader) {
         return switch (reader.readEnum(TYPES)) {
             case SUBMIT ->
-                new Request.Submit(readDigest(reader), readDigest(reader), readList(reader, FieldCodec::readOperation), reader.readVarint());
+                new Request.Submit(
+                        readDigest(reader),
+                        readDigest(reader),
+                        readList(reader, FieldCodec::readOperation),
+                        reader.readVarint());
             case DESCRIBE -> new Request.Describe(readDigest(reader));
             case REVOKE -> new Request.Revoke(readDigest(reader));
             case WRITE ->

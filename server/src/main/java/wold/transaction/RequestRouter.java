@@ -18,13 +18,17 @@ final class RequestRouter {
 
     /** It is its own timer task. Ids are consecutive, so the table is walked in order. */
     private final class PendingRequest extends ChainedTable.Entry<PendingRequest> implements Runnable {
- final long id;
+        final long id;
         final int shard;
-        @Nullable Request request;
+
+        @Nullable
+        Request request;
 
         final long deadlineMillis;
         /** Null once the request is answered. */
-@Nullable BiConsumer<Result, @Nullable Position> callback;
+        @Nullable
+        BiConsumer<Result, @Nullable Position> callback;
+
         int sendCount;
         int targetId = PeerStatus.NO_NODE;
         long sendNanos;
@@ -38,17 +42,24 @@ final class RequestRouter {
 
         List<Position> uncommittedPositions = List.of();
 
-        PendingRequest(long id, int shard, Request request, long deadlineMillis, BiConsumer<Result, @Nullable Position> callback) {
-super((int) id);
-this.id = id;
+        PendingRequest(
+                long id,
+                int shard,
+                Request request,
+                long deadlineMillis,
+                BiConsumer<Result, @Nullable Position> callback) {
+            super((int) id);
+            this.id = id;
             this.shard = shard;
             this.request = request;
             this.deadlineMillis = deadlineMillis;
             this.callback = callback;
         }
 
-@Override
-public void run() { checkRequest(this); }
+        @Override
+        public void run() {
+            checkRequest(this);
+        }
     }
 
     private final LoopServices services;
@@ -67,8 +78,8 @@ public void run() { checkRequest(this); }
     }
 
     int getRoundTripMillis() {
- return (int) Math.round(roundTripMillis);
-}
+        return (int) Math.round(roundTripMillis);
+    }
 
     void sendRequest(int shard, Request request, Consumer<Result> callback) {
         startRequest(shard, request, (result, _) -> callback.accept(result));
@@ -82,7 +93,12 @@ public void run() { checkRequest(this); }
                     .execute(() -> callback.accept(new Result.Refused(Result.Cause.NO_MAJORITY), null));
             return;
         }
-        var pending = new PendingRequest(nextRequestId++, shard, request, services.timers.getNowMillis() + services.settings.requestTimeoutMillis(), callback);
+        var pending = new PendingRequest(
+                nextRequestId++,
+                shard,
+                request,
+                services.timers.getNowMillis() + services.settings.requestTimeoutMillis(),
+                callback);
         requestsById.addEntry(pending);
         transmit(pending);
         services.timers.schedule(FIRST_CHECK_MILLIS, pending);
@@ -104,7 +120,7 @@ public void run() { checkRequest(this); }
     }
 
     void handleRetry(int senderId, Message.Retry retry) {
-PendingRequest pending = findRequest(retry.requestId());
+        PendingRequest pending = findRequest(retry.requestId());
         if (pending == null || !pending.outstanding || retry.sendCount() != pending.sendCount) {
             return;
         }
@@ -147,7 +163,7 @@ PendingRequest pending = findRequest(retry.requestId());
     }
 
     private void checkRequest(PendingRequest pending) {
-if (pending.callback == null) {
+        if (pending.callback == null) {
             return;
         }
         if (services.timers.getNowMillis() >= pending.deadlineMillis || !router.canReachMajority()) {
@@ -159,7 +175,7 @@ if (pending.callback == null) {
     }
 
     private void resendIfDue(PendingRequest pending) {
-if (pending.callback == null) {
+        if (pending.callback == null) {
             return;
         }
         if (pending.outstanding && router.getTarget(pending.shard) == pending.targetId) {
@@ -191,8 +207,14 @@ if (pending.callback == null) {
     private void transmit(PendingRequest pending) {
         pending.sendNanos = services.context.clock().getNanos();
         int timeoutMillis = (int) Math.max(0, pending.deadlineMillis - services.timers.getNowMillis());
-        pending.targetId = services.sendToShard(pending.shard,
-                new Message.Call(pending.id, ++pending.sendCount, services.context.loopIndex(), timeoutMillis, Objects.requireNonNull(pending.request)));
+        pending.targetId = services.sendToShard(
+                pending.shard,
+                new Message.Call(
+                        pending.id,
+                        ++pending.sendCount,
+                        services.context.loopIndex(),
+                        timeoutMillis,
+                        Objects.requireNonNull(pending.request)));
         pending.outstanding = pending.targetId != PeerStatus.NO_NODE;
     }
 
@@ -204,12 +226,15 @@ if (pending.callback == null) {
         pending.request = null;
         if (result instanceof Result.Committed) {
             double errorMillis = getElapsedMillis(pending) - roundTripMillis;
-            roundTripMillis += roundTripMillis == 0 ? errorMillis : Math.signum(errorMillis) * Math.max(0.1, roundTripMillis / 100);
+            roundTripMillis += roundTripMillis == 0
+                    ? errorMillis
+                    : Math.signum(errorMillis) * Math.max(0.1, roundTripMillis / 100);
         }
         callback.accept(
                 result instanceof Result.Cancelled(List<Reason> reasons, int slotDelayMillis) && slotDelayMillis > 0
                         // A retry takes as long to reach the item as this request did, so the whole round trip counts.
-                        ? new Result.Cancelled(reasons, (int) Math.max(0, Math.round(slotDelayMillis - getElapsedMillis(pending))))
+                        ? new Result.Cancelled(
+                                reasons, (int) Math.max(0, Math.round(slotDelayMillis - getElapsedMillis(pending))))
                         : result,
                 position);
     }
@@ -237,7 +262,7 @@ if (pending.callback == null) {
 
     private static boolean isWrite(@Nullable Request request) {
         return switch (request) {
-case null -> false;
+            case null -> false;
             case Request.Submit _, Request.Revoke _, Request.Write _, Request.DropTable _ -> true;
             case Request.Describe _, Request.Read _, Request.Collect _, Request.Validate _, Request.ReadShards _ ->
                 false;

@@ -22,7 +22,10 @@ final class RoutedDatabase implements Database {
     @Override
     public void writeTransaction(Digest token, List<Operation> operations, Consumer<Result> callback) {
         Digest payload = Operation.computeDigest(operations, services.scratch);
-        requests.sendRequest(getTokenShard(token), new Request.Submit(token, payload, operations, requests.getRoundTripMillis()), callback);
+        requests.sendRequest(
+                getTokenShard(token),
+                new Request.Submit(token, payload, operations, requests.getRoundTripMillis()),
+                callback);
     }
 
     @Override

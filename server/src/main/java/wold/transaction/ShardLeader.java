@@ -17,9 +17,11 @@ final class ShardLeader extends LeaderLog {
     final ShardStore store;
     final TokenLedger ledger;
     /** The newest of the marks and plain writes that are pending or not yet applied. */
-    @Nullable Mark newestMark;
+    @Nullable
+    Mark newestMark;
     /** Null while no multi-shard read is between its passes here. */
-    @Nullable CollectedReads collectedReads;
+    @Nullable
+    CollectedReads collectedReads;
 
     private final Long2LongHashMap fenceTermsByShard = new Long2LongHashMap(0);
     private final IntHashSet droppedTableIds = new IntHashSet();
@@ -31,7 +33,8 @@ final class ShardLeader extends LeaderLog {
         this.state = state;
         store = state.getStore();
         ledger = state.getLedger();
-        state.getFenceTermsByShard().forEachLong((coordinatorShard, fenceTerm) -> addFence((int) coordinatorShard, fenceTerm));
+        state.getFenceTermsByShard()
+                .forEachLong((coordinatorShard, fenceTerm) -> addFence((int) coordinatorShard, fenceTerm));
         state.getDroppedTableIds().forEachInt(this::dropTable);
     }
 

@@ -20,20 +20,22 @@ final class ShardReader {
     private static final int APPLY_POLL_MILLIS = 50;
 
     /** {@code onEvaluation} runs at each moment that the read may turn out to be evaluated at. */
-    private record Read(ShardLeader leader, Caller caller, long startMillis, Runnable onEvaluation, Consumer<Result> onResult) {}
+    private record Read(
+            ShardLeader leader, Caller caller, long startMillis, Runnable onEvaluation, Consumer<Result> onResult) {}
 
     private final LoopServices services;
     private final TailItems items;
 
-    ShardReader(
-            LoopServices services, TailItems items) {
+    ShardReader(LoopServices services, TailItems items) {
         this.services = services;
         this.items = items;
     }
 
     void handleRead(ShardLeader leader, Caller caller, Request.Selection selection) {
         evaluate(
-                new Read(leader, caller,
+                new Read(
+                        leader,
+                        caller,
                         services.timers.getNowMillis(),
                         () -> {},
                         result -> leader.replyAfterConfirmation(caller, result)),
@@ -44,8 +46,11 @@ final class ShardReader {
         Position[] evaluatedAt = {leader.getTailPosition()};
         Runnable onEvaluation = () -> {
             evaluatedAt[0] = leader.getTailPosition();
-if (leader.collectedReads == null) { leader.collectedReads = new CollectedReads(); }
-leader.collectedReads.addRead(collect.readId(), evaluatedAt[0], collect.selection(), caller.deadlineMillis());
+            if (leader.collectedReads == null) {
+                leader.collectedReads = new CollectedReads();
+            }
+            leader.collectedReads.addRead(
+                    collect.readId(), evaluatedAt[0], collect.selection(), caller.deadlineMillis());
         };
         Consumer<Result> onResult = result -> services.sendMessage(
                 caller.nodeId(), caller.loopIndex(), new Message.Collected(caller.requestId(), result, evaluatedAt[0]));
@@ -72,7 +77,8 @@ leader.collectedReads.addRead(collect.readId(), evaluatedAt[0], collect.selectio
         return switch (selection) {
             case Request.Keys keys -> keys.keys().stream().anyMatch(key -> items.findWriteMark(leader, key) != null);
             case Request.Range range ->
-                items.listDifferences(leader, range.range()).stream().anyMatch(difference -> difference.writeMark() != null);
+                items.listDifferences(leader, range.range()).stream()
+                        .anyMatch(difference -> difference.writeMark() != null);
         };
     }
 
@@ -88,7 +94,7 @@ leader.collectedReads.addRead(collect.readId(), evaluatedAt[0], collect.selectio
 
     @SuppressWarnings("ReferenceEquality")
     private void evaluateKeys(Read read, Request.Keys selection) {
-ShardLeader leader = read.leader;
+        ShardLeader leader = read.leader;
         List<byte[]> keys = selection.keys();
         List<byte @Nullable []> values = new ArrayList<>(keys.size());
         BitSet unread = new BitSet();
@@ -120,7 +126,7 @@ ShardLeader leader = read.leader;
     }
 
     private void evaluateRange(Read read, Request.Range selection) {
-ShardLeader leader = read.leader;
+        ShardLeader leader = read.leader;
         if (leader.isTableDropped(selection.range().start())) {
             leader.reply(read.caller, new Result.Refused(Result.Cause.TABLE_DELETED));
             return;

@@ -2,7 +2,6 @@ package wold.transaction;
 
 import java.util.ArrayList;
 import java.util.List;
-
 import org.jspecify.annotations.Nullable;
 import wold.ledger.TokenLedger;
 import wold.raft.Replica;
@@ -31,12 +30,7 @@ final class ShardReplica implements StateMachine {
     private boolean holdCheckScheduled;
     private boolean closed;
 
-    ShardReplica(
-            LoopServices services,
-            LeaderRoles roles,
-            Replica replica,
-            ShardStore store,
-            Runnable onClosed) {
+    ShardReplica(LoopServices services, LeaderRoles roles, Replica replica, ShardStore store, Runnable onClosed) {
         this.services = services;
         this.roles = roles;
         this.replica = replica;
@@ -107,10 +101,10 @@ final class ShardReplica implements StateMachine {
     }
 
     @Override
-public void onApplied() {}
+    public void onApplied() {}
 
-@Override
-public void onServingStarted() {
+    @Override
+    public void onServingStarted() {
         leader = new ShardLeader(replica, services, state);
         roles.startServing(leader);
         releaseHeldMessages();

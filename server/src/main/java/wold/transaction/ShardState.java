@@ -76,7 +76,8 @@ final class ShardState {
         return votesByIndex.values();
     }
 
-    Long2LongHashMap getFenceTermsByShard() { return fenceTermsByShard;
+    Long2LongHashMap getFenceTermsByShard() {
+        return fenceTermsByShard;
     }
 
     IntHashSet getDroppedTableIds() {

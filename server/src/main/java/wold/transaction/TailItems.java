@@ -19,7 +19,8 @@ import wold.transaction.Command.Resolution;
 @SuppressWarnings("ReferenceEquality")
 final class TailItems {
     /** An item with a write mark, an unapplied write, or both. */
-    record Difference(byte[] key, @Nullable Mark writeMark, @Nullable ItemChange unappliedWrite) {}
+    record Difference(
+            byte[] key, @Nullable Mark writeMark, @Nullable ItemChange unappliedWrite) {}
 
     /** Exactly one of {@code change} and a reason other than NONE. */
     record Effect(@Nullable ItemChange change, Reason reason, byte @Nullable [] oldItem) {}
@@ -40,11 +41,13 @@ final class TailItems {
             this.earlierWrite = earlierWrite;
         }
 
-        @Nullable Mark getWriteMark() {
+        @Nullable
+        Mark getWriteMark() {
             return mark.isPending() && change.isWrite() ? mark : null;
         }
 
-        @Nullable ItemChange getLatestWrite() {
+        @Nullable
+        ItemChange getLatestWrite() {
             return mark.resolution == Resolution.INSTALLED && change.isWrite() ? change : earlierWrite;
         }
     }
@@ -58,7 +61,8 @@ final class TailItems {
         hasher = Hashing.xxh3_64(services.context.random().nextLong());
     }
 
-    @Nullable Mark findWriteMark(ShardLeader leader, byte[] key) {
+    @Nullable
+    Mark findWriteMark(ShardLeader leader, byte[] key) {
         Item item = findItem(leader, key, hashKey(key));
         return item == null ? null : item.getWriteMark();
     }
@@ -74,7 +78,8 @@ final class TailItems {
     }
 
     /** Evaluates an operation against the tail. Returns null if the item must be loaded first. */
-    @Nullable Effect evaluate(ShardLeader leader, Operation operation) {
+    @Nullable
+    Effect evaluate(ShardLeader leader, Operation operation) {
         byte[] key = operation.key();
         if (leader.isTableDropped(key)) {
             return new Effect(null, Reason.TABLE_DELETED, null);
@@ -90,7 +95,8 @@ final class TailItems {
         return switch (WritePrograms.evaluate(operation.program(), value)) {
             case Evaluation.Write write -> new Effect(new ItemChange(key, true, write.newItem()), Reason.NONE, value);
             case Evaluation.Unchanged _ -> new Effect(new ItemChange(key, false, null), Reason.NONE, value);
-            case Evaluation.ConditionFailed failed -> new Effect(null, new Reason(Reason.Code.CONDITION_FAILED, failed.oldItem()), value);
+            case Evaluation.ConditionFailed failed ->
+                new Effect(null, new Reason(Reason.Code.CONDITION_FAILED, failed.oldItem()), value);
             case Evaluation.Invalid invalid -> new Effect(null, Reason.createInvalid(invalid.message()), value);
         };
     }
@@ -173,7 +179,9 @@ final class TailItems {
         List<Difference> differences = new ArrayList<>();
         for (Mark mark = leader.newestMark; mark != null; mark = mark.older) {
             for (Item item : mark.items) {
-                if (!item.superseded && range.contains(item.change.key()) && (item.getWriteMark() != null || item.getLatestWrite() != null)) {
+                if (!item.superseded
+                        && range.contains(item.change.key())
+                        && (item.getWriteMark() != null || item.getLatestWrite() != null)) {
                     differences.add(new Difference(item.change.key(), item.getWriteMark(), item.getLatestWrite()));
                 }
             }
@@ -187,7 +195,8 @@ final class TailItems {
 
     private @Nullable Item findItem(ShardLeader leader, byte[] key, int hash) {
         Item item = table.getChain(hash);
-        while (item != null && !(item.hash == hash && item.mark.leader == leader && Arrays.equals(item.change.key(), key))) {
+        while (item != null
+                && !(item.hash == hash && item.mark.leader == leader && Arrays.equals(item.change.key(), key))) {
             item = item.next;
         }
         return item;

@@ -21,7 +21,8 @@ final class TailTokens {
         timers = services.timers;
     }
 
-    @Nullable LedgerEntry findEntry(ShardLeader leader, Digest token) {
+    @Nullable
+    LedgerEntry findEntry(ShardLeader leader, Digest token) {
         UnappliedRecord unapplied = findUnapplied(leader, token);
         return unapplied != null ? unapplied.entry : leader.ledger.findEntry(token);
     }
@@ -29,7 +30,8 @@ final class TailTokens {
     /** Appends a final result, together with the encoded item changes that it reports, and returns the index. */
     long appendResult(ShardLeader leader, Digest token, Digest payload, Result result, byte[] changes) {
         byte[] outcome = new Outcome.Final(result).encode();
-        long index = leader.appendCommand(new Command.RecordOutcome(token, payload, leader.getClockMillis(), outcome, changes), true);
+        long index = leader.appendCommand(
+                new Command.RecordOutcome(token, payload, leader.getClockMillis(), outcome, changes), true);
         var key = new ShardToken(leader.shard, token);
         var unapplied = new UnappliedRecord(leader, index, new LedgerEntry(payload, outcome));
         unappliedByToken.put(key, unapplied);
@@ -54,7 +56,8 @@ final class TailTokens {
     }
 
     private @Nullable UnappliedRecord findUnapplied(ShardLeader leader, Digest token) {
-        UnappliedRecord unapplied = unappliedByToken.isEmpty() ? null : unappliedByToken.get(new ShardToken(leader.shard, token));
+        UnappliedRecord unapplied =
+                unappliedByToken.isEmpty() ? null : unappliedByToken.get(new ShardToken(leader.shard, token));
         return unapplied != null && unapplied.leader == leader ? unapplied : null;
     }
 }

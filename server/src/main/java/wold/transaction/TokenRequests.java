@@ -23,7 +23,13 @@ final class TokenRequests {
     void handleSubmit(ShardLeader leader, Caller caller, Request.Submit submit) {
         Attempt attempt = coordinator.findAttempt(leader, submit.token());
         if (attempt != null) {
-            if (!attempt.payload.equals(submit.payload())) { leader.replyAfterCommit(caller, new Result.Mismatch()); } else if (attempt.isVoid()) { startAttempt(leader, caller, submit, attempt.getId()); } else { coordinator.addCaller(attempt, caller); }
+            if (!attempt.payload.equals(submit.payload())) {
+                leader.replyAfterCommit(caller, new Result.Mismatch());
+            } else if (attempt.isVoid()) {
+                startAttempt(leader, caller, submit, attempt.getId());
+            } else {
+                coordinator.addCaller(attempt, caller);
+            }
             return;
         }
         LedgerEntry entry = tokens.findEntry(leader, submit.token());
@@ -53,7 +59,7 @@ final class TokenRequests {
             Result result = services.admission.findRefusal();
             if (result == null) {
                 result = new Result.Revoked();
-coordinator.forgetVoidAttempt(leader, token);
+                coordinator.forgetVoidAttempt(leader, token);
                 tokens.appendResult(leader, token, NO_PAYLOAD, result, ItemChange.NO_CHANGES);
             }
             tokens.replyFromEntry(leader, caller, token, result);
@@ -63,7 +69,9 @@ coordinator.forgetVoidAttempt(leader, token);
     /** Returns false if the token has neither an outcome nor a running attempt. */
     private boolean answerIfKnown(ShardLeader leader, Caller caller, Digest token) {
         Attempt attempt = coordinator.findAttempt(leader, token);
-        if (attempt != null && !attempt.isVoid()) { coordinator.addCaller(attempt, caller); return true;
+        if (attempt != null && !attempt.isVoid()) {
+            coordinator.addCaller(attempt, caller);
+            return true;
         }
         LedgerEntry entry = tokens.findEntry(leader, token);
         if (entry != null && Outcome.decode(entry.outcome()) instanceof Outcome.Final(Result result)) {
@@ -73,7 +81,8 @@ coordinator.forgetVoidAttempt(leader, token);
         return false;
     }
 
-    private void startAttempt(ShardLeader leader, Caller caller, Request.Submit submit, @Nullable Position voidAttempt) {
+    private void startAttempt(
+            ShardLeader leader, Caller caller, Request.Submit submit, @Nullable Position voidAttempt) {
         if (!leader.isAcceptingWork()) {
             leader.requestRetry(caller, false);
             return;
@@ -93,9 +102,7 @@ coordinator.forgetVoidAttempt(leader, token);
                 return;
             }
         }
-        coordinator.startAttempt(leader, 
-                caller,
-                submit, operationShards, voidAttempt);
+        coordinator.startAttempt(leader, caller, submit, operationShards, voidAttempt);
     }
 
     private void postponeSubmit(ShardLeader leader, Caller caller, Request.Submit submit) {

@@ -47,8 +47,7 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
     @Override
     public StateMachine createStateMachine(Replica replica, ShardStore store) {
         int shard = replica.getShard();
-        var stateMachine =
-                new ShardReplica(services, roles, replica, store, () -> replicasByShard[shard] = null);
+        var stateMachine = new ShardReplica(services, roles, replica, store, () -> replicasByShard[shard] = null);
         replicasByShard[shard] = stateMachine;
         return stateMachine;
     }
