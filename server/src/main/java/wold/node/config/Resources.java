@@ -43,7 +43,7 @@ public record Resources(int loopCount, int memoryMib) {
         return ((long) memoryMib << 20) * 3 / 10;
     }
 
-    /** Returns the options of the node's JVM. journal/event-loop.md has the measurements behind them. */
+    /** Returns the options of the node's JVM. journal/event-loop.md has the reasons. */
     public List<String> createJvmOptions() {
         long heapMib = getHeapBytes() >> 20;
         List<String> options = new ArrayList<>(COMMON_JVM_OPTIONS);

@@ -89,7 +89,7 @@ function renderModel(model) {
     ["Goodput per second", latest.goodput],
     ["p50 in ms", latest.p50Millis],
     ["p99 in ms", latest.p99Millis],
-    ["Oldest pending mark in ms", combineFigures(model.nodes).oldestMarkMillis],
+    ["Oldest mark in ms", combineFigures(model.nodes).oldestMarkMillis],
     ["Ledger tokens per site", Math.max(...ledgerSizes)],
   ].map(([label, value]) => createElement("div", "tile", label, createElement("strong", "", formatNumber(value)))));
   renderChart("rate-chart", model.samples, ["goodput", "conflictRate"]);
