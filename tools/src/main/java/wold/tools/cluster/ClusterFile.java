@@ -80,9 +80,11 @@ public record ClusterFile(
             return MAPPER.readValue(file, ClusterFile.class);
         } catch (JacksonException exception) {
             // Jackson's own message can quote the secret.
-            String problem = exception.getCause() != null
-                    ? exception.getCause().getMessage()
-                    : "invalid JSON at " + exception.getLocation().offsetDescription();
+            String problem = switch (exception.getCause()) {
+                case null -> "invalid JSON at " + exception.getLocation().offsetDescription();
+                case IllegalArgumentException missingKey -> missingKey.getMessage();
+                case Throwable cause -> cause.getClass().getSimpleName();
+            };
             throw new CommandException("cannot read cluster file " + file + ": " + problem, exception);
         }
     }
