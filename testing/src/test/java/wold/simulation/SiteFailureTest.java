@@ -100,6 +100,20 @@ class SiteFailureTest {
     }
 
     @Test
+    void refusesReadThroughANodeThatTheIsolatedLeaderDoesNotKnow() {
+        cluster.isolateSite(SITE_A);
+        SimulatedMachine joining = cluster.addMachine(SITE_A);
+        joining.startProcess();
+        Result result = cluster.awaitResult(
+                () -> "no answer for key=" + key,
+                answer -> cluster.connectClient(
+                        Scheduler.MILLISECOND,
+                        joining::equals,
+                        loop -> scenario.client.readItems(loop, List.of(key), false, answer)));
+        assertThat(result).isEqualTo(new Result.Refused(Result.Cause.NO_MAJORITY));
+    }
+
+    @Test
     void refusesWritesOnFullDisksAndResumesWhenSpaceReturns() {
         cluster.machines.forEach(machine -> machine.disk.space = SimulatedDisk.Space.LOW);
         scenario.scheduler.runFor(3 * SECOND);
