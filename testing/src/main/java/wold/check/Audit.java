@@ -4,6 +4,7 @@ import static wold.tools.bench.http.BlockingClient.sleepMillis;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -19,6 +20,7 @@ final class Audit {
     private static final int CONCURRENCY = 32;
     private static final int RETRY_DELAY_MILLIS = 50;
     private static final int SCAN_LIMIT = 500;
+    private static final long REPORT_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** Enough random keys to reach every node's shards. */
     private static final int PROBE_KEY_COUNT = 200;
@@ -31,8 +33,17 @@ final class Audit {
     private final KeySpace keys;
     private final WriteFactory writes;
     private final Findings findings;
+    private final Consumer<String> progress;
+    private final AtomicLong nextReportNanos = new AtomicLong(System.nanoTime());
 
-    Audit(NodeClients clients, Recorder recorder, KeySpace keys, WriteFactory writes, Findings findings) {
+    Audit(
+            NodeClients clients,
+            Recorder recorder,
+            KeySpace keys,
+            WriteFactory writes,
+            Findings findings,
+            Consumer<String> progress) {
+        this.progress = progress;
         this.clients = clients;
         this.recorder = recorder;
         this.keys = keys;
@@ -41,12 +52,19 @@ final class Audit {
     }
 
     /** Throws {@link BrokenPromiseException} if {@code condition} has not held within {@code timeout}. */
-    static void waitUntil(Promise promise, Duration timeout, Supplier<String> expectation, BooleanSupplier condition) {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    void waitUntil(Promise promise, Duration timeout, Supplier<String> expectation, BooleanSupplier condition) {
+        long startNanos = System.nanoTime();
         while (!condition.getAsBoolean()) {
-            if (System.nanoTime() - deadlineNanos > 0) {
+            long nowNanos = System.nanoTime();
+            if (nowNanos - startNanos > timeout.toNanos()) {
                 throw new BrokenPromiseException(
                         promise, "expected within " + timeout.toSeconds() + " s: " + expectation.get());
+            }
+            long reportNanos = nextReportNanos.get();
+            if (nowNanos - startNanos > REPORT_INTERVAL_NANOS
+                    && nowNanos - reportNanos > 0
+                    && nextReportNanos.compareAndSet(reportNanos, nowNanos + REPORT_INTERVAL_NANOS)) {
+                progress.accept("still waiting for " + expectation.get());
             }
             sleepMillis(RETRY_DELAY_MILLIS);
         }
@@ -97,7 +115,7 @@ final class Audit {
         processChunks(writtenKeys, chunk -> {
             TrackedWrite[] write = {writes.createCredits(chunk)};
             Outcome[] outcome = {Outcome.Status.UNKNOWN};
-            waitUntil(promise, timeout, () -> "a commit on keys=" + chunk + "; last outcome=" + outcome[0], () -> {
+            waitUntil(promise, timeout, () -> "a commit; last outcome=" + outcome[0] + ", keys=" + chunk, () -> {
                 if (outcome[0].isFinal() || !write[0].isResendable()) {
                     write[0] = writes.createCredits(chunk);
                 }
@@ -107,7 +125,7 @@ final class Audit {
         });
     }
 
-    private static JsonNode readUntilAnswered(Duration timeout, Supplier<@Nullable JsonNode> read) {
+    private JsonNode readUntilAnswered(Duration timeout, Supplier<@Nullable JsonNode> read) {
         JsonNode[] body = new JsonNode[1];
         waitUntil(Promise.MAJORITY_COMMITS, timeout, () -> "an answer to a read of the final state", () -> {
             JsonNode answer = read.get();

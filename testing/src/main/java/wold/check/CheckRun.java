@@ -50,20 +50,27 @@ final class CheckRun implements AutoCloseable {
         recorder = new Recorder(clients, new Requests("check-" + UUID.randomUUID()), findings);
         writes = new WriteFactory(keys, recorder);
         workload = new Workload(clients, recorder, keys, writes, findings, replayAge.toMillis());
-        audit = new Audit(clients, recorder, keys, writes, findings);
+        audit = new Audit(clients, recorder, keys, writes, findings, this::logProgress);
         if (!replayAge.isZero()) {
             findings.requireEvidence(Promise.TOKEN_WINDOW);
         }
         stepByNanos.put(startNanos, "start");
     }
 
-    /** Prints a step with the time of day, which node logs share, and the monotonic time, which the history uses. */
+    /** Prints a step, and remembers it as a possible cause of the longest gap. */
     synchronized void logStep(String step) {
-        long nowNanos = System.nanoTime();
-        stepByNanos.put(nowNanos, step);
+        stepByNanos.put(System.nanoTime(), step);
+        logProgress(step);
+    }
+
+    /** Prints the time of day, which node logs share, and the monotonic time, which the history uses. */
+    void logProgress(String text) {
         progress.printf(
                 "%1$tT.%1$tL nanos=%2$d commits=%3$d %4$s%n",
-                LocalTime.now(ZoneId.systemDefault()), nowNanos, findings.getEvidenceCount(Promise.DURABILITY), step);
+                LocalTime.now(ZoneId.systemDefault()),
+                System.nanoTime(),
+                findings.getEvidenceCount(Promise.DURABILITY),
+                text);
         progress.flush();
     }
 

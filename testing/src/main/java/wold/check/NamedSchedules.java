@@ -29,7 +29,7 @@ record NamedSchedules(CheckRun run, FaultInjector faults, NodeInspector inspecto
         faults.isolateNodes("c");
         faults.copyDisks("b");
         checkMajorityCommits();
-        Audit.waitUntil(
+        run.audit.waitUntil(
                 Promise.MINORITY_REFUSES,
                 run.recoveryTimeout,
                 () -> "a refusal by site c",
@@ -97,7 +97,9 @@ record NamedSchedules(CheckRun run, FaultInjector faults, NodeInspector inspecto
 
     /** Requires commits on shards all over the key space while a fault is confined to one site. */
     void checkMajorityCommits() {
+        long startNanos = System.nanoTime();
         run.audit.waitForCommits(run.recoveryTimeout);
+        run.logProgress("the probe transactions committed in %.2f s".formatted((System.nanoTime() - startNanos) / 1e9));
         run.findings.addEvidence(Promise.MAJORITY_COMMITS, 1);
     }
 

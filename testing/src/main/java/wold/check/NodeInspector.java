@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterFile;
@@ -28,11 +29,10 @@ record NodeInspector(LocalCluster cluster, CheckRun run) {
     /** Waits until every replica is current and in its final position, so that any one site may fail again. */
     void waitUntilRecovered() {
         try (var client = new AdminClient(cluster.getClusterFile())) {
-            Audit.waitUntil(
+            run.audit.waitUntil(
                     Promise.MAJORITY_COMMITS,
                     run.recoveryTimeout,
-                    () -> "a full recovery\n"
-                            + ClusterStatus.fetchStatus(client).formatText(),
+                    () -> "a full recovery: " + describeStatus(ClusterStatus.fetchStatus(client)),
                     () -> isRecovered(ClusterStatus.fetchStatus(client)));
         }
     }
@@ -44,7 +44,7 @@ record NodeInspector(LocalCluster cluster, CheckRun run) {
     /** Without load, every replica must drop its marks, votes and attempts. */
     void waitUntilNothingPending() {
         for (Node node : cluster.getClusterFile().nodes()) {
-            Audit.waitUntil(
+            run.audit.waitUntil(
                     Promise.NO_PENDING_ITEM,
                     run.recoveryTimeout,
                     () -> GAUGE_COUNT + " gauges at zero on node=" + node.name() + ", got " + fetchPendingGauges(node),
@@ -64,6 +64,14 @@ record NodeInspector(LocalCluster cluster, CheckRun run) {
                         .forEach(line -> run.findings.addViolation(Promise.NO_ERROR, name + " logged " + line));
             }
         }
+    }
+
+    private static String describeStatus(ClusterStatus status) {
+        Stream<String> unreadyNodes = status.nodes().stream()
+                .filter(view -> !view.isReady())
+                .map(view -> view.node().name() + ": " + status.describeNode(view));
+        return Stream.concat(unreadyNodes, status.listProblems().stream())
+                .collect(Collectors.joining("; ", status.formatSummary() + " ", ""));
     }
 
     private boolean isRecovered(ClusterStatus status) {

@@ -49,11 +49,10 @@ final class Replies {
 
     /** Accepts only the failures that a valid request may meet under faults, overload or clock skew. */
     static Status decodeFailure(Reply reply) {
-        if (reply.status() == 503 || reply.isThrottled() || reply.isClockSkewed()) {
+        if (reply.status() == 503 || reply.status() == 408 || reply.isThrottled() || reply.isClockSkewed()) {
             return Status.REFUSED;
         }
         if (reply.status() == 0
-                || reply.status() == 408
                 || (reply.status() == 500 && reply.getText().contains("fate of this request is unknown"))
                 || reply.isError("TransactionInProgressException")) {
             return Status.UNKNOWN;

@@ -1,0 +1,66 @@
+package wold.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import wold.tools.cluster.FreePorts;
+import wold.tools.cluster.LocalCluster;
+import wold.tools.cluster.LocalClusterOptions;
+
+/** Shows that a run fails when it should. */
+class CheckRunTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+    private LocalCluster cluster;
+    private CheckRun run;
+
+    @BeforeEach
+    void startCluster(@TempDir Path directory) {
+        cluster = LocalCluster.start(
+                directory,
+                LocalClusterOptions.DEFAULT
+                        .withBasePort(FreePorts.findRange(6))
+                        .withNodesPerSite(1)
+                        .withShardCount(4)
+                        .withLoopCount(1)
+                        .withMemoryMib(1024));
+        run = new CheckRun(cluster.getClusterFile(), Duration.ZERO, TIMEOUT, new PrintWriter(Writer.nullWriter()));
+    }
+
+    @AfterEach
+    void stopCluster() {
+        run.close();
+        cluster.close();
+    }
+
+    @Test
+    void reportsLostCommitsWhenEverySiteIsRolledBack() throws InterruptedException {
+        var faults = new FaultInjector(cluster, run);
+        run.startLoad(1);
+        faults.copyDisks(FaultInjector.ALL);
+        run.audit.checkNotPending(List.of(run.keys.createFreshKey()));
+        faults.killNodes(FaultInjector.ALL);
+        faults.restoreDisks(FaultInjector.ALL);
+        faults.endFaults();
+        run.finishLoad();
+
+        assertThat(run.checkHistory())
+                .contains("violation of \"commits are durable\": key=fresh")
+                .contains("result: FAILED");
+    }
+
+    @Test
+    void failsWithoutAViolationWhenNothingWasExercised() {
+        assertThat(run.checkHistory())
+                .contains("not exercised: commits are durable", "result: FAILED")
+                .doesNotContain("violation of");
+    }
+}
