@@ -25,6 +25,11 @@ public final class MapPlacement implements ShardPlacement {
     }
 
     @Override
+    public long getVersion() {
+        return cache.getMap().version();
+    }
+
+    @Override
     public int[] getDesiredVoters(int shard) {
         return cache.getMap().topology().getReplicas(shard);
     }

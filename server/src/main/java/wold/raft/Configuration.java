@@ -16,16 +16,22 @@ import wold.runtime.ByteWriter;
  * @param learners node ids in ascending order
  * @param exchangedVoters empty, or two voters of which one replaces the other. A quorum is then a majority both without
  *     the first and without the second (joint consensus), so it survives the loss of a site that holds the two.
+ * @param placementVersion the {@link ShardPlacement#getVersion} that led to it; 0 for the initial configuration
  */
 public record Configuration(
-        long term, long index, List<Integer> voters, List<Integer> learners, List<Integer> exchangedVoters) {
+        long term,
+        long index,
+        List<Integer> voters,
+        List<Integer> learners,
+        List<Integer> exchangedVoters,
+        long placementVersion) {
     public Configuration {
         voters = voters.stream().sorted().toList();
         learners = learners.stream().sorted().toList();
     }
 
     public Configuration(long term, long index, List<Integer> voters, List<Integer> learners) {
-        this(term, index, voters, learners, List.of());
+        this(term, index, voters, learners, List.of(), 0);
     }
 
     public boolean isVoter(int nodeId) {
@@ -68,15 +74,21 @@ public record Configuration(
         writeNodeIds(writer, voters);
         writeNodeIds(writer, learners);
         writeNodeIds(writer, exchangedVoters);
+        if (index > 0) {
+            writer.writeVarint(placementVersion);
+        }
     }
 
     static Configuration readFrom(ByteReader reader) {
+        long term = reader.readVarlong();
+        long index = reader.readVarlong();
         return new Configuration(
-                reader.readVarlong(),
-                reader.readVarlong(),
+                term,
+                index,
                 readNodeIds(reader),
                 readNodeIds(reader),
-                readNodeIds(reader));
+                readNodeIds(reader),
+                index > 0 ? reader.readVarlong() : 0);
     }
 
     private static void writeNodeIds(ByteWriter writer, List<Integer> nodeIds) {

@@ -144,7 +144,13 @@ final class Leader {
     }
 
     void appendConfiguration(List<Integer> voters, List<Integer> learners, List<Integer> exchangedVoters) {
-        new Configuration(group.term, log.getLastIndex() + 1, voters, learners, exchangedVoters)
+        new Configuration(
+                        group.term,
+                        log.getLastIndex() + 1,
+                        voters,
+                        learners,
+                        exchangedVoters,
+                        loop.placement.getVersion())
                 .writeTo(log.beginEntry());
         endEntry(RaftLog.CONFIGURATION, true);
         group.refreshConfiguration();

@@ -15,12 +15,16 @@ final class Reconciler {
     private final List<Integer> learners;
     private final List<Integer> desiredVoters;
 
+    /** Following older answers would undo a finished move, and bring back a node that may have been switched off. */
+    private final boolean isPlacementStale;
+
     private Reconciler(RaftGroup group, Leader leader) {
         this.loop = group.loop;
         this.group = group;
         this.leader = leader;
         this.voters = group.configuration.voters();
         this.learners = group.configuration.learners();
+        this.isPlacementStale = loop.placement.getVersion() < group.configuration.placementVersion();
         this.desiredVoters = findDesiredVoters();
     }
 
@@ -31,7 +35,7 @@ final class Reconciler {
     private void takeStep() {
         if (loop.isShuttingDown || !voters.contains(loop.nodeId)) {
             transferLeadership(true);
-        } else if (!changeMembers() && desiredVoters.contains(loop.nodeId)) {
+        } else if (!isPlacementStale && !changeMembers() && desiredVoters.contains(loop.nodeId)) {
             transferLeadership(false);
         }
     }

@@ -14,6 +14,9 @@ public interface ShardPlacement {
     /** Returns a non-negative number that identifies the node's site, or {@link #UNKNOWN_SITE}. */
     int getSite(int nodeId);
 
+    /** Returns a number that grows with each change of the desired voters, and is comparable between nodes. */
+    long getVersion();
+
     /** Returns the voters that the leader should move to, or an empty array to keep the current members. */
     int[] getDesiredVoters(int shard);
 

@@ -25,6 +25,17 @@ class MembershipTest {
     }
 
     @Test
+    void doesNotUndoAMoveForAnOlderPlacement() {
+        cluster.placementVersion = 2;
+        moveVoters(1, 2, 6);
+        cluster.placementVersion = 1;
+        cluster.desiredVoters = new int[] {1, 2, 3};
+        cluster.runFor(3_000);
+
+        assertThat(cluster.getNode(1).getStatus(0).configuration().getMembers()).containsExactly(1, 2, 6);
+    }
+
+    @Test
     void movesEveryReplicaAndBack() {
         cluster.appendCommands(10);
         moveVoters(4, 5, 6);
@@ -48,7 +59,7 @@ class MembershipTest {
 
     @Test
     void jointQuorumsAreMajoritiesOfBothHalves() {
-        var joint = new Configuration(1, 1, List.of(1, 2, 3, 4, 5, 6), List.of(), List.of(1, 2));
+        var joint = new Configuration(1, 1, List.of(1, 2, 3, 4, 5, 6), List.of(), List.of(1, 2), 0);
         for (int mask = 0; mask < 64; mask++) {
             int nodes = mask;
             int weight = joint.voters().stream()

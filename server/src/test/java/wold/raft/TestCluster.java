@@ -53,6 +53,7 @@ final class TestCluster implements ShardPlacement {
     LongSupplier jitterNanos = () -> 0;
     Predicate<Envelope> isLost = _ -> false;
     double duplicateProbability;
+    long placementVersion;
     int[] desiredVoters;
     List<Integer> leaderPreference;
 
@@ -205,6 +206,11 @@ final class TestCluster implements ShardPlacement {
     @Override
     public int getSite(int nodeId) {
         return nodeId % 3;
+    }
+
+    @Override
+    public long getVersion() {
+        return placementVersion;
     }
 
     @Override
