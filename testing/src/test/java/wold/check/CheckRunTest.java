@@ -58,6 +58,16 @@ class CheckRunTest {
     }
 
     @Test
+    void reportsAnswersFromNodesThatCountAsIsolated() {
+        run.startLoad(100);
+        cluster.getClusterFile().listSites().forEach(run.recorder.isolations::recordIsolation);
+        run.audit.waitUntil(Promise.NO_ERROR, TIMEOUT, () -> "a violation", run.findings::hasViolation);
+
+        assertThat(run.findings.listViolations().getFirst())
+                .startsWith("violation of \"an isolated site refuses writes\"");
+    }
+
+    @Test
     void failsWithoutAViolationWhenNothingWasExercised() {
         assertThat(run.checkHistory())
                 .contains("not exercised: commits are durable", "result: FAILED")
