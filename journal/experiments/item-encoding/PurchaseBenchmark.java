@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import wold.expression.Evaluation;
 import wold.expression.ExpressionCompiler;
 import wold.expression.WriteAction;
-import wold.expression.WritePrograms;
+import wold.expression.WriteEvaluator;
 import wold.item.Items;
 import wold.item.KeySchema;
 import wold.item.TableDefinition;
@@ -22,6 +22,7 @@ public final class PurchaseBenchmark {
     private static final String MEMBER = "member-0004817263";
     private static final String MERCHANT = "merchant-0048213";
     private static final long NOW = 1799213811482L;
+    private static final WriteEvaluator EVALUATOR = new WriteEvaluator();
     private static long checksum;
 
     /** Expression text is kept as characters, so each bind pays for new strings and their hashes, as a request does. */
@@ -92,8 +93,19 @@ public final class PurchaseBenchmark {
                 .setCondition("NOT " + String.join(" AND NOT ", Collections.nCopies(100, "contains(s, :v)")))
                 .setValues(Items.encode(Map.of(":v", "a".repeat(1000) + "b"))));
         byte[] text = Items.encode(Map.of("s", "a".repeat(400_000)));
-        measureCost("100 searches of 400 KB", 2, () -> evaluateProgram(search, text));
+        measureCost("100 searches of 400 KB, refused", 2, () -> getRefusalLength(search, text));
+        search[1] = 100; // The action count.
+        measureCost("the same in each of 100 actions", 1,
+                () -> IntStream.range(0, 100).map(_ -> getRefusalLength(search, text)).sum());
+        byte[] sizes = compiler.compileWrite(accounts, WriteAction.createConditionCheck(memberKey)
+                .setCondition(String.join(" AND ", Collections.nCopies(100, "size(s) > :v")))
+                .setValues(Items.encode(Map.of(":v", 1))));
+        measureCost("100 sizes of 400 KB", 20, () -> evaluateProgram(sizes, text));
         System.out.println("checksum=" + checksum);
+    }
+
+    private static int getRefusalLength(byte[] program, byte[] stored) {
+        return ((Evaluation.Invalid) EVALUATOR.evaluate(program, stored)).message().length();
     }
 
     private static int sumOver(Request[] requests, java.util.function.ToIntFunction<Request> function) {
@@ -105,7 +117,7 @@ public final class PurchaseBenchmark {
     }
 
     private static int evaluateProgram(byte[] program, byte[] stored) {
-        return switch (WritePrograms.evaluate(program, stored)) {
+        return switch (EVALUATOR.evaluate(program, stored)) {
             case Evaluation.Write(byte[] newItem) -> newItem.length;
             case Evaluation.Unchanged() -> 0;
             case Evaluation failure -> throw new AssertionError("expected success, got " + failure);

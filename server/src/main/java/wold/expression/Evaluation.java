@@ -13,6 +13,6 @@ public sealed interface Evaluation {
     /** The condition does not hold. {@code oldItem} is present only if it exists and the program asks for it. */
     record ConditionFailed(byte @Nullable [] oldItem) implements Evaluation {}
 
-    /** The update cannot be applied to the stored item. */
+    /** The update cannot be applied to the stored item, or the expressions exceed the work limit. */
     record Invalid(String message) implements Evaluation {}
 }

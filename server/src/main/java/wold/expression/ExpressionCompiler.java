@@ -25,7 +25,7 @@ public final class ExpressionCompiler {
     private final LinkedHashMap<Template.Source, Template> templates = new LinkedHashMap<>(64, 0.75f, true);
     private int cacheWeight;
 
-    /** Returns the input of {@link WritePrograms}. Actions with equal parameters have equal programs. */
+    /** Returns the input of {@link WriteEvaluator}. Actions with equal parameters have equal programs. */
     public byte[] compileWrite(KeySchema schema, WriteAction action) {
         checkAction(action);
         Template template = getTemplate(createSource(action), action.names, action.values);
@@ -37,7 +37,10 @@ public final class ExpressionCompiler {
         }
         boolean storesAttributes = action.kind == Kind.PUT || action.kind == Kind.UPDATE;
         return template.createProgram(
-                WritePrograms.encodeFlags(action), values, storesAttributes ? action.attributes : NO_ATTRIBUTES);
+                WritePrograms.encodeFlags(action),
+                action.actionCount,
+                values,
+                storesAttributes ? action.attributes : NO_ATTRIBUTES);
     }
 
     /** Returns the part of the old or new {@code item} that the action's ReturnValues selects, which may be empty. */
@@ -69,8 +72,9 @@ public final class ExpressionCompiler {
         KeyCondition keyCondition = template.getKeyCondition();
         return new ReadPlan(
                 keyCondition == null ? null : keyCondition.createRange(schema, values),
-                read.filter() == null ? null : template.createProgram(0, values, NO_ATTRIBUTES),
-                template.getPaths());
+                read.filter() == null ? null : template.createProgram(0, 1, values, NO_ATTRIBUTES),
+                template.getPaths(),
+                Template.Source.getLength(read.filter()) + Template.Source.getLength(read.projection()));
     }
 
     int getCacheWeight() {

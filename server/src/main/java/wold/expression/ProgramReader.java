@@ -10,6 +10,7 @@ import wold.runtime.ByteReader;
  *
  * <ol>
  *   <li>one byte of flags (see {@link WritePrograms})
+ *   <li>one byte with the count of actions in the request, which share its work limit
  *   <li>the varint counts of names and of values, then the names and the values, each encoded once however often it is
  *       used
  *   <li>for a put, the item; for an update, the key attributes, from which a missing item is created
@@ -17,26 +18,36 @@ import wold.runtime.ByteReader;
  * </ol>
  */
 final class ProgramReader {
-    private final byte[] program;
-    private final ByteReader code;
+    private final WorkMeter meter;
     private final PathResolver resolver;
-    private final int nameCount;
-    private final int[] constantOffsets;
+    private byte[] program = {};
+    private final ByteReader code = new ByteReader(program);
+    private boolean itemExists;
+    private int nameCount;
+    private int[] constantOffsets = {};
 
-    ProgramReader(byte[] program, @Nullable Value item) {
-        this.program = program;
-        this.resolver = new PathResolver(item);
-        code = new ByteReader(program);
-        code.skip(1);
-        nameCount = code.readCount();
-        constantOffsets = new int[nameCount + code.readCount()];
-        for (int index = 0; index < constantOffsets.length; index++) {
-            constantOffsets[index] = skipValue();
-        }
+    ProgramReader(WorkMeter meter) {
+        this.meter = meter;
+        resolver = new PathResolver(meter);
     }
 
-    Value readAttributes() {
-        return Value.wrap(program, skipValue());
+    /** Starts an evaluation, with the position after the values. */
+    void open(byte[] newProgram, byte @Nullable [] item) {
+        program = newProgram;
+        itemExists = item != null;
+        if (item != null) {
+            resolver.open(item);
+        }
+        code.wrap(program, 1, program.length - 1);
+        meter.reset(code.readByte(), item == null ? 0 : item.length);
+        nameCount = code.readCount();
+        int constantCount = nameCount + code.readCount();
+        if (constantCount > constantOffsets.length) {
+            constantOffsets = new int[constantCount];
+        }
+        for (int index = 0; index < constantCount; index++) {
+            constantOffsets[index] = skipValue();
+        }
     }
 
     Opcode readOpcode() {
@@ -60,17 +71,17 @@ final class ProgramReader {
     /** Reads the arguments of {@link Opcode#PATH} and returns the value at that path in the item, if there is one. */
     @Nullable
     Value readPath() {
-        Value value = resolver.getItem();
+        int offset = itemExists ? 0 : PathResolver.ABSENT;
         for (int remaining = code.readVarint(); remaining > 0; remaining--) {
             long step = code.readVarlong();
             int index = (int) (step >>> 1);
-            if (value != null) {
-                value = (step & 1) == 0
-                        ? resolver.findMember(value, Value.wrap(program, constantOffsets[index]))
-                        : resolver.findElement(value, index);
+            if (offset != PathResolver.ABSENT) {
+                offset = (step & 1) == 0
+                        ? resolver.findMember(offset, program, constantOffsets[index])
+                        : resolver.findElement(offset, index);
             }
         }
-        return value;
+        return offset == PathResolver.ABSENT ? null : resolver.getValue(offset);
     }
 
     /** Skips an operand of an update without evaluating it. */
@@ -89,7 +100,8 @@ final class ProgramReader {
         }
     }
 
-    private int skipValue() {
+    /** Skips an encoded value and returns its offset in the program. */
+    int skipValue() {
         return code.skip(Encoding.getEnd(program, code.getPosition()) - code.getPosition());
     }
 }

@@ -1,8 +1,9 @@
 package wold.expression;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import wold.item.Value;
 import wold.runtime.KeyRange;
 
 /** The compiled expressions of one read. */
@@ -10,11 +11,21 @@ public final class ReadPlan {
     private final @Nullable KeyRange keyRange;
     private final byte @Nullable [] filterProgram;
     private final @Nullable PathTree projection;
+    /** The length of the filter and projection expressions, which is a cost in steps for every item. */
+    private final int expressionLength;
 
-    ReadPlan(@Nullable KeyRange keyRange, byte @Nullable [] filterProgram, @Nullable PathTree projection) {
+    /** The leading items of a page that were evaluated, and those of them that match the filter. */
+    public record FilteredPage(int scannedCount, List<byte[]> matches) {}
+
+    ReadPlan(
+            @Nullable KeyRange keyRange,
+            byte @Nullable [] filterProgram,
+            @Nullable PathTree projection,
+            int expressionLength) {
         this.keyRange = keyRange;
         this.filterProgram = filterProgram;
         this.projection = projection;
+        this.expressionLength = expressionLength;
     }
 
     /** Returns the keys that satisfy the key condition, which the read must have. */
@@ -22,9 +33,28 @@ public final class ReadPlan {
         return Objects.requireNonNull(keyRange, "the read has no key condition");
     }
 
-    public boolean matchesFilter(byte[] item) {
-        return filterProgram == null
-                || ConditionInterpreter.evaluateCondition(new ProgramReader(filterProgram, Value.wrap(item)));
+    /**
+     * Filters {@code items} until the request's work limit is reached. Throws {@link wold.item.ValidationException} if one item alone exceeds it.
+     */
+    public FilteredPage filterPage(List<byte[]> items) {
+        WorkMeter meter = new WorkMeter();
+        ProgramReader reader = new ProgramReader(meter);
+        ConditionInterpreter conditions = new ConditionInterpreter(reader, meter);
+        List<byte[]> matches = new ArrayList<>();
+        int scannedCount = 0;
+        for (int stepCount = 0;
+                scannedCount < items.size() && stepCount < WorkMeter.MAX_REQUEST_STEPS;
+                scannedCount++) {
+            byte[] item = items.get(scannedCount);
+            if (filterProgram != null) {
+                reader.open(filterProgram, item);
+            }
+            if (filterProgram == null || conditions.evaluateCondition()) {
+                matches.add(item);
+            }
+            stepCount += expressionLength + meter.getStepCount();
+        }
+        return new FilteredPage(scannedCount, matches);
     }
 
     /** Returns the projected attributes of {@code item}, of which there may be none. */

@@ -32,7 +32,7 @@ final class Template {
                     + (names == null ? 0 : names.getEncodedLength());
         }
 
-        private static int getLength(@Nullable String text) {
+        static int getLength(@Nullable String text) {
             return text == null ? 0 : text.length();
         }
     }
@@ -97,12 +97,13 @@ final class Template {
     }
 
     /** Returns a program in the format that {@link ProgramReader} describes. */
-    byte[] createProgram(int flags, Value[] values, byte[] attributes) {
-        int length = 1 + preamble.length + attributes.length + code.length;
+    byte[] createProgram(int flags, int actionCount, Value[] values, byte[] attributes) {
+        int length = 2 + preamble.length + attributes.length + code.length;
         for (Value value : values) {
             length += value.getEncodedLength();
         }
-        ByteWriter program = new ByteWriter(length).writeByte(flags).writeRaw(preamble, 0, preamble.length);
+        ByteWriter program =
+                new ByteWriter(length).writeByte(flags).writeByte(actionCount).writeRaw(preamble, 0, preamble.length);
         for (Value value : values) {
             program.writeRaw(value.getArray(), value.getOffset(), value.getEncodedLength());
         }

@@ -17,21 +17,22 @@ final class UpdateInterpreter {
     /** No item within the size limit is longer, so an update that copies large values stops here. */
     private static final int MAX_ENCODED_BYTES = Items.MAX_ITEM_BYTES * Items.MAX_SIZE_RATIO;
 
-    private static final int GROWTH_BYTES = 64;
+    private static final int INTERMEDIATE_RESULT_BYTES = 64;
 
     private final ProgramReader reader;
-    private final ItemWriter writer;
+    private final WorkMeter meter;
+    private final ItemWriter writer = new ItemWriter();
 
-    private UpdateInterpreter(ProgramReader reader, int capacity) {
+    UpdateInterpreter(ProgramReader reader, WorkMeter meter) {
         this.reader = reader;
-        this.writer = new ItemWriter(capacity);
+        this.meter = meter;
     }
 
     /** Updates {@code base}, which is the stored item or, without one, its key attributes. */
-    static byte[] updateItem(ProgramReader reader, Value base) {
-        UpdateInterpreter interpreter = new UpdateInterpreter(reader, base.getEncodedLength() + GROWTH_BYTES);
-        interpreter.updateEntry(null, base, 0);
-        byte[] item = interpreter.writer.toByteArray();
+    byte[] updateItem(Value base) {
+        writer.reset();
+        updateEntry(null, base, 0);
+        byte[] item = writer.toByteArray();
         if (Items.exceedsSizeLimit(item)) {
             throw createSizeError();
         }
@@ -64,6 +65,8 @@ final class UpdateInterpreter {
             default -> throw Invariants.createViolation("expected an update, got opcode=%s", opcode);
         }
         checkLength(writer.getLength());
+        // Ending a container may move its content, once on each level.
+        meter.addBulkBytes(writer.getLength() - entryOffset);
     }
 
     private void updateMembers(Value map, int level) {
@@ -178,8 +181,9 @@ final class UpdateInterpreter {
                 yield existing;
             }
             case PLUS, MINUS, LIST_APPEND -> {
-                ItemWriter result = new ItemWriter(GROWTH_BYTES);
+                ItemWriter result = new ItemWriter(INTERMEDIATE_RESULT_BYTES);
                 writeResult(opcode, result);
+                meter.addBulkBytes(result.getLength());
                 yield Value.wrap(result.toByteArray());
             }
             default -> throw Invariants.createViolation("expected an update operand, got opcode=%s", opcode);

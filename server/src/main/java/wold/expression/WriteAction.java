@@ -28,6 +28,7 @@ public final class WriteAction {
     byte @Nullable [] values;
     ReturnValues returnValues = ReturnValues.NONE;
     boolean returnOldOnConditionFailure;
+    int actionCount = 1;
 
     private WriteAction(Kind kind, byte[] attributes) {
         this.kind = kind;
@@ -72,6 +73,12 @@ public final class WriteAction {
 
     public WriteAction setValues(byte @Nullable [] expressionAttributeValues) {
         values = expressionAttributeValues;
+        return this;
+    }
+
+    /** Sets the number of actions in the request, from 1 to 255, which share its work limit. */
+    public WriteAction setActionCount(int newActionCount) {
+        actionCount = newActionCount;
         return this;
     }
 

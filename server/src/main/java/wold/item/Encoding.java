@@ -24,11 +24,11 @@ public final class Encoding {
 
     private Encoding() {}
 
-    static ValueType getType(byte[] array, int offset) {
+    public static ValueType getType(byte[] array, int offset) {
         return ValueType.getByOrdinal((array[offset] & 0xFF) >>> LENGTH_BITS);
     }
 
-    static int getPayloadOffset(byte[] array, int offset) {
+    public static int getPayloadOffset(byte[] array, int offset) {
         int position = offset + 1;
         if ((array[offset] & EXTENDED_LENGTH) == EXTENDED_LENGTH) {
             while (array[position] < 0) {

@@ -31,24 +31,31 @@ public final class Items {
 
     /** Returns the size that DynamoDB's limits refer to: the bytes of all attribute names and values. */
     public static int getSize(byte[] item) {
-        Value map = Value.wrap(item);
-        return getValueSize(map) - DOCUMENT_OVERHEAD_BYTES - map.countElements();
+        return getValueSize(item, 0)
+                - DOCUMENT_OVERHEAD_BYTES
+                - Value.wrap(item).countElements();
     }
 
     public static boolean exceedsSizeLimit(byte[] item) {
         return item.length > MAX_ITEM_BYTES / MAX_SIZE_RATIO && getSize(item) > MAX_ITEM_BYTES;
     }
 
-    private static int getValueSize(Value value) {
-        ValueType type = value.getType();
+    private static int getValueSize(byte[] array, int offset) {
+        ValueType type = Encoding.getType(array, offset);
+        int position = Encoding.getPayloadOffset(array, offset);
+        int end = Encoding.getEnd(array, offset);
         if (!type.isDocument() && !type.isSet()) {
-            return type == ValueType.NULL ? 1 : value.getPayloadLength();
+            return type == ValueType.NULL ? 1 : end - position;
         }
-        int size = type.isDocument() ? DOCUMENT_OVERHEAD_BYTES + value.countElements() : 0;
-        for (Value child = value.getFirstChild(); child != null; child = value.getNextChild(child)) {
-            size += getValueSize(child);
+        int size = 0;
+        int childCount = 0;
+        for (; position < end; position = Encoding.getEnd(array, position)) {
+            size += getValueSize(array, position);
+            childCount++;
         }
-        return size;
+        return type.isSet()
+                ? size
+                : size + DOCUMENT_OVERHEAD_BYTES + (type == ValueType.M ? childCount / 2 : childCount);
     }
 
     /** Throws if {@code value}, stored on {@code level}, would exceed {@link #MAX_NESTING_LEVELS}. */

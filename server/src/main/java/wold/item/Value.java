@@ -68,6 +68,11 @@ public final class Value {
         return end;
     }
 
+    /** Returns a copy of the header and the payload. */
+    public byte[] toByteArray() {
+        return Arrays.copyOfRange(array, offset, end);
+    }
+
     public String getString() {
         requireType(ValueType.S);
         return new String(array, payloadOffset, getPayloadLength(), UTF_8);
@@ -140,36 +145,13 @@ public final class Value {
         return null;
     }
 
-    /** Returns null if this is not a list or has no such element. */
-    public @Nullable Value findElement(int index) {
-        if (getType() != ValueType.L) {
-            return null;
-        }
-        int position = payloadOffset;
-        for (int skipped = 0; skipped < index && position < end; skipped++) {
-            position = Encoding.getEnd(array, position);
-        }
-        return position < end ? new Value(array, position) : null;
-    }
-
-    /** Returns whether this list or set has an element equal to {@code element}. */
-    public boolean containsElement(Value element) {
-        for (int position = payloadOffset; position < end; ) {
-            int elementEnd = Encoding.getEnd(array, position);
-            if (element.equalsRange(array, position, elementEnd)) {
-                return true;
-            }
-            position = elementEnd;
-        }
-        return false;
-    }
-
     /** Compares two strings, two numbers or two binaries in sort key order. */
     public int comparePayload(Value other) {
         return Arrays.compareUnsigned(array, payloadOffset, end, other.array, other.payloadOffset, other.end);
     }
 
-    private boolean equalsRange(byte[] other, int otherOffset, int otherEnd) {
+    /** Returns whether this equals the value from {@code otherOffset} to {@code otherEnd}. */
+    public boolean equalsRange(byte[] other, int otherOffset, int otherEnd) {
         return array[offset] == other[otherOffset] && Arrays.equals(array, offset, end, other, otherOffset, otherEnd);
     }
 

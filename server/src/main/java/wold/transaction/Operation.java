@@ -4,7 +4,7 @@ import java.util.List;
 import wold.item.Digest;
 import wold.runtime.ByteWriter;
 
-/** One item's part of a write: its key, and a program that {@code wold.expression.WritePrograms} evaluates. */
+/** One item's part of a write: its key, and a program that {@code wold.expression.WriteEvaluator} evaluates. */
 public record Operation(byte[] key, byte[] program) {
     /** Keys and programs are canonical, so JSON member order and spacing do not change the digest. */
     static Digest computeDigest(List<Operation> operations, ByteWriter scratch) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wold.expression.Evaluation;
+import wold.expression.WriteEvaluator;
 import wold.expression.WritePrograms;
 import wold.runtime.Clock;
 import wold.runtime.Invariants;
@@ -54,6 +55,7 @@ final class TailItems {
 
     private final Clock clock;
     private final Hasher64 hasher;
+    private final WriteEvaluator evaluator = new WriteEvaluator();
     private final ChainedTable<Item> table = new ChainedTable<>();
 
     TailItems(LoopServices services) {
@@ -92,7 +94,7 @@ final class TailItems {
         if (value == ShardStore.NOT_CACHED) {
             return null;
         }
-        return switch (WritePrograms.evaluate(operation.program(), value)) {
+        return switch (evaluator.evaluate(operation.program(), value)) {
             case Evaluation.Write write -> new Effect(new ItemChange(key, true, write.newItem()), Reason.NONE, value);
             case Evaluation.Unchanged _ -> new Effect(new ItemChange(key, false, null), Reason.NONE, value);
             case Evaluation.ConditionFailed failed ->

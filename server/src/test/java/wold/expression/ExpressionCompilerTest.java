@@ -171,7 +171,8 @@ class ExpressionCompilerTest {
             assertThat(e).hasMessageStartingWith("Invalid ");
             return;
         }
-        if (WritePrograms.evaluate(program, random.nextBoolean() ? ITEM : null) instanceof Evaluation.Write(var item)) {
+        if (new WriteEvaluator().evaluate(program, random.nextBoolean() ? ITEM : null)
+                instanceof Evaluation.Write(var item)) {
             assertThat(Items.encode(Items.decode(item))).isEqualTo(item);
         }
     }

@@ -47,6 +47,9 @@ final class Fixtures {
             Map.entry(":list", Arrays.asList(7, null)));
     private static final Pattern VALUE_PLACEHOLDER = Pattern.compile(":\\w+");
 
+    /** Shared, so that state left by one evaluation would affect other tests. */
+    private static final WriteEvaluator EVALUATOR = new WriteEvaluator();
+
     private Fixtures() {}
 
     static KeySchema createSchema(KeyType sortType) {
@@ -82,7 +85,7 @@ final class Fixtures {
     }
 
     static Evaluation evaluateAction(WriteAction action, byte[] item) {
-        return WritePrograms.evaluate(compileAction(action), item);
+        return EVALUATOR.evaluate(compileAction(action), item);
     }
 
     static byte[] applyAction(WriteAction action, byte[] item) {

@@ -56,7 +56,8 @@ class ReadPlanTest {
         byte[] item = Items.encode(Map.of("pk", samePartition ? "p" : "q", "sk", sortValue));
         ReadPlan query = compiler.compileRead(schema, new ReadExpressions(condition, null, null, null, values));
         ReadPlan scan = compiler.compileRead(schema, new ReadExpressions(null, condition, null, null, values));
-        assertThat(query.getKeyRange().contains(schema.encodeKeyOfItem(item))).isEqualTo(scan.matchesFilter(item));
+        assertThat(query.getKeyRange().contains(schema.encodeKeyOfItem(item)))
+                .isEqualTo(!scan.filterPage(List.of(item)).matches().isEmpty());
     }
 
     @Test

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import wold.expression.Evaluation;
-import wold.expression.WritePrograms;
+import wold.expression.WriteEvaluator;
 import wold.item.Digest;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
@@ -99,7 +99,7 @@ class InMemoryDatabase implements Database {
         List<Runnable> changes = new ArrayList<>();
         for (Operation operation : writes) {
             reasons.add(
-                    switch (WritePrograms.evaluate(operation.program(), items.get(operation.key()))) {
+                    switch (new WriteEvaluator().evaluate(operation.program(), items.get(operation.key()))) {
                         case Evaluation.Write(byte[] newItem) -> {
                             changes.add(() -> items.compute(operation.key(), (_, _) -> newItem));
                             yield Reason.NONE;

@@ -162,6 +162,46 @@ class ItemApiTest {
     }
 
     @Test
+    void scansEveryItemOnceWhenWorkLimitEndsPagesEarly() {
+        for (int index = 0; index < 10; index++) {
+            fixture.call(
+                    "PutItem",
+                    "{'TableName':'accounts','Item':{'member_id':{'S':'" + index + "'},'s':{'S':'" + "a".repeat(10_000)
+                            + "'}}}");
+        }
+        String scan = "{'TableName':'accounts','ProjectionExpression':'member_id','FilterExpression':'"
+                + "contains(s, :v) OR ".repeat(99)
+                + "contains(s, :v)','ExpressionAttributeValues':{':v':{'S':'a'}},'ExclusiveStartKey':%s}";
+        List<Integer> scannedCounts = new ArrayList<>();
+        List<JsonNode> items = new ArrayList<>();
+        JsonNode startKey = null;
+        do {
+            JsonNode page = fixture.call("Scan", scan.formatted(startKey)).getJson();
+            scannedCounts.add(page.get("ScannedCount").asInt());
+            page.get("Items").forEach(items::add);
+            startKey = page.get("LastEvaluatedKey");
+        } while (startKey != null);
+        assertThat(scannedCounts).containsExactly(4, 4, 2);
+        assertThat(items).hasSize(10).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void sharesWorkLimitAmongActionsOfTransaction() {
+        fixture.call(
+                "PutItem",
+                "{'TableName':'accounts','Item':{'member_id':{'S':'m'},'s':{'S':'" + "a".repeat(400_000) + "'}}}");
+        String check = "{'ConditionCheck':{'TableName':'accounts','Key':" + KEY + ",'ConditionExpression':'"
+                + "contains(s, :v) OR ".repeat(7) + "contains(s, :v)','ExpressionAttributeValues':{':v':{'S':'a'}}}}";
+        assertThat(fixture.call("TransactWriteItems", "{'TransactItems':[" + check + "]}")
+                        .getText())
+                .isEqualTo("{}");
+        String put = "{'Put':{'TableName':'accounts','Item':{'member_id':{'S':'other'}}}}";
+        assertThat(fixture.call("TransactWriteItems", "{'TransactItems':[" + check + "," + put + "]}")
+                        .getText())
+                .contains("[ValidationError, None]", "work limit");
+    }
+
+    @Test
     void retriesWriteOnceUnderNewIdOfRecreatedTable() {
         var deleted = new Result.Cancelled(List.of(Reason.TABLE_DELETED), -1);
         fixture.catalog.storeTable(GatewayFixture.defineTable("accounts", "member_id", null));

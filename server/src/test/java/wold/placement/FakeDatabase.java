@@ -14,7 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import wold.expression.Evaluation;
-import wold.expression.WritePrograms;
+import wold.expression.WriteEvaluator;
 import wold.item.Digest;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
@@ -99,7 +99,8 @@ final class FakeDatabase implements Database {
     }
 
     private Result applyOperation(Operation operation) {
-        if (WritePrograms.evaluate(operation.program(), items.get(operation.key())) instanceof Evaluation.Write write) {
+        if (new WriteEvaluator().evaluate(operation.program(), items.get(operation.key()))
+                instanceof Evaluation.Write write) {
             items.compute(operation.key(), (_, _) -> write.newItem());
             return new Result.Written(null, null);
         }

@@ -72,7 +72,7 @@ final class BatchWriteRequest implements Runnable {
             };
             Parameters parameters = Parameters.readObject(json, kind == WriteKind.PUT ? PUT : DELETE);
             parameters.tableName = tableName;
-            return new Entry(tableName, kind, ItemWrite.compile(call.getContext(), kind, parameters));
+            return new Entry(tableName, kind, ItemWrite.compile(call.getContext(), kind, parameters, 1));
         });
     }
 

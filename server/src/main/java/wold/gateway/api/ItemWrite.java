@@ -6,7 +6,7 @@ import wold.transaction.Operation;
 
 /** A validated write to one item. */
 record ItemWrite(ItemReference item, WriteAction action, Operation operation) {
-    static ItemWrite compile(ApiContext context, WriteKind kind, Parameters parameters) {
+    static ItemWrite compile(ApiContext context, WriteKind kind, Parameters parameters, int actionCount) {
         byte[] attributes = kind == WriteKind.PUT
                 ? Parameters.require(parameters.item, "Item")
                 : Parameters.require(parameters.key, "Key");
@@ -21,6 +21,7 @@ record ItemWrite(ItemReference item, WriteAction action, Operation operation) {
                 .setUpdate(parameters.update)
                 .setNames(parameters.names)
                 .setValues(parameters.values)
+                .setActionCount(actionCount)
                 .setReturnValues(parameters.returnValues)
                 .setReturnOldOnConditionFailure(parameters.returnOldOnFailure);
         byte[] program = context.compiler().compileWrite(schema, action);

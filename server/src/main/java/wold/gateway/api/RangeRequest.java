@@ -116,19 +116,21 @@ final class RangeRequest {
 
     private void writePage(JsonGenerator json, Result.Page page) {
         List<Row> rows = page.rows();
-        List<Row> matches =
-                rows.stream().filter(row -> plan.matchesFilter(row.value())).toList();
+        ReadPlan.FilteredPage filtered =
+                plan.filterPage(rows.stream().map(Row::value).toList());
+        List<byte[]> matches = filtered.matches();
+        int scannedCount = filtered.scannedCount();
         if (parameters.select != Parameters.Select.COUNT) {
             json.writeArrayPropertyStart("Items");
-            matches.forEach(row -> Json.writeItem(json, plan.project(row.value())));
+            matches.forEach(item -> Json.writeItem(json, plan.project(item)));
             json.writeEndArray();
         }
-        json.writeNumberProperty("Count", matches.size()).writeNumberProperty("ScannedCount", rows.size());
-        if (!page.exhausted() || rows.size() == parameters.limit) {
+        json.writeNumberProperty("Count", matches.size()).writeNumberProperty("ScannedCount", scannedCount);
+        if (!page.exhausted() || scannedCount < rows.size() || scannedCount == parameters.limit) {
             Json.writeItemMember(
                     json,
                     "LastEvaluatedKey",
-                    schema.extractKeyAttributes(rows.getLast().value()));
+                    schema.extractKeyAttributes(rows.get(scannedCount - 1).value()));
         }
     }
 }

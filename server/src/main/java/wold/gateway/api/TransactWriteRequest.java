@@ -76,7 +76,8 @@ final class TransactWriteRequest implements Runnable {
         for (int index = 0; index < actions.size(); index++) {
             Action action = actions.get(index);
             try {
-                ItemWrite write = ItemWrite.compile(call.getContext(), action.kind(), action.parameters());
+                ItemWrite write =
+                        ItemWrite.compile(call.getContext(), action.kind(), action.parameters(), actions.size());
                 operations.add(write.operation());
                 items.add(write.item());
                 payloadBytes += write.operation().program().length;

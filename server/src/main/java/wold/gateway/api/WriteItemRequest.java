@@ -24,7 +24,7 @@ final class WriteItemRequest implements Runnable {
         this.call = call;
         Parameters parameters = Parameters.readObject(call.getJson(), PARAMETERS_BY_KIND.get(kind.ordinal()));
         returnValues = parameters.returnValues;
-        write = ItemWrite.compile(call.getContext(), kind, parameters);
+        write = ItemWrite.compile(call.getContext(), kind, parameters, 1);
     }
 
     @Override

@@ -1,0 +1,47 @@
+package wold.expression;
+
+import org.jspecify.annotations.Nullable;
+import wold.expression.WriteAction.Kind;
+import wold.item.ValidationException;
+import wold.item.Value;
+
+/** Runs {@link WritePrograms write programs}. One thread reuses an instance; no result depends on an earlier call. */
+public final class WriteEvaluator {
+    private static final Evaluation UNCHANGED = new Evaluation.Unchanged();
+    private static final Evaluation DELETED = new Evaluation.Write(null);
+    private static final Evaluation FAILED_WITHOUT_ITEM = new Evaluation.ConditionFailed(null);
+
+    private final WorkMeter meter = new WorkMeter();
+    private final ProgramReader reader = new ProgramReader(meter);
+    private final ConditionInterpreter conditions = new ConditionInterpreter(reader, meter);
+    private final UpdateInterpreter updates = new UpdateInterpreter(reader, meter);
+
+    /** Evaluates {@code program} against the committed {@code item}, which is null if it does not exist. */
+    public Evaluation evaluate(byte[] program, byte @Nullable [] item) {
+        try {
+            return runProgram(program, item);
+        } catch (ValidationException e) {
+            return new Evaluation.Invalid(e.getMessage());
+        }
+    }
+
+    private Evaluation runProgram(byte[] program, byte @Nullable [] item) {
+        reader.open(program, item);
+        Kind kind = WritePrograms.getKind(program);
+        boolean hasAttributes = kind == Kind.PUT || kind == Kind.UPDATE;
+        int attributesOffset = hasAttributes ? reader.skipValue() : 0;
+        if (WritePrograms.hasFlag(program, WritePrograms.HAS_CONDITION) && !conditions.evaluateCondition()) {
+            return WritePrograms.hasFlag(program, WritePrograms.RETURNS_OLD_ITEM_ON_FAILURE)
+                    ? new Evaluation.ConditionFailed(item)
+                    : FAILED_WITHOUT_ITEM;
+        }
+        if (!hasAttributes) {
+            return kind == Kind.DELETE ? DELETED : UNCHANGED;
+        }
+        Value base = kind == Kind.UPDATE && item != null ? Value.wrap(item) : Value.wrap(program, attributesOffset);
+        return new Evaluation.Write(
+                WritePrograms.hasFlag(program, WritePrograms.HAS_UPDATE)
+                        ? updates.updateItem(base)
+                        : base.toByteArray());
+    }
+}
