@@ -56,17 +56,29 @@ final class TokenIndex {
         UnsafeApi.putInt(address, ((int) tokenLow & ~offsetMask) | (int) (offset - baseOffset));
     }
 
+    int readHomeSlot(long tokenLow) {
+        return UnsafeApi.getInt(getSlotAddress(getHomeIndex(tokenLow)));
+    }
+
     void close() {
         for (long address : pageAddresses) {
             pool.freePage(address);
         }
     }
 
+    private int getHomeIndex(long tokenLow) {
+        return (int) (((tokenLow >>> Integer.SIZE) * slotCount) >>> Integer.SIZE);
+    }
+
+    private long getSlotAddress(int index) {
+        return pageAddresses[index / PAGE_SLOTS] + (long) (index % PAGE_SLOTS) * Integer.BYTES;
+    }
+
     /** Returns the address of the token's live slot, or else of the empty slot that ends its probe sequence. */
     private long findSlotAddress(long tokenHigh, long tokenLow) {
-        int index = (int) (((tokenLow >>> Integer.SIZE) * slotCount) >>> Integer.SIZE);
+        int index = getHomeIndex(tokenLow);
         while (true) {
-            long address = pageAddresses[index / PAGE_SLOTS] + (long) (index % PAGE_SLOTS) * Integer.BYTES;
+            long address = getSlotAddress(index);
             int slot = UnsafeApi.getInt(address);
             if (slot == 0) {
                 return address;

@@ -94,6 +94,11 @@ public final class TokenLedger {
         }
     }
 
+    /** Reads the token's index slot, so that the cache misses of several lookups can overlap. */
+    public int prefetchSlot(Digest token) {
+        return index == null ? 0 : index.readHomeSlot(token.low());
+    }
+
     public @Nullable LedgerEntry findEntry(Digest token) {
         long offset = index == null ? TokenIndex.NOT_FOUND : index.findOffset(token.high(), token.low());
         if (offset == TokenIndex.NOT_FOUND) {

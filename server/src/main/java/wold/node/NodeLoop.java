@@ -31,7 +31,10 @@ public final class NodeLoop {
     /** The production interval of {@link #tick}. A longer one only delays timeouts. */
     public static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    private final LocalReplicas localReplicas = new RaftReplicas();
+    /** Bounds one iteration if handlers keep answering each other. */
+private static final int MAX_LOCAL_ROUNDS = 8;
+
+private final LocalReplicas localReplicas = new RaftReplicas();
     private final LoopContext context;
 
     /** Shared by the node's loops. Each publishes what its own replicas know, once per tick. */
@@ -97,8 +100,12 @@ public final class NodeLoop {
 
     /** Ends an iteration: hands its log records to the group commit and its messages to the network. */
     public void flush() {
-        transport.deliverLocalMessages();
-        raft.flush();
+        transactions.handleQueuedMessages();
+int round = 0;
+do {
+transport.deliverLocalMessages();
+} while (transactions.handleQueuedMessages() && ++round < MAX_LOCAL_ROUNDS);
+raft.flush();
         storage.flush();
         transport.flush();
     }

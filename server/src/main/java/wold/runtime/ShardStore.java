@@ -20,6 +20,9 @@ public interface ShardStore {
     /** Returns the value, null if the row is absent, or {@link #NOT_CACHED}. */
     byte @Nullable [] get(byte[] key);
 
+    /** A hint that {@code key} is about to be read, so that the cache misses of several reads can overlap. */
+    default void announceRead(byte[] key) {}
+
     /** Reads rows beside the loop. During {@code onLoaded}, {@link #get} answers for all of {@code keys}. */
     void load(List<byte[]> keys, Runnable onLoaded);
 

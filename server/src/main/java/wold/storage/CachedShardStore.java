@@ -58,10 +58,16 @@ final class CachedShardStore implements ShardStore {
         return value;
     }
 
+    @Override
+    public void announceRead(byte[] key) {
+        rows.announceRead(rows.filter.hashKey(prefix, key, 0, key.length));
+    }
+
     /** Like {@link #get} without the engine. Leaves {@code key} in the loop's lookup key. */
     byte @Nullable [] findInMemory(byte[] key) {
         rows.updateCache();
-        LookupKey lookupKey = rows.lookupKey.assign(prefix, key, 0, key.length);
+rows.prefetchAnnouncedReads();
+LookupKey lookupKey = rows.lookupKey.assign(prefix, key, 0, key.length);
         if (rows.filter.excludesKey(lookupKey.getLongHash())) {
             return null;
         }

@@ -59,6 +59,15 @@ final class KeyFilter {
         return isComplete && (words.getAtIndex(JAVA_LONG_UNALIGNED, getWordIndex(hash)) & mask) != mask;
     }
 
+    /** Like {@link RowCache#prefetchEntries}, for the filter's words. */
+    int prefetchWords(long[] hashes, int count) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += (int) words.getAtIndex(JAVA_LONG_UNALIGNED, getWordIndex(hashes[i]));
+        }
+        return sum;
+    }
+
     /** Returns whether a key that is not excluded almost always exists, so that asking the engine's filters is wasted. */
     boolean isSelective() {
         return isComplete && !isSaturated;

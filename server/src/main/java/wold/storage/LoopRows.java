@@ -30,7 +30,9 @@ final class LoopRows {
     private final LookupKey deferredKey;
     private final long[] deferredReferences = new long[MAX_DEFERRED_WRITE_COUNT];
     private final long[] deferredHashes = new long[MAX_DEFERRED_WRITE_COUNT];
-    private int deferredWriteCount;
+    private final long[] announcedHashes = new long[128];
+private int announcedReadCount;
+private int deferredWriteCount;
 
     /** Never read; see {@link RowCache#prefetchEntries}. */
     int prefetchSum;
@@ -63,6 +65,19 @@ final class LoopRows {
         deferredHashes[deferredWriteCount++] = hash;
         if (deferredWriteCount == MAX_DEFERRED_WRITE_COUNT) {
             updateCache();
+        }
+    }
+
+    void announceRead(long hash) {
+        if (announcedReadCount < announcedHashes.length) {
+            announcedHashes[announcedReadCount++] = hash;
+        }
+    }
+
+    void prefetchAnnouncedReads() {
+        if (announcedReadCount > 0) {
+            prefetchSum = filter.prefetchWords(announcedHashes, announcedReadCount) + cache.prefetchEntries(announcedHashes, announcedReadCount);
+            announcedReadCount = 0;
         }
     }
 

@@ -33,8 +33,20 @@ final class AttemptTable {
         byToken.removeEntry(attempt.tokenEntry);
     }
 
-    @Nullable
-    Attempt findById(ShardLeader leader, Position id) {
+    int prefetchSlot(Digest token) {
+        return byToken.prefetchSlot(hashToken(token));
+    }
+
+    int prefetchSlot(Position id) {
+        return byId.prefetchSlot(Attempt.hashId(id));
+    }
+
+    long prefetchAttempt(Position id) {
+        Attempt attempt = byId.getChain(Attempt.hashId(id));
+        return attempt == null ? 0 : attempt.endIndex + attempt.parts[0].shard + attempt.parts[attempt.parts.length - 1].shard;
+    }
+
+    @Nullable Attempt findById(ShardLeader leader, Position id) {
         Attempt attempt = byId.getChain(Attempt.hashId(id));
         while (attempt != null
                 && !(attempt.index == id.index() && attempt.term == id.term() && attempt.leader == leader)) {

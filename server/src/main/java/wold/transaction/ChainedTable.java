@@ -21,7 +21,7 @@ final class ChainedTable<T extends ChainedTable.Entry<T>> {
 
     private static final int INITIAL_SLOT_COUNT = 16;
     /** Every other entry in a chain is a cache miss, so most slots stay empty. */
-    private static final int SLOTS_PER_ENTRY = 3;
+    private static final int SLOTS_PER_ENTRY = 5;
 
     private @Nullable Object[] slots = new Object[INITIAL_SLOT_COUNT];
     private int entryCount;
@@ -31,6 +31,11 @@ final class ChainedTable<T extends ChainedTable.Entry<T>> {
     @Nullable
     T getChain(int hash) {
         return (T) slots[hash & (slots.length - 1)];
+    }
+
+    /** Reads the slot of {@code hash} without following it, for {@link MessageBatch}. */
+    int prefetchSlot(int hash) {
+        return slots[hash & (slots.length - 1)] == null ? 0 : 1;
     }
 
     void addEntry(T entry) {

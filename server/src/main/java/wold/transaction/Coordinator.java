@@ -23,7 +23,9 @@ final class Coordinator {
         attempts = new AttemptTable(services.context.random().nextLong());
     }
 
-    /** Returns the token's latest attempt, unless the applied ledger has taken its place. */
+    AttemptTable getAttempts() { return attempts; }
+
+/** Returns the token's latest attempt, unless the applied ledger has taken its place. */
     @Nullable
     Attempt findAttempt(ShardLeader leader, Digest token) {
         return attempts.findByToken(leader, token);

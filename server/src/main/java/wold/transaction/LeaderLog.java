@@ -73,6 +73,10 @@ abstract class LeaderLog {
         return replica.endEntry(urgent);
     }
 
+    long prefetchLog() {
+        return replica.getLastIndex();
+    }
+
     Position getPosition(long index) {
         return new Position(shard, term, index);
     }

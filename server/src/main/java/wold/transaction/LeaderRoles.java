@@ -8,7 +8,8 @@ final class LeaderRoles {
 
     private final LoopServices services;
     private final RequestRouter requests;
-    private final Participant participant;
+    private final TailItems items;
+private final Participant participant;
     private final Coordinator coordinator;
     private final TokenRequests tokenRequests;
     private final PlainWriter writer;
@@ -18,7 +19,7 @@ final class LeaderRoles {
         this.services = services;
         this.requests = requests;
         TailTokens tokens = new TailTokens(services);
-        TailItems items = new TailItems(services);
+        items = new TailItems(services);
         participant = new Participant(services, items);
         coordinator = new Coordinator(services);
         tokenRequests = new TokenRequests(services, tokens, coordinator);
@@ -54,6 +55,27 @@ final class LeaderRoles {
                 coordinator.handleMessage(leader, senderId, fromParticipant);
             case Message.OrphanRelease release -> participant.handleOrphanRelease(leader, release);
         }
+    }
+
+    /** The first pass of {@link MessageBatch}. */
+    long prefetchSlots(ShardLeader leader, Message.LeaderMessage message) {
+        return leader.prefetchLog() + switch (message) {
+            case Message.Call call when call.request() instanceof Request.Submit submit -> coordinator.getAttempts().prefetchSlot(submit.token());
+            case Message.Call call when call.request() instanceof Request.Write write -> items.prefetchItem(leader, write.operation().key());
+            case Message.CoordinatorMessage fromCoordinator -> participant.prefetchSlots(leader, fromCoordinator);
+            case Message.ParticipantMessage fromParticipant -> coordinator.getAttempts().prefetchSlot(fromParticipant.attempt());
+            case Message.Call _, Message.OrphanRelease _ -> 0;
+        };
+    }
+
+    /** The second pass of {@link MessageBatch}. */
+    long prefetchEntries(ShardLeader leader, Message.LeaderMessage message) {
+        return switch (message) {
+            case Message.Call call when call.request() instanceof Request.Submit submit -> leader.ledger.prefetchSlot(submit.token());
+            case Message.Resolve resolve -> participant.prefetchVote(leader, resolve.attempt());
+            case Message.ParticipantMessage fromParticipant -> coordinator.getAttempts().prefetchAttempt(fromParticipant.attempt());
+            case Message.Call _, Message.CoordinatorMessage _, Message.OrphanRelease _ -> 0;
+        };
     }
 
     private void handleRequest(ShardLeader leader, Caller caller, Request request) {

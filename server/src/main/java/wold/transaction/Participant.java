@@ -94,6 +94,21 @@ final class Participant {
         }
     }
 
+    long prefetchSlots(ShardLeader leader, Message.CoordinatorMessage message) {
+        long sum = votes.prefetchSlot(hashVote(leader, message.attempt()));
+        if (message instanceof Message.Prepare prepare) {
+            for (int index = 0; index < prepare.operations().size(); index++) {
+                sum += items.prefetchItem(leader, prepare.operations().get(index).key());
+            }
+        }
+        return sum;
+    }
+
+    long prefetchVote(ShardLeader leader, Position attempt) {
+        Vote vote = votes.getChain(hashVote(leader, attempt));
+        return vote == null ? 0 : vote.createdMillis + (vote.mark == null ? 0 : vote.mark.createdNanos);
+    }
+
     void handleOrphanRelease(ShardLeader leader, Message.OrphanRelease release) {
         Vote vote = findVote(leader, release.attempt());
         if (vote != null && vote.getId().equals(release.voteId())) {

@@ -69,6 +69,11 @@ final class TailItems {
         return item == null ? null : item.getWriteMark();
     }
 
+    int prefetchItem(ShardLeader leader, byte[] key) {
+        leader.store.announceRead(key);
+        return table.prefetchSlot(hashKey(key));
+    }
+
     /** Returns when the item's mark was created. The item must be marked. */
     long getMarkNanos(ShardLeader leader, byte[] key) {
         return Objects.requireNonNull(findItem(leader, key, hashKey(key))).mark.createdNanos;

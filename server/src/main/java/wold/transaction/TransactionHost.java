@@ -20,6 +20,7 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
     private final RequestRouter requests;
     private final Database database;
     private final LeaderRoles roles;
+private final MessageBatch batch;
     private final @Nullable ShardReplica[] replicasByShard;
 
     public TransactionHost(
@@ -27,6 +28,7 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
         services = new LoopServices(context, outbox, router, storage, settings);
         requests = new RequestRouter(services);
         roles = new LeaderRoles(services, requests);
+batch = new MessageBatch(services, roles);
         replicasByShard = new ShardReplica[router.getShardCount() + 1];
         database = new RoutedDatabase(services, requests);
     }
@@ -35,7 +37,15 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
         return database;
     }
 
+    /** Handles the messages that {@link #handleMessage} has queued, and returns whether there were any. */
+    public boolean handleQueuedMessages() {
+        boolean hadMessages = !batch.isEmpty();
+        batch.handleMessages();
+        return hadMessages;
+    }
+
     public void tick() {
+batch.handleMessages();
         services.timers.tick();
     }
 
@@ -60,7 +70,7 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
                 if (replica == null) {
                     services.redirectMessage(senderId, address, message, PeerStatus.NO_NODE);
                 } else {
-                    replica.handleMessage(senderId, message, services.timers.getNowMillis());
+                    batch.addMessage(replica, senderId, message);
                 }
             }
             case Message.Watch watch -> {

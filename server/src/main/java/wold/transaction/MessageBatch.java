@@ -1,0 +1,62 @@
+package wold.transaction;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Messages for serving leaders, handled a few dozen at a time. Each message needs state that is cold in the CPU cache.
+ * Java has no prefetch instruction, but the loads of a short loop overlap, so the batch first reads that state in two
+ * passes: the table slots, and then the entries that they point to. See journal/cpu-per-transaction.md.
+ */
+final class MessageBatch {
+    private static final int CAPACITY = 48;
+
+    private final LoopServices services;
+    private final LeaderRoles roles;
+    private final @Nullable ShardReplica[] replicas = new ShardReplica[CAPACITY];
+    private final @Nullable ShardLeader[] leaders = new ShardLeader[CAPACITY];
+    private final Message.@Nullable LeaderMessage[] messages = new Message.LeaderMessage[CAPACITY];
+    private final int[] senderIds = new int[CAPACITY];
+    private int count;
+
+    /** Keeps the compiler from removing the reads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
+
+    MessageBatch(LoopServices services, LeaderRoles roles) {
+        this.services = services;
+        this.roles = roles;
+    }
+
+    boolean isEmpty() {
+        return count == 0;
+    }
+
+    void addMessage(ShardReplica replica, int senderId, Message.LeaderMessage message) {
+        replicas[count] = replica;
+        senderIds[count] = senderId;
+        messages[count++] = message;
+        if (count == CAPACITY) {
+            handleMessages();
+        }
+    }
+
+    @SuppressWarnings("NullAway") // The first count elements of replicas and messages are set.
+    void handleMessages() {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            leaders[index] = replicas[index].getLeader();
+        }
+        for (int index = 0; index < count; index++) {
+            sum += leaders[index] == null ? 0 : roles.prefetchSlots(leaders[index], messages[index]);
+        }
+        for (int index = 0; index < count; index++) {
+            sum += leaders[index] == null ? 0 : roles.prefetchEntries(leaders[index], messages[index]);
+        }
+        prefetchSum += sum;
+        for (int index = 0; index < count; index++) {
+            replicas[index].handleMessage(senderIds[index], messages[index], services.timers.getNowMillis());
+            messages[index] = null;
+        }
+        count = 0;
+    }
+}
