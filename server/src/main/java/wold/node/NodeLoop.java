@@ -32,9 +32,9 @@ public final class NodeLoop {
     public static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     /** Bounds one iteration if handlers keep answering each other. */
-private static final int MAX_LOCAL_ROUNDS = 8;
+    private static final int MAX_LOCAL_ROUNDS = 8;
 
-private final LocalReplicas localReplicas = new RaftReplicas();
+    private final LocalReplicas localReplicas = new RaftReplicas();
     private final LoopContext context;
 
     /** Shared by the node's loops. Each publishes what its own replicas know, once per tick. */
@@ -101,11 +101,11 @@ private final LocalReplicas localReplicas = new RaftReplicas();
     /** Ends an iteration: hands its log records to the group commit and its messages to the network. */
     public void flush() {
         transactions.handleQueuedMessages();
-int round = 0;
-do {
-transport.deliverLocalMessages();
-} while (transactions.handleQueuedMessages() && ++round < MAX_LOCAL_ROUNDS);
-raft.flush();
+        int round = 0;
+        do {
+            transport.deliverLocalMessages();
+        } while (transactions.handleQueuedMessages() && ++round < MAX_LOCAL_ROUNDS);
+        raft.flush();
         storage.flush();
         transport.flush();
     }

@@ -33,8 +33,8 @@ public record RaftSettings(
         int maxSnapshotsPerPeer) {
 
     public static final RaftSettings DEFAULT = new RaftSettings(
-            MILLISECONDS.toNanos(30),
-            MILLISECONDS.toNanos(200),
+            MILLISECONDS.toNanos(20),
+            MILLISECONDS.toNanos(100),
             MILLISECONDS.toNanos(25),
             MILLISECONDS.toNanos(1_000),
             MILLISECONDS.toNanos(5_000),

@@ -66,8 +66,8 @@ final class CachedShardStore implements ShardStore {
     /** Like {@link #get} without the engine. Leaves {@code key} in the loop's lookup key. */
     byte @Nullable [] findInMemory(byte[] key) {
         rows.updateCache();
-rows.prefetchAnnouncedReads();
-LookupKey lookupKey = rows.lookupKey.assign(prefix, key, 0, key.length);
+        rows.prefetchAnnouncedReads();
+        LookupKey lookupKey = rows.lookupKey.assign(prefix, key, 0, key.length);
         if (rows.filter.excludesKey(lookupKey.getLongHash())) {
             return null;
         }

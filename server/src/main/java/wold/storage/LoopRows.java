@@ -31,8 +31,8 @@ final class LoopRows {
     private final long[] deferredReferences = new long[MAX_DEFERRED_WRITE_COUNT];
     private final long[] deferredHashes = new long[MAX_DEFERRED_WRITE_COUNT];
     private final long[] announcedHashes = new long[128];
-private int announcedReadCount;
-private int deferredWriteCount;
+    private int announcedReadCount;
+    private int deferredWriteCount;
 
     /** Never read; see {@link RowCache#prefetchEntries}. */
     int prefetchSum;
@@ -76,7 +76,8 @@ private int deferredWriteCount;
 
     void prefetchAnnouncedReads() {
         if (announcedReadCount > 0) {
-            prefetchSum = filter.prefetchWords(announcedHashes, announcedReadCount) + cache.prefetchEntries(announcedHashes, announcedReadCount);
+            prefetchSum = filter.prefetchWords(announcedHashes, announcedReadCount)
+                    + cache.prefetchEntries(announcedHashes, announcedReadCount);
             announcedReadCount = 0;
         }
     }

@@ -43,10 +43,13 @@ final class AttemptTable {
 
     long prefetchAttempt(Position id) {
         Attempt attempt = byId.getChain(Attempt.hashId(id));
-        return attempt == null ? 0 : attempt.endIndex + attempt.parts[0].shard + attempt.parts[attempt.parts.length - 1].shard;
+        return attempt == null
+                ? 0
+                : attempt.endIndex + attempt.parts[0].shard + attempt.parts[attempt.parts.length - 1].shard;
     }
 
-    @Nullable Attempt findById(ShardLeader leader, Position id) {
+    @Nullable
+    Attempt findById(ShardLeader leader, Position id) {
         Attempt attempt = byId.getChain(Attempt.hashId(id));
         while (attempt != null
                 && !(attempt.index == id.index() && attempt.term == id.term() && attempt.leader == leader)) {

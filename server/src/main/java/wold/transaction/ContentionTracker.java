@@ -15,10 +15,14 @@ final class ContentionTracker {
     private static final int RETENTION_MILLIS = 10_000;
     private static final int SWEEP_MILLIS = 1_000;
     private static final int REPORTED_KEY_COUNT = 10;
-    /** A later slot is of no use to a client that gives up after one second. */
-    private static final int MAX_SLOT_DELAY_MILLIS = 700;
+    /** Slots reserve nothing, so a longer schedule drifts out of step with the item and leaves it idle. */
+    private static final int SCHEDULE_MILLIS = 120;
+    /** Retries beyond the schedule come at most this often, which still keeps the item busy. */
+    private static final int OVERFLOW_SPACING_MILLIS = 6;
+
+    private static final int MAX_OVERFLOW_MILLIS = 2_000;
     /** Covers the variation of the retries' travel times. */
-    private static final double SLOT_MARGIN_MILLIS = 2;
+    private static final double SLOT_MARGIN_MILLIS = 1.5;
     /** A hold that a pause or a failover has lengthened says nothing about the next one. */
     private static final double MAX_DEVIATION_MILLIS = 8;
 
@@ -26,6 +30,7 @@ final class ContentionTracker {
         long conflictCount;
         long lastConflictMillis;
         double nextSlotMillis;
+        double nextOverflowMillis;
     }
 
     private final TimerWheel timers;
@@ -62,19 +67,23 @@ final class ContentionTracker {
      */
     int assignSlot(ItemKey key, long markNanos, int retryTravelMillis) {
         double nowMillis = clock.getNanos() / 1e6;
-        double spacingMillis = meanHoldMillis + 2 * holdDeviationMillis + SLOT_MARGIN_MILLIS;
+        double spacingMillis = meanHoldMillis + holdDeviationMillis + SLOT_MARGIN_MILLIS;
         Contention contention = contentionByKey.size() < MAX_TRACKED_ITEMS
                 ? contentionByKey.computeIfAbsent(key, _ -> new Contention())
                 : contentionByKey.getOrDefault(key, new Contention());
         contention.conflictCount++;
         contention.lastConflictMillis = timers.getNowMillis();
-        double slotMillis = Math.max(
-                contention.nextSlotMillis, Math.max(markNanos / 1e6 + spacingMillis, nowMillis + retryTravelMillis));
-        if (slotMillis - nowMillis > MAX_SLOT_DELAY_MILLIS) {
-            // The item is oversubscribed. This writer returns after those with slots, at a time of its own.
-            return MAX_SLOT_DELAY_MILLIS + random.nextInt(MAX_SLOT_DELAY_MILLIS);
+        double earliestMillis = Math.max(markNanos / 1e6 + spacingMillis, nowMillis + retryTravelMillis);
+        double slotMillis = Math.max(earliestMillis, contention.nextSlotMillis);
+        if (slotMillis - earliestMillis <= SCHEDULE_MILLIS) {
+            contention.nextSlotMillis = slotMillis + spacingMillis;
+        } else {
+            contention.nextOverflowMillis = Math.clamp(
+                    contention.nextOverflowMillis + OVERFLOW_SPACING_MILLIS,
+                    earliestMillis,
+                    earliestMillis + MAX_OVERFLOW_MILLIS);
+            slotMillis = contention.nextOverflowMillis + random.nextInt(SCHEDULE_MILLIS / 2);
         }
-        contention.nextSlotMillis = slotMillis + spacingMillis;
         return (int) Math.max(1, Math.round(slotMillis - nowMillis));
     }
 

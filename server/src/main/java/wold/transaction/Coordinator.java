@@ -12,7 +12,7 @@ import wold.transaction.Attempt.Phase;
 final class Coordinator {
     private static final int FIRST_CHECK_MILLIS = 100;
     private static final int UNDECIDED_CHECK_MILLIS = 30;
-    private static final int DECIDED_CHECK_MILLIS = 200;
+    private static final int DECIDED_CHECK_MILLIS = 125;
 
     private final LoopServices services;
     private final AttemptTable attempts;
@@ -23,9 +23,11 @@ final class Coordinator {
         attempts = new AttemptTable(services.context.random().nextLong());
     }
 
-    AttemptTable getAttempts() { return attempts; }
+    AttemptTable getAttempts() {
+        return attempts;
+    }
 
-/** Returns the token's latest attempt, unless the applied ledger has taken its place. */
+    /** Returns the token's latest attempt, unless the applied ledger has taken its place. */
     @Nullable
     Attempt findAttempt(ShardLeader leader, Digest token) {
         return attempts.findByToken(leader, token);

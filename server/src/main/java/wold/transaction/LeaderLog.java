@@ -9,7 +9,7 @@ import wold.runtime.PeerStatus;
 /** A serving leader's log for one term: appends commands, and delays actions and replies until the tail commits. */
 abstract class LeaderLog {
     /** Long enough for most entries to be committed and applied, so that one timer visit cleans up after them. */
-    static final int CLEANUP_MILLIS = 300;
+    static final int CLEANUP_MILLIS = 200;
 
     /** An element of a queue in index order. */
     private static final class Waiter {

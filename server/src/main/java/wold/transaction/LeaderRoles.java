@@ -9,7 +9,7 @@ final class LeaderRoles {
     private final LoopServices services;
     private final RequestRouter requests;
     private final TailItems items;
-private final Participant participant;
+    private final Participant participant;
     private final Coordinator coordinator;
     private final TokenRequests tokenRequests;
     private final PlainWriter writer;
@@ -59,21 +59,30 @@ private final Participant participant;
 
     /** The first pass of {@link MessageBatch}. */
     long prefetchSlots(ShardLeader leader, Message.LeaderMessage message) {
-        return leader.prefetchLog() + switch (message) {
-            case Message.Call call when call.request() instanceof Request.Submit submit -> coordinator.getAttempts().prefetchSlot(submit.token());
-            case Message.Call call when call.request() instanceof Request.Write write -> items.prefetchItem(leader, write.operation().key());
-            case Message.CoordinatorMessage fromCoordinator -> participant.prefetchSlots(leader, fromCoordinator);
-            case Message.ParticipantMessage fromParticipant -> coordinator.getAttempts().prefetchSlot(fromParticipant.attempt());
-            case Message.Call _, Message.OrphanRelease _ -> 0;
-        };
+        return leader.prefetchLog()
+                + switch (message) {
+                    case Message.Call call
+                    when call.request() instanceof Request.Submit submit ->
+                        coordinator.getAttempts().prefetchSlot(submit.token());
+                    case Message.Call call
+                    when call.request() instanceof Request.Write write ->
+                        items.prefetchItem(leader, write.operation().key());
+                    case Message.CoordinatorMessage fromCoordinator ->
+                        participant.prefetchSlots(leader, fromCoordinator);
+                    case Message.ParticipantMessage fromParticipant ->
+                        coordinator.getAttempts().prefetchSlot(fromParticipant.attempt());
+                    case Message.Call _, Message.OrphanRelease _ -> 0;
+                };
     }
 
     /** The second pass of {@link MessageBatch}. */
     long prefetchEntries(ShardLeader leader, Message.LeaderMessage message) {
         return switch (message) {
-            case Message.Call call when call.request() instanceof Request.Submit submit -> leader.ledger.prefetchSlot(submit.token());
+            case Message.Call call
+            when call.request() instanceof Request.Submit submit -> leader.ledger.prefetchSlot(submit.token());
             case Message.Resolve resolve -> participant.prefetchVote(leader, resolve.attempt());
-            case Message.ParticipantMessage fromParticipant -> coordinator.getAttempts().prefetchAttempt(fromParticipant.attempt());
+            case Message.ParticipantMessage fromParticipant ->
+                coordinator.getAttempts().prefetchAttempt(fromParticipant.attempt());
             case Message.Call _, Message.CoordinatorMessage _, Message.OrphanRelease _ -> 0;
         };
     }

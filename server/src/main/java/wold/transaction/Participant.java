@@ -98,7 +98,8 @@ final class Participant {
         long sum = votes.prefetchSlot(hashVote(leader, message.attempt()));
         if (message instanceof Message.Prepare prepare) {
             for (int index = 0; index < prepare.operations().size(); index++) {
-                sum += items.prefetchItem(leader, prepare.operations().get(index).key());
+                sum += items.prefetchItem(
+                        leader, prepare.operations().get(index).key());
             }
         }
         return sum;

@@ -20,7 +20,7 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
     private final RequestRouter requests;
     private final Database database;
     private final LeaderRoles roles;
-private final MessageBatch batch;
+    private final MessageBatch batch;
     private final @Nullable ShardReplica[] replicasByShard;
 
     public TransactionHost(
@@ -28,7 +28,7 @@ private final MessageBatch batch;
         services = new LoopServices(context, outbox, router, storage, settings);
         requests = new RequestRouter(services);
         roles = new LeaderRoles(services, requests);
-batch = new MessageBatch(services, roles);
+        batch = new MessageBatch(services, roles);
         replicasByShard = new ShardReplica[router.getShardCount() + 1];
         database = new RoutedDatabase(services, requests);
     }
@@ -45,7 +45,7 @@ batch = new MessageBatch(services, roles);
     }
 
     public void tick() {
-batch.handleMessages();
+        batch.handleMessages();
         services.timers.tick();
     }
 

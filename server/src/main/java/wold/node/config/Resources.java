@@ -52,8 +52,15 @@ public record Resources(int loopCount, int memoryMib) {
                 "-Xmx" + heapMib + "m",
                 "-XX:MaxDirectMemorySize=" + memoryMib + "m",
                 "-XX:+UseG1GC",
-                "-XX:MaxGCPauseMillis=25",
-                "-XX:ParallelGCThreads=" + loopCount,
+                // A pause copies the transactions in flight, however large the young generation is. With a pause
+                // goal, G1 shrinks that generation until nearly everything survives.
+                "-Xmn" + heapMib / 2 + "m",
+                "-XX:MaxTenuringThreshold=2",
+                "-XX:ParallelGCThreads="
+                        + Math.max(
+                                loopCount,
+                                Math.min(2 * loopCount, Runtime.getRuntime().availableProcessors())),
+                "-XX:+AlwaysPreTouch",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+UseTransparentHugePages",
                 "-XX:+ExitOnOutOfMemoryError",
