@@ -47,10 +47,12 @@ Seeds refer to the commit before each fix.
 | 338 | A read of several shards always reported a conflict, without any writer | The second pass consumed its record. When the quorum took longer than the resend interval, the second copy failed at once and overtook the valid answer |
 | 1307 | A shard stopped for good when a site was lost during a move | Four voters with two in one site have no majority without that site. Moves now use a joint quorum |
 | 1392, under two unrelated mutations | No leader after a reboot of all sites | A restored disk named only members that had since been removed. The replica waited for their terms, and the others for its vote. It now asks the candidate |
+| 2534, under an unrelated mutation | An isolated site answered a read, which could be stale | The leader did not know a just-added node of its own site, took it for a remote one and sent a notice. That node's site replica was the leader itself, which confirmed its own term. A watch that confirms a term now needs a follower |
+| 3974 | Shards waited for good for a node that was listed as removed | A leader with an older cluster map reversed a finished move; the node was switched off, and a reboot made its term necessary. A configuration now records the map version that led to it, and an older map changes no member |
 | 1403 | A request applied after it was refused | A duplicated frame arrived after the disk had space again. A refusal is not recorded, so it needs a transport without duplicates, like a write without a request id. TCP is one. Seeds with duplicates now treat a refusal as unknown; the others stay strict |
 
-The first two were found at the same time by reading the code and by a test on real storage. Seed 1392 passed on the
-unchanged code: two mutants "failed" there for a reason that had nothing to do with them. So the reason for each caught
+The first two were found at the same time by reading the code and by a test on real storage. Seeds 1392 and 2534 passed on
+the unchanged code: mutants failed there for reasons that had nothing to do with them. So the reason for each caught
 mutation is worth reading.
 
 ### Failures that were the simulator's
@@ -59,5 +61,6 @@ mutation is worth reading.
 - A failed sync deletes the marker on purpose, so it counts as a reboot in seeds that destroy a site (14).
 - The clients' backoff grew with their backlog to 50 s (75, 111), and 800 retries through a limit of 8 attempts took
   longer than the liveness timeout while making steady progress (5515). Both are now bounded; the timeout is unchanged.
+- An erased disk must catch up, but not if a copy with everything that it had acknowledged is restored next (16585, 17138).
 - Settings under which no correct system progresses: a vote timeout of 300 ms with votes that take 300 ms (810, 828),
   and 5 KB/s of snapshot bandwidth for a 23 KB row (1204, 1809).

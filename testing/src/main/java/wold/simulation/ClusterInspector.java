@@ -44,6 +44,11 @@ final class ClusterInspector {
         requiredIndexesByNodeId.put(machine.getId(), appliedIndexByShard.clone());
     }
 
+    /** The copy may hold all that the node has ever acknowledged, which undoes an erasure. */
+    void recordRestoredDisk(SimulatedMachine machine) {
+        requiredIndexesByNodeId.remove(machine.getId());
+    }
+
     /**
      * Checks, from now on, that a term has one leader, that no site holds the majority of a configuration, and that a
      * replica with an erased disk catches up before it counts.

@@ -207,7 +207,10 @@ final class FaultDriver {
     private void copyOrRestoreDisk(SimulatedMachine machine, long durationNanos) {
         SimulatedDisk.Image image = imageByNodeId.get(machine.getId());
         if (image != null) {
-            damageDisk(machine, durationNanos, target -> target.disk.restoreImage(image));
+            damageDisk(machine, durationNanos, target -> {
+                target.disk.restoreImage(image);
+                inspector.recordRestoredDisk(target);
+            });
         }
         for (SimulatedMachine other : cluster.listMachines(ANY_MACHINE)) {
             if (!other.disk.isDamaged() && (!imageByNodeId.containsKey(other.getId()) || scheduler.drawChance(0.3))) {
