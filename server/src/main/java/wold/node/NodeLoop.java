@@ -37,7 +37,7 @@ public final class NodeLoop {
     private final LocalReplicas localReplicas = new RaftReplicas();
     private final LoopContext context;
 
-    /** Shared by the node's loops. Each publishes what its own replicas know, once per tick. */
+    /** Shared by the node's loops. Each publishes what its own replicas know. */
     private final AtomicIntegerArray leaderIdByShard;
 
     private final LoopTransport transport;
@@ -74,7 +74,7 @@ public final class NodeLoop {
                 transactions,
                 topology.getShardCount() + 1,
                 settings.raft());
-        var collaborators = new PlacementHost.Collaborators(
+        raft.setLeaderListener(leaderIdByShard::set); var collaborators = new PlacementHost.Collaborators(
                 transport, peers, router, transactions.getDatabase(), this::getLeaderStatus);
         placement = new PlacementHost(
                 identity.self(), identity.seeds(), context, cache, collaborators, settings.placement());
@@ -94,7 +94,6 @@ public final class NodeLoop {
         nodeStorage.tick(context.loopIndex());
         placement.tick();
         raft.tick();
-        publishLeaders();
         transactions.tick();
     }
 
@@ -168,19 +167,10 @@ public final class NodeLoop {
         return shard % context.loopCount() == context.loopIndex();
     }
 
-    private void publishLeaders() {
-        for (int shard = context.loopIndex(); shard < leaderIdByShard.length(); shard += context.loopCount()) {
-            int leaderId = raft.getLeaderId(shard);
-            if (leaderIdByShard.get(shard) != leaderId) {
-                leaderIdByShard.set(shard, leaderId);
-            }
-        }
-    }
-
     private final class RaftReplicas implements LocalReplicas {
         @Override
         public int getLeaderId(int shard) {
-            return ownsShard(shard) ? raft.getLeaderId(shard) : leaderIdByShard.get(shard);
+            return leaderIdByShard.get(shard);
         }
 
         @Override

@@ -22,7 +22,7 @@ final class Applier {
     /** Null unless the state is loaded. */
     private @Nullable StateMachine stateMachine;
 
-    private long commitIndex;
+    
     private long appliedIndex;
     private long savedIndex;
     private Configuration appliedConfiguration;
@@ -41,9 +41,7 @@ final class Applier {
         this.appliedConfiguration = initialConfiguration;
     }
 
-    long getCommitIndex() {
-        return commitIndex;
-    }
+    
 
     long getAppliedIndex() {
         return appliedIndex;
@@ -58,7 +56,7 @@ final class Applier {
     }
 
     void resetPosition(AppliedState state) {
-        commitIndex = state.index();
+        group.commitIndex = state.index();
         appliedIndex = state.index();
         savedIndex = state.index();
         appliedConfiguration = state.configuration();
@@ -93,16 +91,16 @@ final class Applier {
     }
 
     void commitThrough(long index) {
-        if (index <= commitIndex) {
+        if (index <= group.commitIndex) {
             return;
         }
-        commitIndex = index;
+        group.commitIndex = index;
         if (group.leader != null || index >= requestedIndex) {
             notifyProgress();
         }
-        if (appliedIndex < Math.max(expeditedIndex, group.configuration.index())
+        if (appliedIndex < Math.max(expeditedIndex, group.configurationIndex)
                 || index - appliedIndex > MAX_DEFERRED_ENTRIES
-                || log.getByteCount(appliedIndex, index) > loop.settings.maxAppendBytes()) {
+                || log.exceedsByteCount(appliedIndex, index, loop.settings.maxAppendBytes())) {
             applyEntries();
         }
     }
@@ -119,7 +117,7 @@ final class Applier {
 
     /** Applies the committed entries in a later task, within the loop's budget. */
     void queueCommittedEntries() {
-        if (appliedIndex < commitIndex && !isQueued) {
+        if (appliedIndex < group.commitIndex && !isQueued) {
             isQueued = true;
             loop.applyingGroups.add(group);
         }
@@ -150,7 +148,7 @@ final class Applier {
         if (target == null) {
             return;
         }
-        long entryCount = Math.min(commitIndex - appliedIndex, Math.max(MIN_BATCH_ENTRIES, loop.remainingApplyCount));
+        long entryCount = Math.min(group.commitIndex - appliedIndex, Math.max(MIN_BATCH_ENTRIES, loop.remainingApplyCount));
         loop.remainingApplyCount -= entryCount;
         if (entryCount == 0) {
             return;
@@ -167,7 +165,7 @@ final class Applier {
                 previous.getMembers().forEach(group::notifyIfRemoved);
             }
         }
-        hasBacklog = commitIndex - appliedIndex > MAX_DEFERRED_ENTRIES;
+        hasBacklog = group.commitIndex - appliedIndex > MAX_DEFERRED_ENTRIES;
         queueCommittedEntries();
         if (group.leader != null) {
             group.leader.onApplied(appliedIndex);

@@ -62,7 +62,7 @@ final class Follower {
         round = Math.max(round, body.readVarlong());
         long commitIndex = body.readVarlong();
         retainedIndex = body.readVarlong();
-        long previousIndex = body.readVarlong();
+        int spanOffset = body.getPosition(); long previousIndex = body.readVarlong();
         long previousTerm = body.readVarlong();
         if (!log.hasPosition(previousTerm, previousIndex)) {
             rejectAppend(epoch, previousTerm, previousIndex);
@@ -70,18 +70,18 @@ final class Follower {
         }
         long oldLastIndex = log.getLastIndex();
         long oldLastTerm = log.getLastTerm();
-        long endIndex = log.mergeRuns(previousIndex, body, group.applier.getCommitIndex());
+        long endIndex = log.mergeRuns(previousIndex, body, group.commitIndex);
         if (endIndex == RaftLog.UNKNOWN) {
             // Only a replica that has forgotten its term can be reached by a leader that lacks committed entries.
             if (group.recovery == null) {
                 throw Invariants.createViolation(
                         "append conflicts with committed entries: shard=%d, term=%d, previousIndex=%d, commitIndex=%d",
-                        group.shard, group.term, previousIndex, group.applier.getCommitIndex());
+                        group.shard, group.term, previousIndex, group.commitIndex);
             }
             return;
         }
         if (log.compareEnd(oldLastTerm, oldLastIndex) != 0) {
-            group.storage.writeEntries(previousIndex, endIndex);
+            group.storage.writeSpan(body.getArray(), spanOffset, body.getPosition() - spanOffset);
             if (log.pollConfigurationChange()) {
                 group.refreshConfiguration();
             }
@@ -117,7 +117,7 @@ final class Follower {
         loop.outbox.endMessage();
         // The leader sends only what it has synced, so the entry is now durable on two of its three voters.
         if (group.formsMajorityWithLeader()
-                && index >= group.configuration.index()
+                && index >= group.configurationIndex
                 && log.getTerm(index) == group.term) {
             group.applier.commitThrough(index);
         }
@@ -176,7 +176,7 @@ final class Follower {
     }
 
     private boolean isSnapshotRedundant(Message.SnapshotChunk chunk) {
-        return chunk.lastIndex() <= group.applier.getCommitIndex()
+        return chunk.lastIndex() <= group.commitIndex
                 || log.hasPosition(chunk.lastTerm(), chunk.lastIndex());
     }
 
@@ -203,7 +203,7 @@ final class Follower {
     }
 
     private void rejectAppend(int epoch, long previousTerm, long previousIndex) {
-        long hintIndex = Math.max(log.findIndexAtMost(previousTerm, previousIndex), group.applier.getCommitIndex());
+        long hintIndex = Math.max(log.findIndexAtMost(previousTerm, previousIndex), group.commitIndex);
         group.sendMessage(
                 sourceId, new Message.Rejection(group.term, epoch, previousIndex, log.getTerm(hintIndex), hintIndex));
     }

@@ -54,7 +54,10 @@ final class GroupStorage {
         endRecord();
     }
 
-    void replayRecord(ByteReader body) {
+    /** Writes a span as it arrived in an append message. */
+void writeSpan(byte[] message, int offset, int length) { loop.storage.beginRecord(shard).writeByte(SPAN_RECORD).writeRaw(message, offset, length); endRecord(); }
+
+void replayRecord(ByteReader body) {
         int format = body.readByte();
         if (format == HARD_STATE_RECORD) {
             hardState = HardState.readFrom(body);

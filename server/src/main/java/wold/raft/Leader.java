@@ -18,6 +18,8 @@ final class Leader {
     final LeaderTransfer transfer;
     /** The other members. */
     Progress[] members = new Progress[0];
+/** Set by {@code transfer}, which the hot path does not load. */
+boolean isTransferring;
 
     /** A learner's term query, which is answered conclusively once {@code round} is confirmed. */
     private record LearnerQuery(long nonce, long round) {}
@@ -32,6 +34,8 @@ final class Leader {
     private long sentRound;
     private long confirmedRound;
     private long lazyDeadlineNanos;
+/** The placement under which the members and the leader were last found as desired, or -1. */
+private long settledPlacementVersion = -1;
     /** The weight that the other members must add to the leader's for a quorum. */
     private int requiredWeight;
 
@@ -65,7 +69,7 @@ final class Leader {
                 member.seekPosition(ballot.lastTerm(), ballot.lastIndex());
             }
         }
-        log.beginEntry();
+        loop.beginEntry();
         endEntry(RaftLog.NO_OPERATION, true);
         group.applier.expediteApply();
     }
@@ -77,9 +81,8 @@ final class Leader {
     boolean isAcceptingWork() {
         return isServing
                 && canCommit
-                && !transfer.isActive()
-                && log.getByteCount(group.applier.getCommitIndex(), log.getLastIndex())
-                        <= loop.settings.maxUncommittedBytes();
+                && !isTransferring
+                && !log.exceedsByteCount(group.commitIndex, log.getLastIndex(), loop.settings.maxUncommittedBytes());
     }
 
     long getWrittenIndex() {
@@ -130,14 +133,14 @@ final class Leader {
     }
 
     long endEntry(int kind, boolean isUrgent) {
-        long index = log.endEntry(group.term, kind);
+        long index = log.appendEntry(group.term, kind, loop.entryWriter);
         if (isUrgent) {
             expediteEntries();
         } else if (index == writtenIndex + 1) {
             lazyDeadlineNanos = loop.nowNanos + loop.settings.lazyDelayNanos();
             if (!isLazy) {
                 isLazy = true;
-                loop.lazyLeaders.add(this);
+                loop.lazyLeaders.addLeader(this, lazyDeadlineNanos);
             }
         }
         return index;
@@ -151,7 +154,7 @@ final class Leader {
                         learners,
                         exchangedVoters,
                         loop.placement.getVersion())
-                .writeTo(log.beginEntry());
+                .writeTo(loop.beginEntry());
         endEntry(RaftLog.CONFIGURATION, true);
         group.refreshConfiguration();
         updateMembers();
@@ -163,7 +166,9 @@ final class Leader {
         markDirty();
     }
 
-    /** Expedites entries that have waited long enough. Returns whether the leader leaves the lazy list. */
+    long getLazyDeadlineNanos() { return lazyDeadlineNanos; }
+
+/** Expedites entries that have waited long enough. Returns whether the leader leaves the lazy list. */
     boolean expireLazyEntries() {
         if (!isClosed && writtenIndex < log.getLastIndex()) {
             if (loop.nowNanos < lazyDeadlineNanos) {
@@ -186,7 +191,7 @@ final class Leader {
         if (isClosed) {
             return;
         }
-        if (hasUrgentEntries && !transfer.isLogFrozen()) {
+        if (hasUrgentEntries && !(isTransferring && transfer.isLogFrozen())) {
             writeEntries();
         }
         if (isConfirmationRequested) {
@@ -227,7 +232,7 @@ final class Leader {
         }
         member.recordAcknowledgement(body.readVarlong(), body.readVarlong(), body.readByte());
         boolean hasConfirmed = member.quorumRound > confirmedRound && advanceConfirmedRound();
-        if (member.quorumIndex > group.applier.getCommitIndex()) {
+        if (member.quorumIndex > group.commitIndex) {
             advanceCommitIndex();
         }
         if (hasConfirmed) {
@@ -262,7 +267,7 @@ final class Leader {
     void sweep() {
         int reachableWeight = 0;
         int countedWeight = 0;
-        retainedIndex = group.applier.getCommitIndex();
+        retainedIndex = group.commitIndex;
         for (Progress member : members) {
             member.sweep();
             if (member.isReachable()) {
@@ -277,9 +282,7 @@ final class Leader {
         // Recovering voters need this leader to catch up with, so they prevent a step-down.
         if (reachableWeight < requiredWeight) {
             group.forgetLeader();
-        } else if (isServing && !transfer.isActive() && group.isConfigurationCommitted()) {
-            Reconciler.reconcile(group, this);
-        }
+        } else if (isServing) { reconcile(); }
     }
 
     void close() {
@@ -295,7 +298,14 @@ final class Leader {
         log.truncateAfter(writtenIndex);
     }
 
-    private void markDirty() {
+    private void reconcile() {
+ long placementVersion = loop.placement.getVersion();
+ if ((placementVersion != settledPlacementVersion || loop.isShuttingDown) && !isTransferring && group.isConfigurationCommitted()) {
+  settledPlacementVersion = Reconciler.reconcile(group, this) ? placementVersion : -1;
+ }
+}
+
+private void markDirty() {
         if (!isDirty) {
             isDirty = true;
             loop.dirtyLeaders.add(this);
@@ -323,7 +333,7 @@ final class Leader {
 
     private void advanceCommitIndex() {
         long index = findQuorumValue(false);
-        if (index < firstIndex || index <= group.applier.getCommitIndex()) {
+        if (index < firstIndex || index <= group.commitIndex) {
             return;
         }
         canCommit = true;

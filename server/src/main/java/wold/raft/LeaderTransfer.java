@@ -23,9 +23,7 @@ final class LeaderTransfer {
         this.leader = leader;
     }
 
-    boolean isActive() {
-        return target != null;
-    }
+    
 
     boolean isLogFrozen() {
         return isLogFrozen;
@@ -34,7 +32,7 @@ final class LeaderTransfer {
     /** Does nothing shortly after a failed transfer. */
     void start(Progress newTarget) {
         if (loop.nowNanos >= nextAttemptNanos) {
-            target = newTarget;
+            target = newTarget; leader.isTransferring = true;
             phaseDeadlineNanos = loop.nowNanos + 4 * loop.settings.retryNanos();
             leader.expediteEntries();
             group.requestTicks();
@@ -65,7 +63,7 @@ final class LeaderTransfer {
     }
 
     private void abort() {
-        target = null;
+        target = null; leader.isTransferring = false;
         isLogFrozen = false;
         nextAttemptNanos = loop.nowNanos + (loop.isShuttingDown ? 0 : loop.settings.electionTimeoutNanos());
         leader.expediteEntries();

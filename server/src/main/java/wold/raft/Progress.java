@@ -282,7 +282,7 @@ final class Progress {
                 .writeVarint(group.term)
                 .writeVarint(epoch)
                 .writeVarint(leader.getSentRound())
-                .writeVarint(group.applier.getCommitIndex())
+                .writeVarint(group.commitIndex)
                 .writeVarint(leader.getRetainedIndex());
         log.writeSpan(writer, previousIndex, endIndex);
         loop.outbox.endMessage();

@@ -32,10 +32,14 @@ final class RaftGroup implements Replica {
     boolean isReady;
     /** The newest configuration in the log. */
     Configuration configuration;
+/** A copy of its index while the replica is ready, for the hot path. */
+long configurationIndex;
+/** Only {@link Applier} changes it. */
+long commitIndex;
 
     private boolean isOneOfThreeWithLeader;
     private boolean isTicking;
-    private int countedLogBytes;
+    private int countedLogBytes; private long monitorNanos;
 
     RaftGroup(RaftLoop loop, int shard) {
         this.loop = loop;
@@ -76,7 +80,7 @@ final class RaftGroup implements Replica {
 
     @Override
     public long getCommitIndex() {
-        return applier.getCommitIndex();
+        return commitIndex;
     }
 
     @Override
@@ -96,8 +100,7 @@ final class RaftGroup implements Replica {
 
     @Override
     public ByteWriter beginEntry() {
-        getServingLeader();
-        return log.beginEntry();
+        return loop.beginEntry();
     }
 
     @Override
@@ -122,7 +125,7 @@ final class RaftGroup implements Replica {
 
     @Override
     public boolean isCommitted(long entryTerm, long index) {
-        return index <= applier.getCommitIndex() && log.getTerm(index) == entryTerm;
+        return index <= commitIndex && log.getTerm(index) == entryTerm;
     }
 
     @Override
@@ -135,7 +138,7 @@ final class RaftGroup implements Replica {
     }
 
     void setLeaderId(int newLeaderId) {
-        leaderId = newLeaderId;
+        leaderId = newLeaderId; loop.leaderListener.onLeaderChanged(shard, newLeaderId);
         isOneOfThreeWithLeader = configuration.voters().size() == 3
                 && configuration.isVoter(loop.nodeId)
                 && configuration.isVoter(leaderId);
@@ -144,12 +147,12 @@ final class RaftGroup implements Replica {
     void refreshConfiguration() {
         Configuration applied = applier.getAppliedConfiguration();
         Configuration logged = log.getLastConfiguration();
-        configuration = logged != null && logged.index() > applied.index() ? logged : applied;
+        configuration = logged != null && logged.index() > applied.index() ? logged : applied; configurationIndex = configuration.index(); monitorNanos = 0;
         setLeaderId(leaderId);
     }
 
     boolean isConfigurationCommitted() {
-        return configuration.index() <= applier.getCommitIndex();
+        return configuration.index() <= commitIndex;
     }
 
     /** Moves to {@code observedTerm} if it is higher, and returns whether it is the current term. */
@@ -193,7 +196,7 @@ final class RaftGroup implements Replica {
     /** Tells {@code nodeId} to drop its replica, if this replica knows for certain that it is no member. */
     void notifyIfRemoved(int nodeId) {
         if (leader != null && leader.isServing() && isConfigurationCommitted() && !configuration.isMember(nodeId)) {
-            sendMessage(nodeId, new Message.Removal(term, applier.getCommitIndex(), configuration));
+            sendMessage(nodeId, new Message.Removal(term, commitIndex, configuration));
         }
     }
 
@@ -238,11 +241,7 @@ final class RaftGroup implements Replica {
     /** The periodic work, several times per heartbeat interval. */
     void sweep(long logShareBytes) {
         if (isReady) {
-            for (int nodeId : configuration.voters()) {
-                if (nodeId != loop.nodeId) {
-                    loop.getPeer(nodeId);
-                }
-            }
+            monitorVoters();
             if (leader != null) {
                 leader.sweep();
             } else {
@@ -290,7 +289,9 @@ final class RaftGroup implements Replica {
         return recovery == null ? WaitReason.NONE : WaitReason.CATCH_UP;
     }
 
-    private void compactLog(long logShareBytes) {
+    private void monitorVoters() { if (loop.nowNanos >= monitorNanos) { monitorNanos = loop.nowNanos + loop.settings.heartbeatNanos(); for (int nodeId : configuration.voters()) { if (nodeId != loop.nodeId) { loop.getPeer(nodeId); } } } }
+
+private void compactLog(long logShareBytes) {
         long appliedIndex = getAppliedIndex();
         long index = Math.min(appliedIndex, leader != null ? leader.getRetainedIndex() : follower.getRetainedIndex());
         // Discarding entries that a returning member is about to read would restart its catch-up as a snapshot.

@@ -34,7 +34,10 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     private long tickClockNanos;
     private boolean isBacklogScheduled;
 
-    /** {@code groupCount} is the number of data shards plus one for the metadata group. */
+    /** Learns each value of {@link #getLeaderId}, which starts as {@code PeerStatus.NO_NODE}. Must not call the host. */
+public interface LeaderListener { void onLeaderChanged(int shard, int leaderId); }
+
+/** {@code groupCount} is the number of data shards plus one for the metadata group. */
     public RaftHost(
             LoopContext context,
             Outbox outbox,
@@ -60,7 +63,9 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         loop.isDiskTrusted = true;
     }
 
-    /** Calls {@link LoopStorage#start}, and starts to load the replicas. */
+    public void setLeaderListener(LeaderListener listener) { loop.leaderListener = listener; }
+
+/** Calls {@link LoopStorage#start}, and starts to load the replicas. */
     public void start() {
         loop.storage.start(this);
         for (int shard = loop.context.loopIndex(); shard < groupsByShard.length; shard += loop.context.loopCount()) {
@@ -85,7 +90,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         }
         sweepRotation.visitDueGroups(loop.nowNanos);
         applyRotation.visitDueGroups(loop.nowNanos);
-        loop.lazyLeaders.removeIf(Leader::expireLazyEntries);
+        loop.lazyLeaders.expireEntries(loop.nowNanos);
         loop.peers.forEach(Peer::sendBacklog);
     }
 

@@ -37,7 +37,9 @@ final class RaftLog {
 
     private record TermRun(long firstIndex, long term) {}
 
-    private ByteWriter bytes = new ByteWriter(INITIAL_BYTES);
+    private byte[] bytes = new byte[INITIAL_BYTES];
+/** A copy of the last entry's end offset, so that an append does not wait for {@code endOffsets} to load. */
+private int tailOffset;
     /** Element {@code i} is the offset at which the entry {@code originIndex + i} ends. */
     private int[] endOffsets = new int[INITIAL_ENTRIES];
 
@@ -100,9 +102,12 @@ final class RaftLog {
         return getEndOffset(endIndex) - getEndOffset(previousIndex);
     }
 
-    /** Returns the end of the longest span within {@code maxBytes} and {@code maxIndex}, of at least one entry. */
+    /** Like a comparison of {@link #getByteCount}, but reads no offset unless the whole array is that large. */
+boolean exceedsByteCount(long previousIndex, long endIndex, int maxBytes) { return tailOffset > maxBytes && getByteCount(previousIndex, endIndex) > maxBytes; }
+
+/** Returns the end of the longest span within {@code maxBytes} and {@code maxIndex}, of at least one entry. */
     long findSpanEnd(long previousIndex, long maxIndex, int maxBytes) {
-        if (getByteCount(previousIndex, maxIndex) <= maxBytes) {
+        if (!exceedsByteCount(previousIndex, maxIndex, maxBytes)) {
             return maxIndex;
         }
         return Math.max(previousIndex + 1, findIndexAtOffset(getEndOffset(previousIndex) + maxBytes));
@@ -128,22 +133,21 @@ final class RaftLog {
         return result;
     }
 
-    ByteWriter beginEntry() {
-        return bytes.truncate(getEndOffset(lastIndex)).writeInt(0);
-    }
-
-    long endEntry(long term, int kind) {
-        int offset = getEndOffset(lastIndex);
-        bytes.overwriteInt(offset, ((bytes.getLength() - offset - HEADER_BYTES) << KIND_BITS) | kind);
-        registerEntries(term, offset);
-        return lastIndex;
-    }
+/** Appends the content of {@code body} as one entry, and returns its index. */
+long appendEntry(long term, int kind, ByteWriter body) {
+ int length = body.getLength();
+ ensureCapacity(HEADER_BYTES + length);
+ HEADER.set(bytes, tailOffset, (length << KIND_BITS) | kind);
+ System.arraycopy(body.getArray(), 0, bytes, tailOffset + HEADER_BYTES, length);
+ registerEntry(term, kind, length);
+ return lastIndex;
+}
 
     /** Points {@code reader} at the body of the entry at {@code index}, and returns its kind. */
     int readEntry(long index, ByteReader reader) {
         int offset = getEndOffset(index - 1);
-        int header = (int) HEADER.get(bytes.getArray(), offset);
-        reader.wrap(bytes.getArray(), offset + HEADER_BYTES, header >>> KIND_BITS);
+        int header = (int) HEADER.get(bytes, offset);
+        reader.wrap(bytes, offset + HEADER_BYTES, header >>> KIND_BITS);
         return header & KIND_MASK;
     }
 
@@ -155,7 +159,7 @@ final class RaftLog {
                     : Math.min(endIndex, termRuns.get(findRun(index + 1) + 1).firstIndex() - 1);
             int byteCount = getByteCount(index, runEnd);
             writer.writeVarint(getTerm(runEnd)).writeVarint(byteCount);
-            writer.writeRaw(bytes.getArray(), getEndOffset(index), byteCount);
+            writer.writeRaw(bytes, getEndOffset(index), byteCount);
             index = runEnd;
         }
     }
@@ -190,9 +194,7 @@ final class RaftLog {
                     return UNKNOWN;
                 }
                 truncateAfter(index);
-                int startOffset = getEndOffset(index);
-                bytes.truncate(startOffset).writeRaw(runs.getArray(), offset, endOffset - offset);
-                registerEntries(term, startOffset);
+                appendEntries(term, runs.getArray(), offset, endOffset);
                 index = lastIndex;
             }
         }
@@ -203,15 +205,14 @@ final class RaftLog {
         if (index < lastIndex) {
             termRuns.removeIf(run -> run.firstIndex() > index);
             hasConfigurationChanged |= configurations.removeIf(configuration -> configuration.index() > index);
-            lastIndex = index;
-            lastTerm = termRuns.getLast().term();
+            tailOffset = getEndOffset(index); lastIndex = index; lastTerm = termRuns.getLast().term();
             lastRunFirstIndex = termRuns.getLast().firstIndex();
         }
     }
 
     /** Discards every entry, and continues after the given position. */
     void reset(long term, long index) {
-        bytes = new ByteWriter(INITIAL_BYTES);
+        bytes = new byte[INITIAL_BYTES]; tailOffset = 0;
         endOffsets = new int[INITIAL_ENTRIES];
         originIndex = index;
         baseIndex = index;
@@ -244,15 +245,15 @@ final class RaftLog {
         int garbageBytes = getEndOffset(baseIndex);
         int liveBytes = getByteCount(baseIndex, lastIndex);
         int liveCount = (int) (lastIndex - baseIndex);
-        byte[] source = bytes.getArray();
+        byte[] source = bytes;
         int[] sourceOffsets = endOffsets;
         // A busy log refills its array before the next compaction, so a small remainder alone is no reason to shrink.
         int neededBytes = source.length > MAX_BUSY_CAPACITY_BYTES ? liveBytes : garbageBytes + liveBytes;
         if (source.length > MAX_IDLE_CAPACITY_BYTES && source.length / 8 > neededBytes) {
-            bytes = new ByteWriter(Math.max(INITIAL_BYTES, 4 * liveBytes));
+            bytes = new byte[Math.max(INITIAL_BYTES, 4 * liveBytes)];
             endOffsets = new int[Math.max(INITIAL_ENTRIES, 4 * liveCount)];
         }
-        bytes.truncate(0).writeRaw(source, garbageBytes, liveBytes);
+        System.arraycopy(source, garbageBytes, bytes, 0, liveBytes); tailOffset = liveBytes;
         int garbageCount = (int) (baseIndex - originIndex);
         for (int slot = 0; slot <= liveCount; slot++) {
             endOffsets[slot] = sourceOffsets[garbageCount + slot] - garbageBytes;
@@ -260,31 +261,35 @@ final class RaftLog {
         originIndex = baseIndex;
     }
 
-    /** Indexes the entries from {@code startOffset} to the end of the array. */
-    private void registerEntries(long term, int startOffset) {
-        if (term != lastTerm) {
-            startRun(term, lastIndex + 1);
-        }
-        byte[] array = bytes.getArray();
-        for (int offset = startOffset; offset < bytes.getLength(); ) {
-            int header = (int) HEADER.get(array, offset);
-            int length = header >>> KIND_BITS;
-            offset += HEADER_BYTES;
-            if (length > bytes.getLength() - offset) {
-                throw new DecodingException("entry length=" + length + " exceeds its run, index=" + (lastIndex + 1));
-            }
-            if ((header & KIND_MASK) == CONFIGURATION) {
-                configurations.add(Configuration.readFrom(new ByteReader(array).wrap(array, offset, length)));
-                hasConfigurationChanged = true;
-            }
-            offset += length;
-            int slot = (int) (++lastIndex - originIndex);
-            if (slot == endOffsets.length) {
-                endOffsets = Arrays.copyOf(endOffsets, 2 * slot);
-            }
-            endOffsets[slot] = offset;
-        }
-    }
+/** Reads the headers from {@code source}, which is in the cache, and not from their copy. */
+private void appendEntries(long term, byte[] source, int startOffset, int endOffset) {
+ ensureCapacity(endOffset - startOffset);
+ System.arraycopy(source, startOffset, bytes, tailOffset, endOffset - startOffset);
+ for (int offset = startOffset; offset < endOffset; ) {
+  int header = (int) HEADER.get(source, offset);
+  int length = header >>> KIND_BITS;
+  offset += HEADER_BYTES + length;
+  if (offset > endOffset || offset < 0) { throw new DecodingException("entry length=" + length + " exceeds its run, index=" + (lastIndex + 1)); }
+  registerEntry(term, header & KIND_MASK, length);
+ }
+}
+
+/** Indexes the entry that has been written at {@code tailOffset}. */
+private void registerEntry(long term, int kind, int length) {
+ if (term != lastTerm) { startRun(term, lastIndex + 1); }
+ if (kind == CONFIGURATION) {
+  configurations.add(Configuration.readFrom(new ByteReader(bytes).wrap(bytes, tailOffset + HEADER_BYTES, length)));
+  hasConfigurationChanged = true;
+ }
+ tailOffset += HEADER_BYTES + length;
+ int slot = (int) (++lastIndex - originIndex);
+ if (slot == endOffsets.length) { endOffsets = Arrays.copyOf(endOffsets, 2 * slot); }
+ endOffsets[slot] = tailOffset;
+}
+
+private void ensureCapacity(int byteCount) {
+ if (bytes.length - tailOffset < byteCount) { bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, tailOffset + byteCount)); }
+}
 
     private void startRun(long term, long firstIndex) {
         termRuns.add(new TermRun(firstIndex, term));
@@ -301,7 +306,7 @@ final class RaftLog {
     }
 
     private int getEndOffset(long index) {
-        return endOffsets[(int) (index - originIndex)];
+        return index == lastIndex ? tailOffset : endOffsets[(int) (index - originIndex)];
     }
 
     /** Returns the last entry that ends at or before {@code offset}. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.Outbox;
@@ -12,7 +13,9 @@ import wold.runtime.PeerStatus;
 
 /** The services, work queues and counters that the groups of one loop share. */
 final class RaftLoop {
-    final LoopContext context;
+    private static final int INITIAL_ENTRY_BYTES = 1024;
+
+final LoopContext context;
     final int nodeId;
     final Outbox outbox;
     final PeerStatus peerStatus;
@@ -28,8 +31,8 @@ final class RaftLoop {
     final List<Peer> peers = new ArrayList<>();
     /** Leaders with urgent entries or confirmations to send at the end of this iteration. */
     final ArrayDeque<Leader> dirtyLeaders = new ArrayDeque<>();
-    /** Leaders that may have entries that are not urgent and not yet written. */
-    final List<Leader> lazyLeaders = new ArrayList<>();
+    
+    final LazyLeaders lazyLeaders = new LazyLeaders();
     /** Groups in an election, a recovery or a transfer, which need every tick. */
     final ArrayDeque<RaftGroup> tickingGroups = new ArrayDeque<>();
     /** Groups whose committed entries are due to be applied. */
@@ -40,7 +43,7 @@ final class RaftLoop {
     /** Advances at ticks only, and omits pauses of the loop, so that a pause alone causes no timeout. */
     long nowNanos;
 
-    long remainingApplyCount;
+    RaftHost.LeaderListener leaderListener = (_, _) -> {}; ByteWriter entryWriter = new ByteWriter(INITIAL_ENTRY_BYTES); long remainingApplyCount;
     boolean isDiskTrusted;
     boolean isShuttingDown;
     boolean isDiskStalled;
@@ -86,7 +89,10 @@ final class RaftLoop {
         outbox.endMessage();
     }
 
-    void reachFaultPoint(String faultPoint) {
+    /** Returns the empty writer for the body of the next entry of any group. */
+ByteWriter beginEntry() { if (entryWriter.getArray().length > settings.maxUncommittedBytes()) { entryWriter = new ByteWriter(INITIAL_ENTRY_BYTES); } return entryWriter.truncate(0); }
+
+void reachFaultPoint(String faultPoint) {
         context.faults().reach(faultPoint);
     }
 

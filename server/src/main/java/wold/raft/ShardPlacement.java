@@ -1,14 +1,17 @@
 package wold.raft;
 
 /**
- * Where replicas and leaders should be. Called on the host's loop, for each shard a few times per second, so answers
- * should be precomputed. Callers do not modify the returned arrays. Stale answers cost time, never safety.
+ * Where replicas and leaders should be. Called on the host's loop. Callers do not modify the returned arrays.
+ * Stale answers cost time, never safety.
  */
 public interface ShardPlacement {
     /** The site of a node that is not known yet. */
     int UNKNOWN_SITE = -1;
 
-    /** Returns the voters of {@code shard} when the cluster was created. The same on every node, and never changes. */
+    /** Returns a non-negative number that changes whenever any other answer does. */
+ long getVersion();
+
+/** Returns the voters of {@code shard} when the cluster was created. The same on every node, and never changes. */
     int[] getInitialVoters(int shard);
 
     /** Returns a non-negative number that identifies the node's site, or {@link #UNKNOWN_SITE}. */

@@ -1,8 +1,10 @@
 package wold.raft;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,22 +18,24 @@ import wold.runtime.Outbox;
 import wold.runtime.ShardStore;
 
 /**
- * Prints the CPU time that three hosts spend per transaction, without sockets, disks and state machines. One thread runs
- * all three in steps of 1 ms. A transaction appends 6 urgent and 3 lazy entries of 100 bytes, each to a random shard.
- * {@code -DshardCount} scales the shards and the rate together.
+ * Prints the thread CPU time that each of three hosts spends per transaction, without sockets, disks and state machines.
+ * One thread runs all three in steps of 1 ms, and evicts the L2 cache before each iteration, as the rest of a real loop
+ * does. A transaction appends 3 urgent and 6 lazy entries of 100 bytes each to a random shard.
  */
 final class RaftCpuBenchmark {
-    private static final int SHARD_COUNT = Integer.getInteger("shardCount", 1_024);
-    private static final int TRANSACTIONS_PER_STEP = 140 * SHARD_COUNT / 1_024;
+    private static final int SHARD_COUNT = Integer.getInteger("shardCount", 512);
+    private static final int TRANSACTIONS_PER_STEP = Integer.getInteger("transactionsPerStep", 30);
     private static final int ONE_WAY_STEPS = 20;
-    private static final int STEPS_PER_REPORT = 2_000;
+    private static final int STEPS_PER_REPORT = 1_500;
+    private static final int CACHE_LINE_BYTES = 64;
     private static final byte[] COMMAND = new byte[100];
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     /** Supplies the placement, the clock, the peer status and the stores, which are all off the hot path. */
     private final TestCluster cluster = new TestCluster(1, 3, 3, 1, RaftSettings.DEFAULT);
 
     private final List<Node> nodes = new ArrayList<>();
-    private int step;
+    private final SplittableRandom random = new SplittableRandom(1); private final byte[] evictionBuffer = new byte[3 << 20]; private int step;
 
     public static void main(String[] arguments) {
         new RaftCpuBenchmark().run();
@@ -40,44 +44,37 @@ final class RaftCpuBenchmark {
     private void run() {
         cluster.nodes.forEach(TestNode::start);
         cluster.nodes.forEach(node -> nodes.add(new Node(node)));
-        while (step < 2_000) {
-            runStep();
+        while (step < 1_000) {
+            runStep(0);
         }
-        var random = new SplittableRandom(1);
-        for (int report = 0; report < 6; report++) {
-            long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-            long startIndex = nodes.getLast().replicas[0].getAppliedIndex();
-            for (int remaining = STEPS_PER_REPORT; remaining > 0; remaining--) {
-                for (int entry = 0; entry < 9 * TRANSACTIONS_PER_STEP; entry++) {
-                    Replica replica = nodes.getFirst().replicas[random.nextInt(SHARD_COUNT)];
-                    replica.beginEntry().writeRaw(COMMAND, 0, COMMAND.length);
-                    replica.endEntry(entry % 3 != 0);
-                }
-                runStep();
-            }
-            long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
-            System.out.printf(
-                    "cpuMicrosPerTransaction=%.2f, entriesAppliedOnOneFollowerShard=%d%n",
-                    cpuNanos / 1e3 / STEPS_PER_REPORT / TRANSACTIONS_PER_STEP,
-                    nodes.getLast().replicas[0].getAppliedIndex() - startIndex);
-        }
-    }
+for (int report = 0; report < 6; report++) {
+ nodes.forEach(node -> node.cpuNanos = 0);
+ long startIndex = nodes.getLast().replicas[0].getAppliedIndex();
+ for (int remaining = STEPS_PER_REPORT; remaining > 0; remaining--) { runStep(TRANSACTIONS_PER_STEP); }
+ double divisor = 1e3 * STEPS_PER_REPORT * TRANSACTIONS_PER_STEP;
+ System.out.printf("leaderMicros=%.2f, followerMicros=%.2f, entriesAppliedOnOneFollowerShard=%d%n",
+   nodes.getFirst().cpuNanos / divisor, nodes.getLast().cpuNanos / divisor, nodes.getLast().replicas[0].getAppliedIndex() - startIndex);
+}
+}
 
-    private void runStep() {
-        step++;
-        cluster.runFor(1);
-        nodes.forEach(Node::runIteration);
-    }
+private void runStep(int transactionCount) {
+ step++;
+ cluster.runFor(1);
+ for (Node node : nodes) {
+  for (int offset = 0; offset < evictionBuffer.length; offset += CACHE_LINE_BYTES) { evictionBuffer[offset]++; }
+  node.runIteration(node.equals(nodes.getFirst()) ? transactionCount : 0);
+ }
+}
 
     private final class Node implements Outbox, LoopStorage {
-        final Replica[] replicas = new Replica[SHARD_COUNT];
+        final Replica[] replicas = new Replica[SHARD_COUNT]; long cpuNanos;
 
         private final TestNode services;
-        private final RaftHost host;
+        private final RaftHost host; private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
         private final ByteWriter[] inboxByStep = new ByteWriter[ONE_WAY_STEPS + 1];
         private final ByteWriter wal = new ByteWriter(1 << 10);
         private final ByteReader body = new ByteReader(COMMAND);
-        private ByteWriter frame;
+        private final ByteWriter[] outboxByNode = {new ByteWriter(1 << 10), new ByteWriter(1 << 10), new ByteWriter(1 << 10)}; private ByteWriter frame;
         private int lengthOffset;
 
         Node(TestNode services) {
@@ -89,7 +86,7 @@ final class RaftCpuBenchmark {
                     1,
                     services,
                     new SplittableRandom(services.nodeId),
-                    task -> cluster.scheduleEvent(MILLISECONDS.toNanos(1), task),
+                    tasks::add,
                     FaultInjector.NONE);
             host = new RaftHost(
                     context,
@@ -106,28 +103,48 @@ final class RaftCpuBenchmark {
             host.start();
         }
 
-        void runIteration() {
-            wal.truncate(0);
-            host.onSynced(step - 1);
-            ByteWriter inbox = inboxByStep[step % inboxByStep.length];
-            for (var reader = new ByteReader(COMMAND).wrap(inbox.getArray(), 0, inbox.getLength());
-                    reader.hasRemaining(); ) {
-                int senderId = reader.readByte();
-                int shard = reader.readVarint();
-                int type = reader.readByte();
-                int length = reader.readInt();
-                host.handleMessage(senderId, shard, type, body.wrap(reader.getArray(), reader.skip(length), length));
-            }
-            inbox.truncate(0);
-            if (step % 5 == 0) {
-                host.tick();
-            }
-            host.flush();
-        }
+void runIteration(int transactionCount) {
+ ByteWriter inbox = inboxByStep[step % inboxByStep.length];
+ byte[] messages = inbox.toByteArray();
+ inbox.truncate(0);
+ wal.truncate(0);
+ long startNanos = THREADS.getCurrentThreadCpuTime();
+ while (!tasks.isEmpty()) { tasks.remove().run(); }
+ host.onSynced(step - 1);
+ deliverMessages(messages);
+ appendEntries(transactionCount);
+ if (step % 5 == 0) { host.tick(); }
+ host.flush();
+ cpuNanos += THREADS.getCurrentThreadCpuTime() - startNanos;
+ for (int index = 0; index < outboxByNode.length; index++) {
+  ByteWriter outbox = outboxByNode[index];
+  nodes.get(index).inboxByStep[(step + ONE_WAY_STEPS) % inboxByStep.length].writeRaw(outbox.getArray(), 0, outbox.getLength());
+  outbox.truncate(0);
+ }
+}
 
-        @Override
-        public ByteWriter beginMessage(int nodeId, int address, int type) {
-            frame = nodes.get(nodeId - 1).inboxByStep[(step + ONE_WAY_STEPS) % inboxByStep.length];
+private void deliverMessages(byte[] messages) {
+ for (var reader = new ByteReader(messages); reader.hasRemaining(); ) {
+  int senderId = reader.readByte();
+  int shard = reader.readVarint();
+  int type = reader.readByte();
+  int length = reader.readInt();
+  host.handleMessage(senderId, shard, type, body.wrap(messages, reader.skip(length), length));
+ }
+}
+
+private void appendEntries(int transactionCount) {
+ int[] shards = random.ints(9L * transactionCount, 0, SHARD_COUNT).toArray();
+ for (int entry = 0; entry < shards.length; entry++) {
+  Replica replica = replicas[shards[entry]];
+  replica.beginEntry().writeRaw(COMMAND, 0, COMMAND.length);
+  replica.endEntry(entry % 3 == 0);
+ }
+}
+
+@Override
+public ByteWriter beginMessage(int nodeId, int address, int type) {
+ frame = outboxByNode[nodeId - 1];
             lengthOffset = frame.writeByte(services.nodeId)
                     .writeVarint(address)
                     .writeByte(type)

@@ -198,8 +198,9 @@ final class TestCluster implements ShardPlacement {
                         .collect(Collectors.joining());
     }
 
-    @Override
-    public int[] getInitialVoters(int shard) {
+    @Override public long getVersion() { return Integer.toUnsignedLong(1_000_003 * Arrays.hashCode(desiredVoters) + leaderPreference.hashCode()); }
+
+@Override public int[] getInitialVoters(int shard) {
         return initialVoters;
     }
 
