@@ -16,6 +16,7 @@ import wold.routing.Topology;
 import wold.runtime.ByteReader;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
+import wold.runtime.MessageHandler;
 import wold.runtime.PeerStatus;
 import wold.storage.NodeStorage;
 import wold.transaction.Database;
@@ -78,7 +79,7 @@ public final class NodeLoop {
                 transport, peers, router, transactions.getDatabase(), this::getLeaderStatus);
         placement = new PlacementHost(
                 identity.self(), identity.seeds(), context, cache, collaborators, settings.placement());
-        transport.setHandler(this::dispatchMessage);
+        transport.setHandler(new Dispatcher());
     }
 
     /** Replays the log, which blocks, and starts the replicas. */
@@ -147,16 +148,6 @@ public final class NodeLoop {
                 transactions.getStatistics());
     }
 
-    private void dispatchMessage(int senderId, int address, int type, ByteReader body) {
-        if (type <= RaftHost.LAST_MESSAGE_TYPE) {
-            raft.handleMessage(senderId, address, type, body);
-        } else if (type < PlacementHost.FIRST_MESSAGE_TYPE) {
-            transactions.handleMessage(senderId, address, type, body);
-        } else {
-            placement.handleMessage(senderId, address, type, body);
-        }
-    }
-
     private @Nullable ReplicaStatus getLeaderStatus(int shard) {
         ReplicaStatus status =
                 ownsShard(shard) && raft.getLeaderId(shard) == context.nodeId() ? raft.getStatus(shard) : null;
@@ -167,7 +158,18 @@ public final class NodeLoop {
         return shard % context.loopCount() == context.loopIndex();
     }
 
-    private final class RaftReplicas implements LocalReplicas {
+    private final class Dispatcher implements MessageHandler {
+@Override public void handleMessage(int senderId, int address, int type, ByteReader body) {
+ if (type <= RaftHost.LAST_MESSAGE_TYPE) { raft.handleMessage(senderId, address, type, body); } else if (type < PlacementHost.FIRST_MESSAGE_TYPE) { transactions.handleMessage(senderId, address, type, body); } else { placement.handleMessage(senderId, address, type, body); }
+}
+
+@Override public long prefetchState(int address, int type) {
+ if (type <= RaftHost.LAST_MESSAGE_TYPE) { return raft.prefetchState(address, type); }
+ return type < PlacementHost.FIRST_MESSAGE_TYPE ? transactions.prefetchState(address, type) : 0;
+}
+}
+
+private final class RaftReplicas implements LocalReplicas {
         @Override
         public int getLeaderId(int shard) {
             return leaderIdByShard.get(shard);

@@ -51,7 +51,9 @@ final class Applier {
         return appliedConfiguration;
     }
 
-    boolean hasBacklog() {
+    long prefetchFields() { return appliedIndex + (stateMachine == null ? 0 : 1); }
+
+boolean hasBacklog() {
         return hasBacklog;
     }
 

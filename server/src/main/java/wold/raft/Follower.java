@@ -37,7 +37,9 @@ final class Follower {
         return retainedIndex;
     }
 
-    boolean isReceivingSnapshot() {
+    long prefetchFields() { return matchIndex + group.shard; }
+
+boolean isReceivingSnapshot() {
         return snapshotReceiver != null;
     }
 

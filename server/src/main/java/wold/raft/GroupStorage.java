@@ -39,7 +39,9 @@ final class GroupStorage {
         return loop.storage.getStore(shard);
     }
 
-    boolean isSynced() {
+    long getLastBatch() { return lastBatch; }
+
+boolean isSynced() {
         return loop.syncQueue.isSynced(lastBatch);
     }
 

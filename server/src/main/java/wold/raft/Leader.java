@@ -113,7 +113,11 @@ private long settledPlacementVersion = -1;
                 .orElse(0);
     }
 
-    boolean isServingCatchUp() {
+    long prefetchFields() { return writtenIndex + (isServing ? group.shard : 0); }
+
+long prefetchMembers() { long sum = prefetchFields(); for (Progress member : members) { sum += member.prefetchFields(); } return sum; }
+
+boolean isServingCatchUp() {
         for (Progress member : members) {
             if (member.isReadingBacklog()) {
                 return true;

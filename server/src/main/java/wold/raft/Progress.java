@@ -67,7 +67,9 @@ final class Progress {
         return matchIndex;
     }
 
-    boolean isVoter() {
+    long prefetchFields() { return quorumIndex + windowBytes + (snapshotSender == null ? 0 : 1); }
+
+boolean isVoter() {
         return weight > 0;
     }
 

@@ -133,7 +133,17 @@ long commitIndex;
         return isOneOfThreeWithLeader && recovery == null;
     }
 
-    void sendMessage(int targetId, Message message) {
+    @Override public long prefetchAppend() {
+ return term + log.prefetchTail() + storage.getLastBatch() + (leader != null ? leader.prefetchFields() : follower.prefetchFields());
+}
+
+long prefetchAcknowledgement() { return leader == null ? 0 : term + leader.prefetchMembers() + log.getLastIndex() + applier.prefetchFields(); }
+
+long prefetchSynced() {
+ return term + (leader != null ? leader.prefetchMembers() + log.prefetchEntries(leader.getSyncedIndex()) : follower.prefetchFields() + log.getLastTerm() + applier.prefetchFields());
+}
+
+void sendMessage(int targetId, Message message) {
         loop.sendMessage(targetId, shard, message);
     }
 

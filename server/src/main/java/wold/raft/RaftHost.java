@@ -153,8 +153,13 @@ public interface LeaderListener { void onLeaderChanged(int shard, int leaderId);
         }
     }
 
-    @Override
-    public void replayRecord(int shard, ByteReader body) {
+    @Override public long prefetchState(int address, int type) {
+ RaftGroup group = address < groupsByShard.length ? groupsByShard[address] : null;
+ if (group == null) { return 0; }
+ return type == Message.APPEND ? group.prefetchAppend() : group.prefetchAcknowledgement();
+}
+
+@Override public void replayRecord(int shard, ByteReader body) {
         getOrCreateGroup(shard).storage.replayRecord(body);
     }
 

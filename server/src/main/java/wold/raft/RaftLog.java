@@ -33,7 +33,7 @@ final class RaftLog {
     private static final int INITIAL_ENTRIES = 16;
     private static final int MAX_IDLE_CAPACITY_BYTES = 64 << 10;
     private static final int MAX_BUSY_CAPACITY_BYTES = 4 << 20;
-    private static final int RETAINED_TERM_RUNS = 16;
+    private static final int RETAINED_TERM_RUNS = 16; private static final int CACHE_LINE_BYTES = 64; private static final int PREFETCHED_LINES = 4;
 
     private record TermRun(long firstIndex, long term) {}
 
@@ -143,7 +143,20 @@ long appendEntry(long term, int kind, ByteWriter body) {
  return lastIndex;
 }
 
-    /** Points {@code reader} at the body of the entry at {@code index}, and returns its kind. */
+    /** Reads the lines that the next few entries will overwrite. */
+long prefetchTail() {
+ return endOffsets[(int) (lastIndex - originIndex)] + prefetchEntries(lastIndex);
+}
+
+/** Reads the first lines of the entries after {@code previousIndex}; the CPU streams the rest. */
+long prefetchEntries(long previousIndex) {
+ int offset = getEndOffset(previousIndex);
+ long sum = 0;
+ for (int line = 0; line < PREFETCHED_LINES; line++) { sum += bytes[Math.min(offset + line * CACHE_LINE_BYTES, bytes.length - 1)]; }
+ return sum;
+}
+
+/** Points {@code reader} at the body of the entry at {@code index}, and returns its kind. */
     int readEntry(long index, ByteReader reader) {
         int offset = getEndOffset(index - 1);
         int header = (int) HEADER.get(bytes, offset);

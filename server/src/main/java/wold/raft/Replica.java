@@ -35,7 +35,10 @@ public interface Replica {
      */
     boolean isAcceptingWork();
 
-    /** Starts a command at index {@code getLastIndex() + 1}. Only while serving. */
+    /** Reads what the next append needs, as {@code MessageHandler.prefetchState} describes. Any role. */
+long prefetchAppend();
+
+/** Starts a command at index {@code getLastIndex() + 1}. Only while serving. */
     ByteWriter beginEntry();
 
     /**

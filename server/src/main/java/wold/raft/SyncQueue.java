@@ -12,7 +12,10 @@ final class SyncQueue {
     private final LongArrayQueue positions = new LongArrayQueue();
 
     private final ArrayDeque<Task> tasks = new ArrayDeque<>();
-    private long writtenBatch;
+    /** Keeps the compiler from removing the prefetching reads. */
+@SuppressWarnings("UnusedVariable") private long prefetchSum;
+
+private long writtenBatch;
     private long syncedBatch;
     private long waitStartNanos;
 
@@ -50,13 +53,18 @@ final class SyncQueue {
 
     void onSynced(long batch, long nowNanos) {
         syncedBatch = batch;
-        waitStartNanos = nowNanos;
-        while (!groups.isEmpty() && positions.peekLong() <= batch) {
+        waitStartNanos = nowNanos; prefetchGroups(batch); while (!groups.isEmpty() && positions.peekLong() <= batch) {
             positions.pollLong();
             groups.remove().onEntriesSynced(positions.pollLong(), positions.pollLong());
         }
         while (!tasks.isEmpty() && tasks.element().batch() <= batch) {
-            tasks.remove().action().run();
-        }
-    }
+            tasks.remove().action().run(); } }
+
+private void prefetchGroups(long batch) {
+ LongArrayQueue.LongIterator position = positions.iterator();
+ for (RaftGroup group : groups) {
+  if (position.nextValue() > batch) { return; }
+  prefetchSum += group.prefetchSynced() + position.nextValue() + position.nextValue();
+ }
+}
 }

@@ -25,7 +25,7 @@ import wold.runtime.ShardStore;
 final class RaftCpuBenchmark {
     private static final int SHARD_COUNT = Integer.getInteger("shardCount", 512);
     private static final int TRANSACTIONS_PER_STEP = Integer.getInteger("transactionsPerStep", 30);
-    private static final int ONE_WAY_STEPS = 20;
+    private static final boolean PREFETCHES_MESSAGES = !Boolean.getBoolean("skipMessagePrefetch"); private static final boolean PREFETCHES_APPENDS = !Boolean.getBoolean("skipAppendPrefetch"); private static final int BATCH_SIZE = 32; private static final int ONE_WAY_STEPS = 20;
     private static final int STEPS_PER_REPORT = 1_500;
     private static final int CACHE_LINE_BYTES = 64;
     private static final byte[] COMMAND = new byte[100];
@@ -67,7 +67,7 @@ private void runStep(int transactionCount) {
 }
 
     private final class Node implements Outbox, LoopStorage {
-        final Replica[] replicas = new Replica[SHARD_COUNT]; long cpuNanos;
+        final Replica[] replicas = new Replica[SHARD_COUNT]; long cpuNanos; long prefetchSum;
 
         private final TestNode services;
         private final RaftHost host; private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
@@ -123,8 +123,14 @@ void runIteration(int transactionCount) {
  }
 }
 
-private void deliverMessages(byte[] messages) {
- for (var reader = new ByteReader(messages); reader.hasRemaining(); ) {
+private void deliverMessages(byte[] messages) { var reader = new ByteReader(messages); var prefetchReader = new ByteReader(messages);
+ for (int index = 0; reader.hasRemaining(); index++) {
+ for (int count = 0; index % BATCH_SIZE == 0 && count < BATCH_SIZE && PREFETCHES_MESSAGES && prefetchReader.hasRemaining(); count++) {
+  prefetchReader.readByte();
+  prefetchSum += host.prefetchState(prefetchReader.readVarint(), prefetchReader.readByte());
+  prefetchReader.skip(prefetchReader.readInt());
+ }
+
   int senderId = reader.readByte();
   int shard = reader.readVarint();
   int type = reader.readByte();
@@ -136,7 +142,8 @@ private void deliverMessages(byte[] messages) {
 private void appendEntries(int transactionCount) {
  int[] shards = random.ints(9L * transactionCount, 0, SHARD_COUNT).toArray();
  for (int entry = 0; entry < shards.length; entry++) {
-  Replica replica = replicas[shards[entry]];
+  for (int ahead = entry; PREFETCHES_APPENDS && entry % BATCH_SIZE == 0 && ahead < Math.min(entry + BATCH_SIZE, shards.length); ahead++) { prefetchSum += replicas[shards[ahead]].prefetchAppend(); }
+Replica replica = replicas[shards[entry]];
   replica.beginEntry().writeRaw(COMMAND, 0, COMMAND.length);
   replica.endEntry(entry % 3 == 0);
  }
