@@ -172,7 +172,7 @@ boolean hasBacklog() {
         if (group.leader != null) {
             group.leader.onApplied(appliedIndex);
         }
-        target.onApplied();
+        
     }
 
     private void applyCommand(StateMachine target, long index, ByteReader command) {

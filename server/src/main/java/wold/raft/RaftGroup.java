@@ -88,10 +88,7 @@ long commitIndex;
         applier.requestProgress(index);
     }
 
-    @Override
-    public void expediteApply() {
-        applier.expediteApply();
-    }
+    
 
     @Override
     public boolean isAcceptingWork() {
@@ -134,7 +131,7 @@ long commitIndex;
     }
 
     @Override public long prefetchAppend() {
- return term + log.prefetchTail() + storage.getLastBatch() + (leader != null ? leader.prefetchFields() : follower.prefetchFields());
+ return term + log.prefetchTail() + storage.getLastBatch() + (leader != null ? leader.prefetchFields() : follower.prefetchFields() + applier.prefetchFields());
 }
 
 long prefetchAcknowledgement() { return leader == null ? 0 : term + leader.prefetchMembers() + log.getLastIndex() + applier.prefetchFields(); }

@@ -25,8 +25,7 @@ public interface Replica {
      */
     void requestProgress(long index);
 
-    /** Has the entries that are in the log now applied as soon as they are committed, ahead of the periodic batch. */
-    void expediteApply();
+    
 
     /**
      * Returns whether a serving leader should start new work. False while leadership is being transferred, too many

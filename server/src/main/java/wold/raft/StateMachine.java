@@ -20,8 +20,7 @@ public interface StateMachine {
      */
     void onProgress();
 
-    /** A batch of entries has been applied. May append. */
-    void onApplied();
+    
 
     /** This replica leads, its first entry of the term has been applied, and its log holds no later command. */
     void onServingStarted();

@@ -100,8 +100,7 @@ final class ShardReplica implements StateMachine {
         }
     }
 
-    @Override
-    public void onApplied() {}
+    
 
     @Override
     public void onServingStarted() {

@@ -30,7 +30,7 @@ final class CheckedStateMachine implements StateMachine {
     boolean watchesCommits = true;
     long hash;
     long commandCount;
-    int batchCount;
+    
     int progressCount;
 
     private final int nodeId;
@@ -114,11 +114,7 @@ final class CheckedStateMachine implements StateMachine {
         }
     }
 
-    @Override
-    public void onApplied() {
-        assertThat(replica.getAppliedIndex()).isLessThanOrEqualTo(replica.getCommitIndex());
-        batchCount++;
-    }
+    
 
     @Override
     public void onServingStarted() {

@@ -107,12 +107,12 @@ void runIteration(int transactionCount) {
  ByteWriter inbox = inboxByStep[step % inboxByStep.length];
  byte[] messages = inbox.toByteArray();
  inbox.truncate(0);
- wal.truncate(0);
+ wal.truncate(0); int[] shards = random.ints(9L * transactionCount, 0, SHARD_COUNT).toArray();
  long startNanos = THREADS.getCurrentThreadCpuTime();
  while (!tasks.isEmpty()) { tasks.remove().run(); }
  host.onSynced(step - 1);
  deliverMessages(messages);
- appendEntries(transactionCount);
+ appendEntries(shards);
  if (step % 5 == 0) { host.tick(); }
  host.flush();
  cpuNanos += THREADS.getCurrentThreadCpuTime() - startNanos;
@@ -139,8 +139,7 @@ private void deliverMessages(byte[] messages) { var reader = new ByteReader(mess
  }
 }
 
-private void appendEntries(int transactionCount) {
- int[] shards = random.ints(9L * transactionCount, 0, SHARD_COUNT).toArray();
+private void appendEntries(int[] shards) {
  for (int entry = 0; entry < shards.length; entry++) {
   for (int ahead = entry; PREFETCHES_APPENDS && entry % BATCH_SIZE == 0 && ahead < Math.min(entry + BATCH_SIZE, shards.length); ahead++) { prefetchSum += replicas[shards[ahead]].prefetchAppend(); }
 Replica replica = replicas[shards[entry]];
@@ -211,8 +210,7 @@ public ByteWriter beginMessage(int nodeId, int address, int type) {
         @Override
         public void onProgress() {}
 
-        @Override
-        public void onApplied() {}
+        
 
         @Override
         public void onServingStarted() {}

@@ -3,6 +3,7 @@ package wold.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 class ReplicationTest {
@@ -72,30 +73,23 @@ class ReplicationTest {
     }
 
     @Test
-    void appliesCommittedEntriesInOneBatchPerInterval() {
-        CheckedStateMachine follower = cluster.getNode(2).stateMachines.get(0);
-        follower.batchCount = 0;
-        for (int count = 0; count < 100; count++) {
-            cluster.appendCommands(1);
-            cluster.runFor(10);
-        }
-        cluster.runFor(300);
+void appliesCommittedEntriesInOneBatchPerInterval() {
+ var appliedCounts = new TreeSet<Long>();
+ for (int step = 0; step < 130; step++) { cluster.appendCommands(step < 100 ? 1 : 0); cluster.runFor(10); appliedCounts.add(countCommands(cluster, 2)); }
 
-        assertThat(follower.commandCount).isEqualTo(100);
-        assertThat(follower.batchCount).isBetween(5, 7);
-    }
+ assertThat(appliedCounts).hasSizeBetween(6, 8).endsWith(100L);
+}
 
-    @Test
-    void appliesExpeditedEntriesAsSoonAsTheyCommit() {
-        for (int count = 1; count <= 5; count++) {
-            cluster.appendCommands(1);
-            getLeader().replica.expediteApply();
-            cluster.runFor(90);
-            assertThat(getLeader().commandCount).isEqualTo(count);
-        }
-    }
+@Test
+void appliesCommittedEntriesAtOnceWhenThereAreMany() {
+ for (int batch = 1; batch <= 5; batch++) {
+  cluster.appendCommands(2_000);
+  cluster.runFor(50);
+  assertThat(countCommands(cluster, 2)).isEqualTo(2_000L * batch);
+ }
+}
 
-    @Test
+@Test
     void notifiesAFollowerOnlyAtTheRequestedCommitIndex() {
         CheckedStateMachine follower = cluster.getNode(2).stateMachines.get(0);
         follower.watchesCommits = false;
