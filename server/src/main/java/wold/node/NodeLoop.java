@@ -75,7 +75,8 @@ public final class NodeLoop {
                 transactions,
                 topology.getShardCount() + 1,
                 settings.raft());
-        raft.setLeaderListener(leaderIdByShard::set); var collaborators = new PlacementHost.Collaborators(
+        raft.setLeaderListener(leaderIdByShard::set);
+        var collaborators = new PlacementHost.Collaborators(
                 transport, peers, router, transactions.getDatabase(), this::getLeaderStatus);
         placement = new PlacementHost(
                 identity.self(), identity.seeds(), context, cache, collaborators, settings.placement());
@@ -159,17 +160,24 @@ public final class NodeLoop {
     }
 
     private final class Dispatcher implements MessageHandler {
-@Override public void handleMessage(int senderId, int address, int type, ByteReader body) {
- if (type <= RaftHost.LAST_MESSAGE_TYPE) { raft.handleMessage(senderId, address, type, body); } else if (type < PlacementHost.FIRST_MESSAGE_TYPE) { transactions.handleMessage(senderId, address, type, body); } else { placement.handleMessage(senderId, address, type, body); }
-}
+        @Override
+        public void handleMessage(int senderId, int address, int type, ByteReader body) {
+            if (type <= RaftHost.LAST_MESSAGE_TYPE) {
+                raft.handleMessage(senderId, address, type, body);
+            } else if (type < PlacementHost.FIRST_MESSAGE_TYPE) {
+                transactions.handleMessage(senderId, address, type, body);
+            } else {
+                placement.handleMessage(senderId, address, type, body);
+            }
+        }
 
-@Override public long prefetchState(int address, int type) {
- if (type <= RaftHost.LAST_MESSAGE_TYPE) { return raft.prefetchState(address, type); }
- return type < PlacementHost.FIRST_MESSAGE_TYPE ? transactions.prefetchState(address, type) : 0;
-}
-}
+        @Override
+        public long prefetchState(int address, int type) {
+            return type <= RaftHost.LAST_MESSAGE_TYPE ? raft.prefetchState(address, type) : 0;
+        }
+    }
 
-private final class RaftReplicas implements LocalReplicas {
+    private final class RaftReplicas implements LocalReplicas {
         @Override
         public int getLeaderId(int shard) {
             return leaderIdByShard.get(shard);

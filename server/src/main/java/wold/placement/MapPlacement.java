@@ -12,9 +12,13 @@ public final class MapPlacement implements ShardPlacement {
         this.cache = cache;
     }
 
-    @Override public long getVersion() { return cache.getMap().version(); }
+    @Override
+    public long getVersion() {
+        return cache.getMap().version();
+    }
 
-@Override public int[] getInitialVoters(int shard) {
+    @Override
+    public int[] getInitialVoters(int shard) {
         return cache.getFoundingMap().topology().getReplicas(shard);
     }
 

@@ -22,7 +22,6 @@ final class Applier {
     /** Null unless the state is loaded. */
     private @Nullable StateMachine stateMachine;
 
-    
     private long appliedIndex;
     private long savedIndex;
     private Configuration appliedConfiguration;
@@ -41,8 +40,6 @@ final class Applier {
         this.appliedConfiguration = initialConfiguration;
     }
 
-    
-
     long getAppliedIndex() {
         return appliedIndex;
     }
@@ -51,9 +48,11 @@ final class Applier {
         return appliedConfiguration;
     }
 
-    long prefetchFields() { return appliedIndex + (stateMachine == null ? 0 : 1); }
+    long prefetchFields() {
+        return appliedIndex + (stateMachine == null ? 0 : 1);
+    }
 
-boolean hasBacklog() {
+    boolean hasBacklog() {
         return hasBacklog;
     }
 
@@ -150,7 +149,8 @@ boolean hasBacklog() {
         if (target == null) {
             return;
         }
-        long entryCount = Math.min(group.commitIndex - appliedIndex, Math.max(MIN_BATCH_ENTRIES, loop.remainingApplyCount));
+        long entryCount =
+                Math.min(group.commitIndex - appliedIndex, Math.max(MIN_BATCH_ENTRIES, loop.remainingApplyCount));
         loop.remainingApplyCount -= entryCount;
         if (entryCount == 0) {
             return;
@@ -172,7 +172,6 @@ boolean hasBacklog() {
         if (group.leader != null) {
             group.leader.onApplied(appliedIndex);
         }
-        
     }
 
     private void applyCommand(StateMachine target, long index, ByteReader command) {

@@ -37,9 +37,11 @@ final class Follower {
         return retainedIndex;
     }
 
-    long prefetchFields() { return matchIndex + group.shard; }
+    long prefetchFields() {
+        return matchIndex + group.shard;
+    }
 
-boolean isReceivingSnapshot() {
+    boolean isReceivingSnapshot() {
         return snapshotReceiver != null;
     }
 
@@ -64,7 +66,8 @@ boolean isReceivingSnapshot() {
         round = Math.max(round, body.readVarlong());
         long commitIndex = body.readVarlong();
         retainedIndex = body.readVarlong();
-        int spanOffset = body.getPosition(); long previousIndex = body.readVarlong();
+        int spanOffset = body.getPosition();
+        long previousIndex = body.readVarlong();
         long previousTerm = body.readVarlong();
         if (!log.hasPosition(previousTerm, previousIndex)) {
             rejectAppend(epoch, previousTerm, previousIndex);
@@ -118,9 +121,7 @@ boolean isReceivingSnapshot() {
                 .writeByte((group.recovery != null ? Message.RECOVERING_FLAG : 0) | (isBusy ? Message.BUSY_FLAG : 0));
         loop.outbox.endMessage();
         // The leader sends only what it has synced, so the entry is now durable on two of its three voters.
-        if (group.formsMajorityWithLeader()
-                && index >= group.configurationIndex
-                && log.getTerm(index) == group.term) {
+        if (group.formsMajorityWithLeader() && index >= group.configurationIndex && log.getTerm(index) == group.term) {
             group.applier.commitThrough(index);
         }
     }
@@ -178,8 +179,7 @@ boolean isReceivingSnapshot() {
     }
 
     private boolean isSnapshotRedundant(Message.SnapshotChunk chunk) {
-        return chunk.lastIndex() <= group.commitIndex
-                || log.hasPosition(chunk.lastTerm(), chunk.lastIndex());
+        return chunk.lastIndex() <= group.commitIndex || log.hasPosition(chunk.lastTerm(), chunk.lastIndex());
     }
 
     private boolean acceptLeader(int senderId, long term) {

@@ -39,9 +39,11 @@ final class GroupStorage {
         return loop.storage.getStore(shard);
     }
 
-    long getLastBatch() { return lastBatch; }
+    long getLastBatch() {
+        return lastBatch;
+    }
 
-boolean isSynced() {
+    boolean isSynced() {
         return loop.syncQueue.isSynced(lastBatch);
     }
 
@@ -57,9 +59,12 @@ boolean isSynced() {
     }
 
     /** Writes a span as it arrived in an append message. */
-void writeSpan(byte[] message, int offset, int length) { loop.storage.beginRecord(shard).writeByte(SPAN_RECORD).writeRaw(message, offset, length); endRecord(); }
+    void writeSpan(byte[] message, int offset, int length) {
+        loop.storage.beginRecord(shard).writeByte(SPAN_RECORD).writeRaw(message, offset, length);
+        endRecord();
+    }
 
-void replayRecord(ByteReader body) {
+    void replayRecord(ByteReader body) {
         int format = body.readByte();
         if (format == HARD_STATE_RECORD) {
             hardState = HardState.readFrom(body);

@@ -18,8 +18,8 @@ final class Leader {
     final LeaderTransfer transfer;
     /** The other members. */
     Progress[] members = new Progress[0];
-/** Set by {@code transfer}, which the hot path does not load. */
-boolean isTransferring;
+    /** Set by {@code transfer}, which the hot path does not load. */
+    boolean isTransferring;
 
     /** A learner's term query, which is answered conclusively once {@code round} is confirmed. */
     private record LearnerQuery(long nonce, long round) {}
@@ -34,8 +34,8 @@ boolean isTransferring;
     private long sentRound;
     private long confirmedRound;
     private long lazyDeadlineNanos;
-/** The placement under which the members and the leader were last found as desired, or -1. */
-private long settledPlacementVersion = -1;
+    /** The placement under which the members and the leader were last found as desired, or -1. */
+    private long settledPlacementVersion = -1;
     /** The weight that the other members must add to the leader's for a quorum. */
     private int requiredWeight;
 
@@ -113,11 +113,19 @@ private long settledPlacementVersion = -1;
                 .orElse(0);
     }
 
-    long prefetchFields() { return writtenIndex + (isServing ? group.shard : 0); }
+    long prefetchFields() {
+        return writtenIndex + (isServing ? group.shard : 0);
+    }
 
-long prefetchMembers() { long sum = prefetchFields(); for (Progress member : members) { sum += member.prefetchFields(); } return sum; }
+    long prefetchMembers() {
+        long sum = prefetchFields();
+        for (Progress member : members) {
+            sum += member.prefetchFields();
+        }
+        return sum;
+    }
 
-boolean isServingCatchUp() {
+    boolean isServingCatchUp() {
         for (Progress member : members) {
             if (member.isReadingBacklog()) {
                 return true;
@@ -170,9 +178,11 @@ boolean isServingCatchUp() {
         markDirty();
     }
 
-    long getLazyDeadlineNanos() { return lazyDeadlineNanos; }
+    long getLazyDeadlineNanos() {
+        return lazyDeadlineNanos;
+    }
 
-/** Expedites entries that have waited long enough. Returns whether the leader leaves the lazy list. */
+    /** Expedites entries that have waited long enough. Returns whether the leader leaves the lazy list. */
     boolean expireLazyEntries() {
         if (!isClosed && writtenIndex < log.getLastIndex()) {
             if (loop.nowNanos < lazyDeadlineNanos) {
@@ -286,7 +296,9 @@ boolean isServingCatchUp() {
         // Recovering voters need this leader to catch up with, so they prevent a step-down.
         if (reachableWeight < requiredWeight) {
             group.forgetLeader();
-        } else if (isServing) { reconcile(); }
+        } else if (isServing) {
+            reconcile();
+        }
     }
 
     void close() {
@@ -303,13 +315,15 @@ boolean isServingCatchUp() {
     }
 
     private void reconcile() {
- long placementVersion = loop.placement.getVersion();
- if ((placementVersion != settledPlacementVersion || loop.isShuttingDown) && !isTransferring && group.isConfigurationCommitted()) {
-  settledPlacementVersion = Reconciler.reconcile(group, this) ? placementVersion : -1;
- }
-}
+        long placementVersion = loop.placement.getVersion();
+        if ((placementVersion != settledPlacementVersion || loop.isShuttingDown)
+                && !isTransferring
+                && group.isConfigurationCommitted()) {
+            settledPlacementVersion = Reconciler.reconcile(group, this) ? placementVersion : -1;
+        }
+    }
 
-private void markDirty() {
+    private void markDirty() {
         if (!isDirty) {
             isDirty = true;
             loop.dirtyLeaders.add(this);

@@ -23,8 +23,6 @@ final class LeaderTransfer {
         this.leader = leader;
     }
 
-    
-
     boolean isLogFrozen() {
         return isLogFrozen;
     }
@@ -32,7 +30,8 @@ final class LeaderTransfer {
     /** Does nothing shortly after a failed transfer. */
     void start(Progress newTarget) {
         if (loop.nowNanos >= nextAttemptNanos) {
-            target = newTarget; leader.isTransferring = true;
+            target = newTarget;
+            leader.isTransferring = true;
             phaseDeadlineNanos = loop.nowNanos + 4 * loop.settings.retryNanos();
             leader.expediteEntries();
             group.requestTicks();
@@ -63,7 +62,8 @@ final class LeaderTransfer {
     }
 
     private void abort() {
-        target = null; leader.isTransferring = false;
+        target = null;
+        leader.isTransferring = false;
         isLogFrozen = false;
         nextAttemptNanos = loop.nowNanos + (loop.isShuttingDown ? 0 : loop.settings.electionTimeoutNanos());
         leader.expediteEntries();

@@ -67,9 +67,11 @@ final class Progress {
         return matchIndex;
     }
 
-    long prefetchFields() { return quorumIndex + windowBytes + (snapshotSender == null ? 0 : 1); }
+    long prefetchFields() {
+        return quorumIndex + windowBytes + (snapshotSender == null ? 0 : 1);
+    }
 
-boolean isVoter() {
+    boolean isVoter() {
         return weight > 0;
     }
 

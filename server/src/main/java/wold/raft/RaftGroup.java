@@ -32,14 +32,15 @@ final class RaftGroup implements Replica {
     boolean isReady;
     /** The newest configuration in the log. */
     Configuration configuration;
-/** A copy of its index while the replica is ready, for the hot path. */
-long configurationIndex;
-/** Only {@link Applier} changes it. */
-long commitIndex;
+    /** A copy of its index while the replica is ready, for the hot path. */
+    long configurationIndex;
+    /** Only {@link Applier} changes it. */
+    long commitIndex;
 
     private boolean isOneOfThreeWithLeader;
     private boolean isTicking;
-    private int countedLogBytes; private long monitorNanos;
+    private int countedLogBytes;
+    private long monitorNanos;
 
     RaftGroup(RaftLoop loop, int shard) {
         this.loop = loop;
@@ -88,8 +89,6 @@ long commitIndex;
         applier.requestProgress(index);
     }
 
-    
-
     @Override
     public boolean isAcceptingWork() {
         return leader != null && leader.isAcceptingWork();
@@ -130,22 +129,32 @@ long commitIndex;
         return isOneOfThreeWithLeader && recovery == null;
     }
 
-    @Override public long prefetchAppend() {
- return term + log.prefetchTail() + storage.getLastBatch() + (leader != null ? leader.prefetchFields() : follower.prefetchFields() + applier.prefetchFields());
-}
+    @Override
+    public long prefetchAppend() {
+        return term
+                + log.prefetchTail()
+                + storage.getLastBatch()
+                + (leader != null ? leader.prefetchFields() : follower.prefetchFields() + applier.prefetchFields());
+    }
 
-long prefetchAcknowledgement() { return leader == null ? 0 : term + leader.prefetchMembers() + log.getLastIndex() + applier.prefetchFields(); }
+    long prefetchAcknowledgement() {
+        return leader == null ? 0 : term + leader.prefetchMembers() + log.getLastIndex() + applier.prefetchFields();
+    }
 
-long prefetchSynced() {
- return term + (leader != null ? leader.prefetchMembers() + log.prefetchEntries(leader.getSyncedIndex()) : follower.prefetchFields() + log.getLastTerm() + applier.prefetchFields());
-}
+    long prefetchSynced() {
+        return term
+                + (leader != null
+                        ? leader.prefetchMembers() + log.prefetchEntries(leader.getSyncedIndex())
+                        : follower.prefetchFields() + log.getLastTerm() + applier.prefetchFields());
+    }
 
-void sendMessage(int targetId, Message message) {
+    void sendMessage(int targetId, Message message) {
         loop.sendMessage(targetId, shard, message);
     }
 
     void setLeaderId(int newLeaderId) {
-        leaderId = newLeaderId; loop.leaderListener.onLeaderChanged(shard, newLeaderId);
+        leaderId = newLeaderId;
+        loop.leaderListener.onLeaderChanged(shard, newLeaderId);
         isOneOfThreeWithLeader = configuration.voters().size() == 3
                 && configuration.isVoter(loop.nodeId)
                 && configuration.isVoter(leaderId);
@@ -154,7 +163,9 @@ void sendMessage(int targetId, Message message) {
     void refreshConfiguration() {
         Configuration applied = applier.getAppliedConfiguration();
         Configuration logged = log.getLastConfiguration();
-        configuration = logged != null && logged.index() > applied.index() ? logged : applied; configurationIndex = configuration.index(); monitorNanos = 0;
+        configuration = logged != null && logged.index() > applied.index() ? logged : applied;
+        configurationIndex = configuration.index();
+        monitorNanos = 0;
         setLeaderId(leaderId);
     }
 
@@ -296,9 +307,18 @@ void sendMessage(int targetId, Message message) {
         return recovery == null ? WaitReason.NONE : WaitReason.CATCH_UP;
     }
 
-    private void monitorVoters() { if (loop.nowNanos >= monitorNanos) { monitorNanos = loop.nowNanos + loop.settings.heartbeatNanos(); for (int nodeId : configuration.voters()) { if (nodeId != loop.nodeId) { loop.getPeer(nodeId); } } } }
+    private void monitorVoters() {
+        if (loop.nowNanos >= monitorNanos) {
+            monitorNanos = loop.nowNanos + loop.settings.heartbeatNanos();
+            for (int nodeId : configuration.voters()) {
+                if (nodeId != loop.nodeId) {
+                    loop.getPeer(nodeId);
+                }
+            }
+        }
+    }
 
-private void compactLog(long logShareBytes) {
+    private void compactLog(long logShareBytes) {
         long appliedIndex = getAppliedIndex();
         long index = Math.min(appliedIndex, leader != null ? leader.getRetainedIndex() : follower.getRetainedIndex());
         // Discarding entries that a returning member is about to read would restart its catch-up as a snapshot.

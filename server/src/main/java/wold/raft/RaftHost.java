@@ -35,9 +35,11 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     private boolean isBacklogScheduled;
 
     /** Learns each value of {@link #getLeaderId}, which starts as {@code PeerStatus.NO_NODE}. Must not call the host. */
-public interface LeaderListener { void onLeaderChanged(int shard, int leaderId); }
+    public interface LeaderListener {
+        void onLeaderChanged(int shard, int leaderId);
+    }
 
-/** {@code groupCount} is the number of data shards plus one for the metadata group. */
+    /** {@code groupCount} is the number of data shards plus one for the metadata group. */
     public RaftHost(
             LoopContext context,
             Outbox outbox,
@@ -63,9 +65,11 @@ public interface LeaderListener { void onLeaderChanged(int shard, int leaderId);
         loop.isDiskTrusted = true;
     }
 
-    public void setLeaderListener(LeaderListener listener) { loop.leaderListener = listener; }
+    public void setLeaderListener(LeaderListener listener) {
+        loop.leaderListener = listener;
+    }
 
-/** Calls {@link LoopStorage#start}, and starts to load the replicas. */
+    /** Calls {@link LoopStorage#start}, and starts to load the replicas. */
     public void start() {
         loop.storage.start(this);
         for (int shard = loop.context.loopIndex(); shard < groupsByShard.length; shard += loop.context.loopCount()) {
@@ -153,13 +157,17 @@ public interface LeaderListener { void onLeaderChanged(int shard, int leaderId);
         }
     }
 
-    @Override public long prefetchState(int address, int type) {
- RaftGroup group = address < groupsByShard.length ? groupsByShard[address] : null;
- if (group == null) { return 0; }
- return type == Message.APPEND ? group.prefetchAppend() : group.prefetchAcknowledgement();
-}
+    @Override
+    public long prefetchState(int address, int type) {
+        RaftGroup group = address < groupsByShard.length ? groupsByShard[address] : null;
+        if (group == null) {
+            return 0;
+        }
+        return type == Message.APPEND ? group.prefetchAppend() : group.prefetchAcknowledgement();
+    }
 
-@Override public void replayRecord(int shard, ByteReader body) {
+    @Override
+    public void replayRecord(int shard, ByteReader body) {
         getOrCreateGroup(shard).storage.replayRecord(body);
     }
 

@@ -33,13 +33,15 @@ final class RaftLog {
     private static final int INITIAL_ENTRIES = 16;
     private static final int MAX_IDLE_CAPACITY_BYTES = 64 << 10;
     private static final int MAX_BUSY_CAPACITY_BYTES = 4 << 20;
-    private static final int RETAINED_TERM_RUNS = 16; private static final int CACHE_LINE_BYTES = 64; private static final int PREFETCHED_LINES = 4;
+    private static final int RETAINED_TERM_RUNS = 16;
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int PREFETCHED_LINES = 4;
 
     private record TermRun(long firstIndex, long term) {}
 
     private byte[] bytes = new byte[INITIAL_BYTES];
-/** A copy of the last entry's end offset, so that an append does not wait for {@code endOffsets} to load. */
-private int tailOffset;
+    /** A copy of the last entry's end offset, so that an append does not wait for {@code endOffsets} to load. */
+    private int tailOffset;
     /** Element {@code i} is the offset at which the entry {@code originIndex + i} ends. */
     private int[] endOffsets = new int[INITIAL_ENTRIES];
 
@@ -103,9 +105,11 @@ private int tailOffset;
     }
 
     /** Like a comparison of {@link #getByteCount}, but reads no offset unless the whole array is that large. */
-boolean exceedsByteCount(long previousIndex, long endIndex, int maxBytes) { return tailOffset > maxBytes && getByteCount(previousIndex, endIndex) > maxBytes; }
+    boolean exceedsByteCount(long previousIndex, long endIndex, int maxBytes) {
+        return tailOffset > maxBytes && getByteCount(previousIndex, endIndex) > maxBytes;
+    }
 
-/** Returns the end of the longest span within {@code maxBytes} and {@code maxIndex}, of at least one entry. */
+    /** Returns the end of the longest span within {@code maxBytes} and {@code maxIndex}, of at least one entry. */
     long findSpanEnd(long previousIndex, long maxIndex, int maxBytes) {
         if (!exceedsByteCount(previousIndex, maxIndex, maxBytes)) {
             return maxIndex;
@@ -133,30 +137,32 @@ boolean exceedsByteCount(long previousIndex, long endIndex, int maxBytes) { retu
         return result;
     }
 
-/** Appends the content of {@code body} as one entry, and returns its index. */
-long appendEntry(long term, int kind, ByteWriter body) {
- int length = body.getLength();
- ensureCapacity(HEADER_BYTES + length);
- HEADER.set(bytes, tailOffset, (length << KIND_BITS) | kind);
- System.arraycopy(body.getArray(), 0, bytes, tailOffset + HEADER_BYTES, length);
- registerEntry(term, kind, length);
- return lastIndex;
-}
+    /** Appends the content of {@code body} as one entry, and returns its index. */
+    long appendEntry(long term, int kind, ByteWriter body) {
+        int length = body.getLength();
+        ensureCapacity(HEADER_BYTES + length);
+        HEADER.set(bytes, tailOffset, (length << KIND_BITS) | kind);
+        System.arraycopy(body.getArray(), 0, bytes, tailOffset + HEADER_BYTES, length);
+        registerEntry(term, kind, length);
+        return lastIndex;
+    }
 
     /** Reads the lines that the next few entries will overwrite. */
-long prefetchTail() {
- return endOffsets[(int) (lastIndex - originIndex)] + prefetchEntries(lastIndex);
-}
+    long prefetchTail() {
+        return endOffsets[(int) (lastIndex - originIndex)] + prefetchEntries(lastIndex);
+    }
 
-/** Reads the first lines of the entries after {@code previousIndex}; the CPU streams the rest. */
-long prefetchEntries(long previousIndex) {
- int offset = getEndOffset(previousIndex);
- long sum = 0;
- for (int line = 0; line < PREFETCHED_LINES; line++) { sum += bytes[Math.min(offset + line * CACHE_LINE_BYTES, bytes.length - 1)]; }
- return sum;
-}
+    /** Reads the first lines of the entries after {@code previousIndex}; the CPU streams the rest. */
+    long prefetchEntries(long previousIndex) {
+        int offset = getEndOffset(previousIndex);
+        long sum = 0;
+        for (int line = 0; line < PREFETCHED_LINES; line++) {
+            sum += bytes[Math.min(offset + line * CACHE_LINE_BYTES, bytes.length - 1)];
+        }
+        return sum;
+    }
 
-/** Points {@code reader} at the body of the entry at {@code index}, and returns its kind. */
+    /** Points {@code reader} at the body of the entry at {@code index}, and returns its kind. */
     int readEntry(long index, ByteReader reader) {
         int offset = getEndOffset(index - 1);
         int header = (int) HEADER.get(bytes, offset);
@@ -218,14 +224,17 @@ long prefetchEntries(long previousIndex) {
         if (index < lastIndex) {
             termRuns.removeIf(run -> run.firstIndex() > index);
             hasConfigurationChanged |= configurations.removeIf(configuration -> configuration.index() > index);
-            tailOffset = getEndOffset(index); lastIndex = index; lastTerm = termRuns.getLast().term();
+            tailOffset = getEndOffset(index);
+            lastIndex = index;
+            lastTerm = termRuns.getLast().term();
             lastRunFirstIndex = termRuns.getLast().firstIndex();
         }
     }
 
     /** Discards every entry, and continues after the given position. */
     void reset(long term, long index) {
-        bytes = new byte[INITIAL_BYTES]; tailOffset = 0;
+        bytes = new byte[INITIAL_BYTES];
+        tailOffset = 0;
         endOffsets = new int[INITIAL_ENTRIES];
         originIndex = index;
         baseIndex = index;
@@ -266,7 +275,8 @@ long prefetchEntries(long previousIndex) {
             bytes = new byte[Math.max(INITIAL_BYTES, 4 * liveBytes)];
             endOffsets = new int[Math.max(INITIAL_ENTRIES, 4 * liveCount)];
         }
-        System.arraycopy(source, garbageBytes, bytes, 0, liveBytes); tailOffset = liveBytes;
+        System.arraycopy(source, garbageBytes, bytes, 0, liveBytes);
+        tailOffset = liveBytes;
         int garbageCount = (int) (baseIndex - originIndex);
         for (int slot = 0; slot <= liveCount; slot++) {
             endOffsets[slot] = sourceOffsets[garbageCount + slot] - garbageBytes;
@@ -274,35 +284,44 @@ long prefetchEntries(long previousIndex) {
         originIndex = baseIndex;
     }
 
-/** Reads the headers from {@code source}, which is in the cache, and not from their copy. */
-private void appendEntries(long term, byte[] source, int startOffset, int endOffset) {
- ensureCapacity(endOffset - startOffset);
- System.arraycopy(source, startOffset, bytes, tailOffset, endOffset - startOffset);
- for (int offset = startOffset; offset < endOffset; ) {
-  int header = (int) HEADER.get(source, offset);
-  int length = header >>> KIND_BITS;
-  offset += HEADER_BYTES + length;
-  if (offset > endOffset || offset < 0) { throw new DecodingException("entry length=" + length + " exceeds its run, index=" + (lastIndex + 1)); }
-  registerEntry(term, header & KIND_MASK, length);
- }
-}
+    /** Reads the headers from {@code source}, which is in the cache, and not from their copy. */
+    private void appendEntries(long term, byte[] source, int startOffset, int endOffset) {
+        ensureCapacity(endOffset - startOffset);
+        System.arraycopy(source, startOffset, bytes, tailOffset, endOffset - startOffset);
+        for (int offset = startOffset; offset < endOffset; ) {
+            int header = (int) HEADER.get(source, offset);
+            int length = header >>> KIND_BITS;
+            offset += HEADER_BYTES + length;
+            if (offset > endOffset || offset < 0) {
+                throw new DecodingException("entry length=" + length + " exceeds its run, index=" + (lastIndex + 1));
+            }
+            registerEntry(term, header & KIND_MASK, length);
+        }
+    }
 
-/** Indexes the entry that has been written at {@code tailOffset}. */
-private void registerEntry(long term, int kind, int length) {
- if (term != lastTerm) { startRun(term, lastIndex + 1); }
- if (kind == CONFIGURATION) {
-  configurations.add(Configuration.readFrom(new ByteReader(bytes).wrap(bytes, tailOffset + HEADER_BYTES, length)));
-  hasConfigurationChanged = true;
- }
- tailOffset += HEADER_BYTES + length;
- int slot = (int) (++lastIndex - originIndex);
- if (slot == endOffsets.length) { endOffsets = Arrays.copyOf(endOffsets, 2 * slot); }
- endOffsets[slot] = tailOffset;
-}
+    /** Indexes the entry that has been written at {@code tailOffset}. */
+    private void registerEntry(long term, int kind, int length) {
+        if (term != lastTerm) {
+            startRun(term, lastIndex + 1);
+        }
+        if (kind == CONFIGURATION) {
+            configurations.add(
+                    Configuration.readFrom(new ByteReader(bytes).wrap(bytes, tailOffset + HEADER_BYTES, length)));
+            hasConfigurationChanged = true;
+        }
+        tailOffset += HEADER_BYTES + length;
+        int slot = (int) (++lastIndex - originIndex);
+        if (slot == endOffsets.length) {
+            endOffsets = Arrays.copyOf(endOffsets, 2 * slot);
+        }
+        endOffsets[slot] = tailOffset;
+    }
 
-private void ensureCapacity(int byteCount) {
- if (bytes.length - tailOffset < byteCount) { bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, tailOffset + byteCount)); }
-}
+    private void ensureCapacity(int byteCount) {
+        if (bytes.length - tailOffset < byteCount) {
+            bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, tailOffset + byteCount));
+        }
+    }
 
     private void startRun(long term, long firstIndex) {
         termRuns.add(new TermRun(firstIndex, term));

@@ -15,7 +15,7 @@ import wold.runtime.PeerStatus;
 final class RaftLoop {
     private static final int INITIAL_ENTRY_BYTES = 1024;
 
-final LoopContext context;
+    final LoopContext context;
     final int nodeId;
     final Outbox outbox;
     final PeerStatus peerStatus;
@@ -31,7 +31,7 @@ final LoopContext context;
     final List<Peer> peers = new ArrayList<>();
     /** Leaders with urgent entries or confirmations to send at the end of this iteration. */
     final ArrayDeque<Leader> dirtyLeaders = new ArrayDeque<>();
-    
+
     final LazyLeaders lazyLeaders = new LazyLeaders();
     /** Groups in an election, a recovery or a transfer, which need every tick. */
     final ArrayDeque<RaftGroup> tickingGroups = new ArrayDeque<>();
@@ -43,7 +43,9 @@ final LoopContext context;
     /** Advances at ticks only, and omits pauses of the loop, so that a pause alone causes no timeout. */
     long nowNanos;
 
-    RaftHost.LeaderListener leaderListener = (_, _) -> {}; ByteWriter entryWriter = new ByteWriter(INITIAL_ENTRY_BYTES); long remainingApplyCount;
+    RaftHost.LeaderListener leaderListener = (_, _) -> {};
+    ByteWriter entryWriter = new ByteWriter(INITIAL_ENTRY_BYTES);
+    long remainingApplyCount;
     boolean isDiskTrusted;
     boolean isShuttingDown;
     boolean isDiskStalled;
@@ -90,9 +92,14 @@ final LoopContext context;
     }
 
     /** Returns the empty writer for the body of the next entry of any group. */
-ByteWriter beginEntry() { if (entryWriter.getArray().length > settings.maxUncommittedBytes()) { entryWriter = new ByteWriter(INITIAL_ENTRY_BYTES); } return entryWriter.truncate(0); }
+    ByteWriter beginEntry() {
+        if (entryWriter.getArray().length > settings.maxUncommittedBytes()) {
+            entryWriter = new ByteWriter(INITIAL_ENTRY_BYTES);
+        }
+        return entryWriter.truncate(0);
+    }
 
-void reachFaultPoint(String faultPoint) {
+    void reachFaultPoint(String faultPoint) {
         context.faults().reach(faultPoint);
     }
 

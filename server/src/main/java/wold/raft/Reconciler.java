@@ -29,14 +29,24 @@ final class Reconciler {
     }
 
     /** Returns whether no step can become due until the placement changes or the node shuts down. */
-static boolean reconcile(RaftGroup group, Leader leader) { var reconciler = new Reconciler(group, leader);
- if (reconciler.isSettled()) { return true; }
- reconciler.takeStep(); return false; }
+    static boolean reconcile(RaftGroup group, Leader leader) {
+        var reconciler = new Reconciler(group, leader);
+        if (reconciler.isSettled()) {
+            return true;
+        }
+        reconciler.takeStep();
+        return false;
+    }
 
- private boolean isSettled() {
- long ownRank = getRank(loop.nodeId);
- return !loop.isShuttingDown && learners.isEmpty() && group.configuration.exchangedVoters().isEmpty() && voters.equals(desiredVoters) && voters.contains(loop.nodeId) && voters.stream().allMatch(nodeId -> getRank(nodeId) >= ownRank);
- }
+    private boolean isSettled() {
+        long ownRank = getRank(loop.nodeId);
+        return !loop.isShuttingDown
+                && learners.isEmpty()
+                && group.configuration.exchangedVoters().isEmpty()
+                && voters.equals(desiredVoters)
+                && voters.contains(loop.nodeId)
+                && voters.stream().allMatch(nodeId -> getRank(nodeId) >= ownRank);
+    }
 
     private void takeStep() {
         if (loop.isShuttingDown || !voters.contains(loop.nodeId)) {

@@ -25,8 +25,6 @@ public interface Replica {
      */
     void requestProgress(long index);
 
-    
-
     /**
      * Returns whether a serving leader should start new work. False while leadership is being transferred, too many
      * bytes are uncommitted or too many voters are recovering.
@@ -35,9 +33,9 @@ public interface Replica {
     boolean isAcceptingWork();
 
     /** Reads what the next append needs, as {@code MessageHandler.prefetchState} describes. Any role. */
-long prefetchAppend();
+    long prefetchAppend();
 
-/** Starts a command at index {@code getLastIndex() + 1}. Only while serving. */
+    /** Starts a command at index {@code getLastIndex() + 1}. Only while serving. */
     ByteWriter beginEntry();
 
     /**

@@ -9,9 +9,9 @@ public interface ShardPlacement {
     int UNKNOWN_SITE = -1;
 
     /** Returns a non-negative number that changes whenever any other answer does. */
- long getVersion();
+    long getVersion();
 
-/** Returns the voters of {@code shard} when the cluster was created. The same on every node, and never changes. */
+    /** Returns the voters of {@code shard} when the cluster was created. The same on every node, and never changes. */
     int[] getInitialVoters(int shard);
 
     /** Returns a non-negative number that identifies the node's site, or {@link #UNKNOWN_SITE}. */

@@ -20,8 +20,6 @@ public interface StateMachine {
      */
     void onProgress();
 
-    
-
     /** This replica leads, its first entry of the term has been applied, and its log holds no later command. */
     void onServingStarted();
 

@@ -13,9 +13,10 @@ final class SyncQueue {
 
     private final ArrayDeque<Task> tasks = new ArrayDeque<>();
     /** Keeps the compiler from removing the prefetching reads. */
-@SuppressWarnings("UnusedVariable") private long prefetchSum;
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
 
-private long writtenBatch;
+    private long writtenBatch;
     private long syncedBatch;
     private long waitStartNanos;
 
@@ -53,18 +54,24 @@ private long writtenBatch;
 
     void onSynced(long batch, long nowNanos) {
         syncedBatch = batch;
-        waitStartNanos = nowNanos; prefetchGroups(batch); while (!groups.isEmpty() && positions.peekLong() <= batch) {
+        waitStartNanos = nowNanos;
+        prefetchGroups(batch);
+        while (!groups.isEmpty() && positions.peekLong() <= batch) {
             positions.pollLong();
             groups.remove().onEntriesSynced(positions.pollLong(), positions.pollLong());
         }
         while (!tasks.isEmpty() && tasks.element().batch() <= batch) {
-            tasks.remove().action().run(); } }
+            tasks.remove().action().run();
+        }
+    }
 
-private void prefetchGroups(long batch) {
- LongArrayQueue.LongIterator position = positions.iterator();
- for (RaftGroup group : groups) {
-  if (position.nextValue() > batch) { return; }
-  prefetchSum += group.prefetchSynced() + position.nextValue() + position.nextValue();
- }
-}
+    private void prefetchGroups(long batch) {
+        LongArrayQueue.LongIterator position = positions.iterator();
+        for (RaftGroup group : groups) {
+            if (position.nextValue() > batch) {
+                return;
+            }
+            prefetchSum += group.prefetchSynced() + position.nextValue() + position.nextValue();
+        }
+    }
 }

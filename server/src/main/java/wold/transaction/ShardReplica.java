@@ -100,8 +100,6 @@ final class ShardReplica implements StateMachine {
         }
     }
 
-    
-
     @Override
     public void onServingStarted() {
         leader = new ShardLeader(replica, services, state);

@@ -21,8 +21,8 @@ public final class LoopTransport implements Outbox {
     private static final Logger LOG = LoggerFactory.getLogger(LoopTransport.class);
     /** Bounds one iteration if handlers keep answering each other. */
     private static final int MAX_LOCAL_ROUNDS = 16;
-/** Few enough that the state of the first is still in the cache when the last is handled. */
-private static final int PREFETCHED_MESSAGES = 32;
+    /** Few enough that the state of the first is still in the cache when the last is handled. */
+    private static final int PREFETCHED_MESSAGES = 32;
 
     private final Transport transport;
     private final LoopContext context;
@@ -34,9 +34,10 @@ private static final int PREFETCHED_MESSAGES = 32;
     private final AtomicLong inboxBytes = new AtomicLong();
     private final ByteReader body = new ByteReader(new byte[0]);
     /** Keeps the compiler from removing the prefetching reads. */
-@SuppressWarnings("UnusedVariable") private long prefetchSum;
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
 
-private FrameOutbox openOutbox;
+    private FrameOutbox openOutbox;
     private MessageHandler handler = (_, _, type, _) -> {
         throw Invariants.createViolation("message type=%d arrived before setHandler", type);
     };
@@ -130,10 +131,13 @@ private FrameOutbox openOutbox;
     }
 
     private void deliverFrame(int senderId, byte[] frame) {
-        FrameCursor cursor = new FrameCursor(frame); FrameCursor prefetchCursor = new FrameCursor(frame);
-for (int messageIndex = 0; cursor.advanceMessage(); messageIndex++) {
- if (messageIndex % PREFETCHED_MESSAGES == 0) { prefetchMessages(prefetchCursor); }
- if (!isAddressedHere(cursor)) {
+        FrameCursor cursor = new FrameCursor(frame);
+        FrameCursor prefetchCursor = new FrameCursor(frame);
+        for (int messageIndex = 0; cursor.advanceMessage(); messageIndex++) {
+            if (messageIndex % PREFETCHED_MESSAGES == 0) {
+                prefetchMessages(prefetchCursor);
+            }
+            if (!isAddressedHere(cursor)) {
                 continue;
             }
             try {
@@ -149,16 +153,20 @@ for (int messageIndex = 0; cursor.advanceMessage(); messageIndex++) {
     }
 
     private void prefetchMessages(FrameCursor cursor) {
- long sum = 0;
- for (int remaining = PREFETCHED_MESSAGES; remaining > 0 && cursor.advanceMessage(); remaining--) {
-  if (cursor.getType() > Transport.MAX_TRANSPORT_TYPE && isAddressedHere(cursor)) { sum += handler.prefetchState(cursor.getAddress(), cursor.getType()); }
- }
- prefetchSum += sum;
-}
+        long sum = 0;
+        for (int remaining = PREFETCHED_MESSAGES; remaining > 0 && cursor.advanceMessage(); remaining--) {
+            if (cursor.getType() > Transport.MAX_TRANSPORT_TYPE && isAddressedHere(cursor)) {
+                sum += handler.prefetchState(cursor.getAddress(), cursor.getType());
+            }
+        }
+        prefetchSum += sum;
+    }
 
-private boolean isAddressedHere(FrameCursor cursor) { return cursor.getAddress() % context.loopCount() == context.loopIndex(); }
+    private boolean isAddressedHere(FrameCursor cursor) {
+        return cursor.getAddress() % context.loopCount() == context.loopIndex();
+    }
 
-private void dispatchMessage(int senderId, int address, int type, ByteReader message) {
+    private void dispatchMessage(int senderId, int address, int type, ByteReader message) {
         if (type > Transport.MAX_TRANSPORT_TYPE) {
             handler.handleMessage(senderId, address, type, message);
         } else if (address == 0) {

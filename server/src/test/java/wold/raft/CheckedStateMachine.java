@@ -30,7 +30,7 @@ final class CheckedStateMachine implements StateMachine {
     boolean watchesCommits = true;
     long hash;
     long commandCount;
-    
+
     int progressCount;
 
     private final int nodeId;
@@ -113,8 +113,6 @@ final class CheckedStateMachine implements StateMachine {
             history.confirmedReadCount++;
         }
     }
-
-    
 
     @Override
     public void onServingStarted() {

@@ -1,7 +1,5 @@
 package wold.raft;
 
-
-
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
@@ -25,7 +23,10 @@ import wold.runtime.ShardStore;
 final class RaftCpuBenchmark {
     private static final int SHARD_COUNT = Integer.getInteger("shardCount", 512);
     private static final int TRANSACTIONS_PER_STEP = Integer.getInteger("transactionsPerStep", 30);
-    private static final boolean PREFETCHES_MESSAGES = !Boolean.getBoolean("skipMessagePrefetch"); private static final boolean PREFETCHES_APPENDS = !Boolean.getBoolean("skipAppendPrefetch"); private static final int BATCH_SIZE = 32; private static final int ONE_WAY_STEPS = 20;
+    private static final boolean PREFETCHES_MESSAGES = !Boolean.getBoolean("skipMessagePrefetch");
+    private static final boolean PREFETCHES_APPENDS = !Boolean.getBoolean("skipAppendPrefetch");
+    private static final int BATCH_SIZE = 32;
+    private static final int ONE_WAY_STEPS = 20;
     private static final int STEPS_PER_REPORT = 1_500;
     private static final int CACHE_LINE_BYTES = 64;
     private static final byte[] COMMAND = new byte[100];
@@ -35,7 +36,9 @@ final class RaftCpuBenchmark {
     private final TestCluster cluster = new TestCluster(1, 3, 3, 1, RaftSettings.DEFAULT);
 
     private final List<Node> nodes = new ArrayList<>();
-    private final SplittableRandom random = new SplittableRandom(1); private final byte[] evictionBuffer = new byte[3 << 20]; private int step;
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final byte[] evictionBuffer = new byte[3 << 20];
+    private int step;
 
     public static void main(String[] arguments) {
         new RaftCpuBenchmark().run();
@@ -47,34 +50,47 @@ final class RaftCpuBenchmark {
         while (step < 1_000) {
             runStep(0);
         }
-for (int report = 0; report < 6; report++) {
- nodes.forEach(node -> node.cpuNanos = 0);
- long startIndex = nodes.getLast().replicas[0].getAppliedIndex();
- for (int remaining = STEPS_PER_REPORT; remaining > 0; remaining--) { runStep(TRANSACTIONS_PER_STEP); }
- double divisor = 1e3 * STEPS_PER_REPORT * TRANSACTIONS_PER_STEP;
- System.out.printf("leaderMicros=%.2f, followerMicros=%.2f, entriesAppliedOnOneFollowerShard=%d%n",
-   nodes.getFirst().cpuNanos / divisor, nodes.getLast().cpuNanos / divisor, nodes.getLast().replicas[0].getAppliedIndex() - startIndex);
-}
-}
+        for (int report = 0; report < 6; report++) {
+            nodes.forEach(node -> node.cpuNanos = 0);
+            long startIndex = nodes.getLast().replicas[0].getAppliedIndex();
+            for (int remaining = STEPS_PER_REPORT; remaining > 0; remaining--) {
+                runStep(TRANSACTIONS_PER_STEP);
+            }
+            double divisor = 1e3 * STEPS_PER_REPORT * TRANSACTIONS_PER_STEP;
+            System.out.printf(
+                    "leaderMicros=%.2f, followerMicros=%.2f, entriesAppliedOnOneFollowerShard=%d%n",
+                    nodes.getFirst().cpuNanos / divisor,
+                    nodes.getLast().cpuNanos / divisor,
+                    nodes.getLast().replicas[0].getAppliedIndex() - startIndex);
+        }
+    }
 
-private void runStep(int transactionCount) {
- step++;
- cluster.runFor(1);
- for (Node node : nodes) {
-  for (int offset = 0; offset < evictionBuffer.length; offset += CACHE_LINE_BYTES) { evictionBuffer[offset]++; }
-  node.runIteration(node.equals(nodes.getFirst()) ? transactionCount : 0);
- }
-}
+    private void runStep(int transactionCount) {
+        step++;
+        cluster.runFor(1);
+        for (Node node : nodes) {
+            for (int offset = 0; offset < evictionBuffer.length; offset += CACHE_LINE_BYTES) {
+                evictionBuffer[offset]++;
+            }
+            node.runIteration(node.equals(nodes.getFirst()) ? transactionCount : 0);
+        }
+    }
 
     private final class Node implements Outbox, LoopStorage {
-        final Replica[] replicas = new Replica[SHARD_COUNT]; long cpuNanos; long prefetchSum;
+        final Replica[] replicas = new Replica[SHARD_COUNT];
+        long cpuNanos;
+        @SuppressWarnings("UnusedVariable") long prefetchSum;
 
         private final TestNode services;
-        private final RaftHost host; private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+        private final RaftHost host;
+        private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
         private final ByteWriter[] inboxByStep = new ByteWriter[ONE_WAY_STEPS + 1];
         private final ByteWriter wal = new ByteWriter(1 << 10);
         private final ByteReader body = new ByteReader(COMMAND);
-        private final ByteWriter[] outboxByNode = {new ByteWriter(1 << 10), new ByteWriter(1 << 10), new ByteWriter(1 << 10)}; private ByteWriter frame;
+        private final ByteWriter[] outboxByNode = {
+            new ByteWriter(1 << 10), new ByteWriter(1 << 10), new ByteWriter(1 << 10)
+        };
+        private ByteWriter frame;
         private int lengthOffset;
 
         Node(TestNode services) {
@@ -103,54 +119,74 @@ private void runStep(int transactionCount) {
             host.start();
         }
 
-void runIteration(int transactionCount) {
- ByteWriter inbox = inboxByStep[step % inboxByStep.length];
- byte[] messages = inbox.toByteArray();
- inbox.truncate(0);
- wal.truncate(0); int[] shards = random.ints(9L * transactionCount, 0, SHARD_COUNT).toArray();
- long startNanos = THREADS.getCurrentThreadCpuTime();
- while (!tasks.isEmpty()) { tasks.remove().run(); }
- host.onSynced(step - 1);
- deliverMessages(messages);
- appendEntries(shards);
- if (step % 5 == 0) { host.tick(); }
- host.flush();
- cpuNanos += THREADS.getCurrentThreadCpuTime() - startNanos;
- for (int index = 0; index < outboxByNode.length; index++) {
-  ByteWriter outbox = outboxByNode[index];
-  nodes.get(index).inboxByStep[(step + ONE_WAY_STEPS) % inboxByStep.length].writeRaw(outbox.getArray(), 0, outbox.getLength());
-  outbox.truncate(0);
- }
-}
+        void runIteration(int transactionCount) {
+            ByteWriter inbox = inboxByStep[step % inboxByStep.length];
+            byte[] messages = inbox.toByteArray();
+            inbox.truncate(0);
+            wal.truncate(0);
+            int[] shards = random.ints(9L * transactionCount, 0, SHARD_COUNT).toArray();
+            long startNanos = THREADS.getCurrentThreadCpuTime();
+            while (!tasks.isEmpty()) {
+                tasks.remove().run();
+            }
+            host.onSynced(step - 1);
+            deliverMessages(messages);
+            appendEntries(shards);
+            if (step % 5 == 0) {
+                host.tick();
+            }
+            host.flush();
+            cpuNanos += THREADS.getCurrentThreadCpuTime() - startNanos;
+            for (int index = 0; index < outboxByNode.length; index++) {
+                ByteWriter outbox = outboxByNode[index];
+                nodes.get(index)
+                        .inboxByStep[(step + ONE_WAY_STEPS) % inboxByStep.length]
+                        .writeRaw(outbox.getArray(), 0, outbox.getLength());
+                outbox.truncate(0);
+            }
+        }
 
-private void deliverMessages(byte[] messages) { var reader = new ByteReader(messages); var prefetchReader = new ByteReader(messages);
- for (int index = 0; reader.hasRemaining(); index++) {
- for (int count = 0; index % BATCH_SIZE == 0 && count < BATCH_SIZE && PREFETCHES_MESSAGES && prefetchReader.hasRemaining(); count++) {
-  prefetchReader.readByte();
-  prefetchSum += host.prefetchState(prefetchReader.readVarint(), prefetchReader.readByte());
-  prefetchReader.skip(prefetchReader.readInt());
- }
+        private void deliverMessages(byte[] messages) {
+            var reader = new ByteReader(messages);
+            var prefetchReader = new ByteReader(messages);
+            for (int index = 0; reader.hasRemaining(); index++) {
+                for (int count = 0;
+                        index % BATCH_SIZE == 0
+                                && count < BATCH_SIZE
+                                && PREFETCHES_MESSAGES
+                                && prefetchReader.hasRemaining();
+                        count++) {
+                    prefetchReader.readByte();
+                    prefetchSum += host.prefetchState(prefetchReader.readVarint(), prefetchReader.readByte());
+                    prefetchReader.skip(prefetchReader.readInt());
+                }
 
-  int senderId = reader.readByte();
-  int shard = reader.readVarint();
-  int type = reader.readByte();
-  int length = reader.readInt();
-  host.handleMessage(senderId, shard, type, body.wrap(messages, reader.skip(length), length));
- }
-}
+                int senderId = reader.readByte();
+                int shard = reader.readVarint();
+                int type = reader.readByte();
+                int length = reader.readInt();
+                host.handleMessage(senderId, shard, type, body.wrap(messages, reader.skip(length), length));
+            }
+        }
 
-private void appendEntries(int[] shards) {
- for (int entry = 0; entry < shards.length; entry++) {
-  for (int ahead = entry; PREFETCHES_APPENDS && entry % BATCH_SIZE == 0 && ahead < Math.min(entry + BATCH_SIZE, shards.length); ahead++) { prefetchSum += replicas[shards[ahead]].prefetchAppend(); }
-Replica replica = replicas[shards[entry]];
-  replica.beginEntry().writeRaw(COMMAND, 0, COMMAND.length);
-  replica.endEntry(entry % 3 == 0);
- }
-}
+        private void appendEntries(int[] shards) {
+            for (int entry = 0; entry < shards.length; entry++) {
+                for (int ahead = entry;
+                        PREFETCHES_APPENDS
+                                && entry % BATCH_SIZE == 0
+                                && ahead < Math.min(entry + BATCH_SIZE, shards.length);
+                        ahead++) {
+                    prefetchSum += replicas[shards[ahead]].prefetchAppend();
+                }
+                Replica replica = replicas[shards[entry]];
+                replica.beginEntry().writeRaw(COMMAND, 0, COMMAND.length);
+                replica.endEntry(entry % 3 == 0);
+            }
+        }
 
-@Override
-public ByteWriter beginMessage(int nodeId, int address, int type) {
- frame = outboxByNode[nodeId - 1];
+        @Override
+        public ByteWriter beginMessage(int nodeId, int address, int type) {
+            frame = outboxByNode[nodeId - 1];
             lengthOffset = frame.writeByte(services.nodeId)
                     .writeVarint(address)
                     .writeByte(type)
@@ -209,8 +245,6 @@ public ByteWriter beginMessage(int nodeId, int address, int type) {
 
         @Override
         public void onProgress() {}
-
-        
 
         @Override
         public void onServingStarted() {}

@@ -73,23 +73,27 @@ class ReplicationTest {
     }
 
     @Test
-void appliesCommittedEntriesInOneBatchPerInterval() {
- var appliedCounts = new TreeSet<Long>();
- for (int step = 0; step < 130; step++) { cluster.appendCommands(step < 100 ? 1 : 0); cluster.runFor(10); appliedCounts.add(countCommands(cluster, 2)); }
+    void appliesCommittedEntriesInOneBatchPerInterval() {
+        var appliedCounts = new TreeSet<Long>();
+        for (int step = 0; step < 130; step++) {
+            cluster.appendCommands(step < 100 ? 1 : 0);
+            cluster.runFor(10);
+            appliedCounts.add(countCommands(cluster, 2));
+        }
 
- assertThat(appliedCounts).hasSizeBetween(6, 8).endsWith(100L);
-}
+        assertThat(appliedCounts).hasSizeBetween(6, 8).endsWith(100L);
+    }
 
-@Test
-void appliesCommittedEntriesAtOnceWhenThereAreMany() {
- for (int batch = 1; batch <= 5; batch++) {
-  cluster.appendCommands(2_000);
-  cluster.runFor(50);
-  assertThat(countCommands(cluster, 2)).isEqualTo(2_000L * batch);
- }
-}
+    @Test
+    void appliesCommittedEntriesAtOnceWhenThereAreMany() {
+        for (int batch = 1; batch <= 5; batch++) {
+            cluster.appendCommands(2_000);
+            cluster.runFor(50);
+            assertThat(countCommands(cluster, 2)).isEqualTo(2_000L * batch);
+        }
+    }
 
-@Test
+    @Test
     void notifiesAFollowerOnlyAtTheRequestedCommitIndex() {
         CheckedStateMachine follower = cluster.getNode(2).stateMachines.get(0);
         follower.watchesCommits = false;

@@ -198,9 +198,13 @@ final class TestCluster implements ShardPlacement {
                         .collect(Collectors.joining());
     }
 
-    @Override public long getVersion() { return Integer.toUnsignedLong(1_000_003 * Arrays.hashCode(desiredVoters) + leaderPreference.hashCode()); }
+    @Override
+    public long getVersion() {
+        return Integer.toUnsignedLong(1_000_003 * Arrays.hashCode(desiredVoters) + leaderPreference.hashCode());
+    }
 
-@Override public int[] getInitialVoters(int shard) {
+    @Override
+    public int[] getInitialVoters(int shard) {
         return initialVoters;
     }
 
