@@ -79,7 +79,9 @@ final class RaftCpuBenchmark {
     private final class Node implements Outbox, LoopStorage {
         final Replica[] replicas = new Replica[SHARD_COUNT];
         long cpuNanos;
-        @SuppressWarnings("UnusedVariable") long prefetchSum;
+
+        @SuppressWarnings("UnusedVariable")
+        long prefetchSum;
 
         private final TestNode services;
         private final RaftHost host;
