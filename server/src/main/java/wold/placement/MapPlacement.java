@@ -13,11 +13,6 @@ public final class MapPlacement implements ShardPlacement {
     }
 
     @Override
-    public long getVersion() {
-        return cache.getMap().version();
-    }
-
-    @Override
     public int[] getInitialVoters(int shard) {
         return cache.getFoundingMap().topology().getReplicas(shard);
     }

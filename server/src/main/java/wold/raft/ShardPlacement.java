@@ -8,16 +8,13 @@ public interface ShardPlacement {
     /** The site of a node that is not known yet. */
     int UNKNOWN_SITE = -1;
 
-    /** Returns a non-negative number that changes whenever any other answer does. */
-    long getVersion();
-
     /** Returns the voters of {@code shard} when the cluster was created. The same on every node, and never changes. */
     int[] getInitialVoters(int shard);
 
     /** Returns a non-negative number that identifies the node's site, or {@link #UNKNOWN_SITE}. */
     int getSite(int nodeId);
 
-    /** Returns a number that grows with each change of the desired voters, and is comparable between nodes. */
+    /** Returns a non-negative number that grows with each change of any answer, and is comparable between nodes. */
     long getVersion();
 
     /** Returns the voters that the leader should move to, or an empty array to keep the current members. */

@@ -62,6 +62,7 @@ final class TestCluster implements ShardPlacement {
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::dueNanos).thenComparingLong(Event::sequence));
     private long eventCount;
+    private List<List<Integer>> versionedPlacement;
 
     TestCluster(long seed, int voterCount, int nodeCount, int shardCount, RaftSettings settings) {
         this.random = new SplittableRandom(seed);
@@ -199,11 +200,6 @@ final class TestCluster implements ShardPlacement {
     }
 
     @Override
-    public long getVersion() {
-        return Integer.toUnsignedLong(1_000_003 * Arrays.hashCode(desiredVoters) + leaderPreference.hashCode());
-    }
-
-    @Override
     public int[] getInitialVoters(int shard) {
         return initialVoters;
     }
@@ -215,6 +211,11 @@ final class TestCluster implements ShardPlacement {
 
     @Override
     public long getVersion() {
+        var placement = List.of(Arrays.stream(desiredVoters).boxed().toList(), List.copyOf(leaderPreference));
+        if (!placement.equals(versionedPlacement)) {
+            versionedPlacement = placement;
+            placementVersion++;
+        }
         return placementVersion;
     }
 
