@@ -31,17 +31,21 @@ final class Admission {
         limit = new ConcurrencyLimit(settings.maxInFlightRequests());
     }
 
-    /** Returns the refusal, or null if the request is admitted and must be followed by {@link #release}. */
+    /** Returns the refusal of a request, or null if it may be admitted. */
     @Nullable
-    Response admit(BooleanSupplier isRetry) {
+    Response findRefusal(BooleanSupplier isRetry) {
         if (draining) {
             return DRAINING;
         }
         if (limit.isReached(RETRY_LIMIT_PERCENT) && (limit.isReached(100) || isRetry.getAsBoolean())) {
             return OVERLOADED;
         }
-        limit.addActive(1);
         return null;
+    }
+
+    /** Must be followed by {@link #release}. */
+    void admit() {
+        limit.addActive(1);
     }
 
     void release(Response response) {

@@ -67,8 +67,10 @@ final class RequestDispatcher implements RequestHandler {
             servePage(exchange);
             return;
         }
-        Response refusal = admission.admit(() -> isRetry(exchange));
-        if (refusal == null) {
+        Response refusal = admission.findRefusal(() -> isRetry(exchange));
+        // Operators need their few requests answered most when the node is overloaded.
+        if (refusal == null || api.isAdminExtension(exchange.getHeader(SignatureHeaders.TARGET))) {
+            admission.admit();
             new AdmittedRequest(exchange).authenticate(true);
         } else {
             exchange.respond(countResponse(refusal));

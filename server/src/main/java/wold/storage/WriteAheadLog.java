@@ -4,10 +4,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wold.runtime.ByteWriter;
 
 /** Commits the batches of all loops in groups, in the order of their arrival. Any thread may call it. */
 final class WriteAheadLog {
+    private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
+    private static final long SLOW_SYNC_NANOS = 50_000_000;
+
     private static final int TARGET_GROUP_BYTES = 8 << 20;
 
     private final StorageContext context;
@@ -103,6 +108,9 @@ final class WriteAheadLog {
                     progress.writtenBytes() + header.frameBytes(),
                     progress.syncCount() + 1,
                     progress.syncNanos() + elapsedNanos);
+        }
+        if (elapsedNanos > SLOW_SYNC_NANOS) {
+            LOG.warn("a log sync of {} bytes took {} ms", header.frameBytes(), elapsedNanos / 1_000_000);
         }
         for (Batch batch : group) {
             batch.onSynced().accept(header.sequence());

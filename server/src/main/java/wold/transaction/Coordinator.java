@@ -317,7 +317,7 @@ final class Coordinator {
         if (attempt.phase == Phase.VOTING
                 && !attempt.noticeSent
                 && !attempt.hasAllAnswers()
-                && nowMillis - attempt.startMillis > services.settings.voteTimeoutMillis()) {
+                && nowMillis - attempt.startMillis > getVoteTimeoutMillis(attempt)) {
             releaseAttempt(attempt);
             appendDecision(attempt, new Outcome.Voided(attempt.getId()), true);
         }
@@ -329,6 +329,11 @@ final class Coordinator {
             }
         }
         services.timers.schedule(attempt.outcome == null ? UNDECIDED_CHECK_MILLIS : DECIDED_CHECK_MILLIS, attempt);
+    }
+
+    /** A token's later attempts wait longer, or a wide transaction on slow nodes would be voided again and again. */
+    private long getVoteTimeoutMillis(Attempt attempt) {
+        return (attempt.voidAttempt == null ? 1L : 4L) * services.settings.voteTimeoutMillis();
     }
 
     private boolean isResendDue(Part part, long nowMillis) {

@@ -2,9 +2,12 @@ package wold.gateway.api;
 
 import io.netty.util.AsciiString;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import wold.gateway.http.Response;
 import wold.gateway.signature.SignatureHeaders;
 import wold.placement.AccessKey;
@@ -16,6 +19,7 @@ import wold.transaction.Database;
 public final class Api {
     private final ApiContext context;
     private final Map<AsciiString, ApiOperation> operationsByTarget = new HashMap<>();
+    private final Set<AsciiString> extensionTargets = new HashSet<>();
 
     public Api(LoopContext loop, Database database, Catalog catalog, String region) {
         context = ApiContext.create(database, catalog, region, loop);
@@ -24,11 +28,17 @@ public final class Api {
 
     /** Adds an operation that needs admin rights. {@code handler} gets the body, and may call back from any thread. */
     public void addAdminOperation(String name, BiConsumer<byte[], Consumer<Response>> handler) {
+        extensionTargets.add(AsciiString.of(SignatureHeaders.TARGET_PREFIX + name));
         addOperation(new ApiOperation(name, ApiOperation.Access.ADMINISTER, call -> {
             call.getJson().skipBody();
             return () -> handler.accept(
                     call.copyBody(), response -> context.loop().executor().execute(() -> call.respond(response)));
         }));
+    }
+
+    /** Returns whether {@code target} names an operation of {@link #addAdminOperation}. */
+    public boolean isAdminExtension(@Nullable CharSequence target) {
+        return target != null && extensionTargets.contains(AsciiString.of(target));
     }
 
     private void addOperation(ApiOperation operation) {

@@ -12,6 +12,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import org.agrona.concurrent.ManyToOneConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wold.node.NodeLoop;
 
 /**
@@ -21,6 +23,9 @@ import wold.node.NodeLoop;
 public final class LoopThread implements Executor {
     /** Bounds one iteration if tasks keep posting tasks. */
     private static final int MAX_TASKS_PER_ITERATION = 8192;
+
+    private static final long STALL_NANOS = MILLISECONDS.toNanos(100);
+    private static final Logger LOG = LoggerFactory.getLogger(LoopThread.class);
 
     /** What runs on the loop besides sockets and tasks. */
     public interface Work {
@@ -116,6 +121,9 @@ public final class LoopThread implements Executor {
             nowNanos = System.nanoTime();
             if (nowNanos - nextTickNanos >= 0) {
                 lagNanos += (nowNanos - nextTickNanos - lagNanos) / 64;
+                if (nowNanos - nextTickNanos > STALL_NANOS) {
+                    LOG.warn("the event loop stalled for {} ms", (nowNanos - nextTickNanos) / 1_000_000);
+                }
                 work.tick(nowNanos - nextTickNanos);
                 nextTickNanos = nowNanos + NodeLoop.TICK_INTERVAL_NANOS;
             }
