@@ -56,6 +56,8 @@ now fails a scenario. The default 100 random schedules alone catch only 6 of the
 
 ## CPU
 
+These figures predate the current benchmark; [raft-cache-misses.md](raft-cache-misses.md) has the later ones.
+
 `RaftCpuBenchmark` runs three hosts on one thread, without sockets, disks or state machines. CPU µs per transaction of
 nine entries, after warm-up, on a shared 32-core EPYC guest at a load average of 17 to 24:
 
