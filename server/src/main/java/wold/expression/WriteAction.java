@@ -51,6 +51,10 @@ public final class WriteAction {
         return new WriteAction(Kind.CONDITION_CHECK, keyAttributes);
     }
 
+    public byte[] getAttributes() {
+        return attributes;
+    }
+
     /** Returns the key of the item that this action is about. */
     public byte[] encodeKey(KeySchema schema) {
         return kind == Kind.PUT ? schema.encodeKeyOfItem(attributes) : schema.encodeKey(attributes);

@@ -1,6 +1,8 @@
 package wold.expression;
 
+import org.jspecify.annotations.Nullable;
 import wold.expression.WriteAction.Kind;
+import wold.item.Value;
 
 /** The properties of the programs that {@link ExpressionCompiler#compileWrite} produces. */
 public final class WritePrograms {
@@ -24,6 +26,16 @@ public final class WritePrograms {
     /** Returns false if neither the evaluation nor the response depends on the stored item. */
     public static boolean readsItem(byte[] program) {
         return getKind(program) == Kind.UPDATE || hasFlag(program, HAS_CONDITION | RETURNS_OLD_ITEM);
+    }
+
+    /** Returns the item that a put stores, or null for another kind of program. */
+    public static byte @Nullable [] findPutItem(byte[] program) {
+        if (getKind(program) != Kind.PUT) {
+            return null;
+        }
+        ProgramReader reader = new ProgramReader(new WorkMeter());
+        reader.open(program, null);
+        return Value.wrap(program, reader.skipValue()).toByteArray();
     }
 
     public static boolean returnsOldItem(byte[] program) {

@@ -210,6 +210,11 @@ final class RequestDispatcher implements RequestHandler {
         }
 
         @Override
+        public void releaseInput() {
+            exchange.releaseRequest();
+        }
+
+        @Override
         public void respond(Response response) {
             admission.release(response);
             latencyMicros.recordValue((context.clock().getNanos() - exchange.getStartNanos()) / 1000);

@@ -106,9 +106,16 @@ final class GatewayFixture implements Clock {
     Reply call(String operation, byte[] body) {
         List<Response> responses = new ArrayList<>();
         api.execute("DynamoDB_20120810." + operation, accessKey, new ApiRequest() {
+            private boolean released;
+
+            @Override
+            public void releaseInput() {
+                released = true;
+            }
+
             @Override
             public byte[] getBody() {
-                return body;
+                return released ? null : body;
             }
 
             @Override

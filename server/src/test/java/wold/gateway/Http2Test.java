@@ -35,6 +35,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import wold.transaction.Result;
 
 /** Netty's full HTTP/2 stack is the client, so it checks the server's framing, HPACK and flow control. */
 @Timeout(30)
@@ -88,6 +89,20 @@ class Http2Test {
         for (Stream stream : streams) {
             assertThat(stream.body().get()).contains("ScannedCount");
         }
+    }
+
+    @Test
+    void restartsRequestFromItsOwnBodyAfterLaterRequests() throws Exception {
+        server.runOnLoop(() -> {
+            server.fixture.database.holding = true;
+            server.fixture.database.scriptedResults.add(new Result.Refused(Result.Cause.TABLE_DELETED));
+        });
+        Stream restarted = send(createHeaders("Scan", SCAN), SCAN, true, true);
+        assertThat(call("ListTables", encodeJson("{'ExclusiveStartTableName':'accounts'}")))
+                .contains("events");
+        server.runOnLoop(() -> server.fixture.database.holding = false);
+        server.releaseAnswers(1);
+        assertThat(restarted.body().get()).contains("ScannedCount");
     }
 
     @Test

@@ -202,6 +202,38 @@ class ItemApiTest {
     }
 
     @Test
+    void validatesTransactionAgainstRecreatedTables() {
+        var deleted = new Result.Cancelled(List.of(Reason.TABLE_DELETED, Reason.NONE), -1);
+        String item = "{'member_id':{'S':'m'},'other':{'S':'o'}}";
+        String transaction = "{'TransactItems':[{'Put':{'TableName':'accounts','Item':" + item
+                + "}},{'Update':{'TableName':'merchants','Key':{'merchant_id':{'S':'x'}},'UpdateExpression':'REMOVE a'}}]}";
+        fixture.catalog.storeTable(GatewayFixture.defineTable("accounts", "other", null));
+        fixture.catalog.storeTable(GatewayFixture.defineTable("merchants", "merchant_id", null));
+        fixture.database.scriptedResults.add(deleted);
+        assertThat(fixture.call("TransactWriteItems", transaction).getText()).isEqualTo("{}");
+        assertThat(fixture.call("GetItem", "{'TableName':'accounts','Key':{'other':{'S':'o'}}}")
+                        .getJson()
+                        .get("Item"))
+                .isEqualTo(parseJson(item));
+        assertThat(fixture.call("Scan", "{'TableName':'merchants'}").getJson().get("Items"))
+                .isEqualTo(parseJson("[{'merchant_id':{'S':'x'}}]"));
+
+        fixture.catalog.storeTable(GatewayFixture.defineTable("merchants", "a", null));
+        fixture.database.scriptedResults.add(deleted);
+        assertThat(fixture.call("TransactWriteItems", transaction).getText())
+                .contains("[None, ValidationError]", "does not match the schema");
+
+        fixture.catalog.createTable(GatewayFixture.defineTable("temporary", "member_id", null), _ -> {});
+        fixture.catalog.storedTables.remove("temporary");
+        fixture.database.scriptedResults.add(deleted);
+        assertThat(fixture.call(
+                                "TransactWriteItems",
+                                "{'TransactItems':[{'Put':{'TableName':'temporary','Item':" + item + "}}]}")
+                        .getErrorType())
+                .isEqualTo("ResourceNotFoundException");
+    }
+
+    @Test
     void retriesWriteOnceUnderNewIdOfRecreatedTable() {
         var deleted = new Result.Cancelled(List.of(Reason.TABLE_DELETED), -1);
         fixture.catalog.storeTable(GatewayFixture.defineTable("accounts", "member_id", null));

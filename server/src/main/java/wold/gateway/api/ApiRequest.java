@@ -17,5 +17,8 @@ public interface ApiRequest {
     /** Returns whether the node has memory for a response body of {@code byteCount}. */
     boolean canBuffer(int byteCount);
 
+    /** Declares that the body and the invocation id will not be read again. */
+    void releaseInput();
+
     void respond(Response response);
 }

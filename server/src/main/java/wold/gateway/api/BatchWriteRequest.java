@@ -116,7 +116,7 @@ final class BatchWriteRequest implements Runnable {
                 boolean put = entry.kind() == WriteKind.PUT;
                 json.writeStartObject().writeObjectPropertyStart(put ? "PutRequest" : "DeleteRequest");
                 Json.writeItemMember(
-                        json, put ? "Item" : "Key", entry.write().item().attributes());
+                        json, put ? "Item" : "Key", entry.write().action().getAttributes());
                 json.writeEndObject().writeEndObject();
             }
             json.writeEndArray();

@@ -2,6 +2,7 @@ package wold.gateway.api;
 
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +26,7 @@ final class Call {
     private final ApiOperation operation;
     private final AccessKey accessKey;
     private final ApiRequest request;
+    private @Nullable Supplier<Runnable> restartPreparer;
     private boolean refreshed;
     private boolean metDeletedTable;
 
@@ -47,7 +49,7 @@ final class Call {
     void start() {
         Runnable task;
         try {
-            task = prepare();
+            task = restartPreparer == null ? prepare() : restartPreparer.get();
         } catch (ApiException e) {
             if (e.getError() == ApiError.RESOURCE_NOT_FOUND && !refreshed) {
                 restartAfterRefresh();
@@ -72,6 +74,12 @@ final class Call {
         } finally {
             json.close();
         }
+    }
+
+    /** Releases the body and the headers. A restart then takes its task from {@code preparer}. */
+    void releaseInput(Supplier<Runnable> preparer) {
+        restartPreparer = preparer;
+        request.releaseInput();
     }
 
     /** Returns the id that makes a resent write of this item apply once, if the client identifies its calls. */

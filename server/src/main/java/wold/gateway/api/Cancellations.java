@@ -79,7 +79,7 @@ final class Cancellations {
         String message = getMessage(reason);
         if (item != null) {
             String tableName = item.schema().getTable().name();
-            byte[] key = item.schema().extractKeyAttributes(item.attributes());
+            byte[] key = item.schema().decodeKey(item.key());
             json.writeStringProperty("TableName", tableName);
             Json.writeItemMember(json, "Key", key);
             // Applications compare the message of a failed condition for equality.

@@ -27,7 +27,7 @@ final class GetRequests {
             Parameter.CONSISTENT_READ,
             Parameter.RETURN_CAPACITY);
 
-    private record ItemRead(ItemReference item, byte[] key, ReadPlan plan) {
+    private record ItemRead(ItemReference item, ReadPlan plan) {
         byte @Nullable [] project(byte @Nullable [] storedItem) {
             return storedItem == null ? null : plan.project(storedItem);
         }
@@ -37,7 +37,7 @@ final class GetRequests {
 
     static Runnable prepareGetItem(Call call) {
         ItemRead read = compileRead(call, Parameters.readObject(call.getJson(), REQUEST_PARAMETERS));
-        return () -> call.getContext().database().readItems(List.of(read.key()), false, result -> {
+        return () -> call.getContext().database().readItems(List.of(read.item().key()), false, result -> {
             if (result instanceof Result.Items found) {
                 call.respondWithObject(json -> Json.writeItemMember(
                         json, "Item", read.project(found.items().getFirst())));
@@ -59,8 +59,8 @@ final class GetRequests {
                 return () -> call.respond(response);
             }
         }
-        Parameters.requireDistinctKeys(reads, ItemRead::key, TransactWriteRequest.DUPLICATE_KEY);
-        List<byte[]> keys = reads.stream().map(ItemRead::key).toList();
+        Parameters.requireDistinctKeys(reads, read -> read.item().key(), TransactWriteRequest.DUPLICATE_KEY);
+        List<byte[]> keys = reads.stream().map(read -> read.item().key()).toList();
         return () -> call.getContext().database().readItems(keys, false, result -> {
             if (result instanceof Result.Items found) {
                 call.respondWithObject(json -> writeResponses(json, reads, found));
@@ -98,7 +98,7 @@ final class GetRequests {
         byte[] attributes = Parameters.require(parameters.key, "Key");
         KeySchema schema = call.getContext().tables().resolveTable(parameters.tableName);
         ReadPlan plan = call.getContext().compiler().compileRead(schema, parameters.getReadExpressions());
-        return new ItemRead(new ItemReference(schema, attributes), schema.encodeKey(attributes), plan);
+        return new ItemRead(new ItemReference(schema, schema.encodeKey(attributes)), plan);
     }
 
     private static void writeResponses(JsonGenerator json, List<ItemRead> reads, Result.Items found) {

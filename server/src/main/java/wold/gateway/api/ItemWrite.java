@@ -5,7 +5,7 @@ import wold.item.KeySchema;
 import wold.transaction.Operation;
 
 /** A validated write to one item. */
-record ItemWrite(ItemReference item, WriteAction action, Operation operation) {
+record ItemWrite(KeySchema schema, WriteAction action, Operation operation) {
     static ItemWrite compile(ApiContext context, WriteKind kind, Parameters parameters, int actionCount) {
         byte[] attributes = kind == WriteKind.PUT
                 ? Parameters.require(parameters.item, "Item")
@@ -25,7 +25,6 @@ record ItemWrite(ItemReference item, WriteAction action, Operation operation) {
                 .setReturnValues(parameters.returnValues)
                 .setReturnOldOnConditionFailure(parameters.returnOldOnFailure);
         byte[] program = context.compiler().compileWrite(schema, action);
-        return new ItemWrite(
-                new ItemReference(schema, attributes), action, new Operation(action.encodeKey(schema), program));
+        return new ItemWrite(schema, action, new Operation(action.encodeKey(schema), program));
     }
 }

@@ -5,15 +5,17 @@ import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import wold.expression.WritePrograms;
 import wold.gateway.http.Response;
 import wold.gateway.json.JsonReader;
 import wold.item.Digest;
+import wold.item.KeySchema;
 import wold.item.KeySchemaException;
 import wold.item.ValidationException;
 import wold.transaction.Operation;
 import wold.transaction.Result;
 
-/** TransactWriteItems. */
+/** TransactWriteItems. While it waits for the result, it keeps only its operations and their schemas. */
 final class TransactWriteRequest implements Runnable {
     static final String DUPLICATE_KEY = "Transaction request cannot include multiple operations on one item";
 
@@ -23,9 +25,9 @@ final class TransactWriteRequest implements Runnable {
     private static final Set<Parameter> DELETE_OR_CHECK = WriteKind.DELETE.listActionParameters();
 
     private final Call call;
-    private final Digest token;
-    private final List<Operation> operations;
-    private final List<ItemReference> items;
+    private final @Nullable Digest clientToken;
+    private final KeySchema[] schemas;
+    private List<Operation> operations;
     private @Nullable Response invalidKeyResponse;
 
     private record Action(WriteKind kind, Parameters parameters) {}
@@ -45,12 +47,9 @@ final class TransactWriteRequest implements Runnable {
             }
         }
         actions = Parameters.require(actions, "TransactItems");
-        RandomGenerator random = call.getContext().loop().random();
-        token = tokenText == null
-                ? new Digest(random.nextLong(), random.nextLong())
-                : call.getContext().digests().digestToken(tokenText);
+        clientToken = tokenText == null ? null : call.getContext().digests().digestToken(tokenText);
+        schemas = new KeySchema[actions.size()];
         operations = new ArrayList<>(actions.size());
-        items = new ArrayList<>(actions.size());
         compileActions(actions);
     }
 
@@ -79,13 +78,10 @@ final class TransactWriteRequest implements Runnable {
                 ItemWrite write =
                         ItemWrite.compile(call.getContext(), action.kind(), action.parameters(), actions.size());
                 operations.add(write.operation());
-                items.add(write.item());
+                schemas[index] = write.schema();
                 payloadBytes += write.operation().program().length;
             } catch (KeySchemaException e) {
-                if (invalidKeyResponse == null) {
-                    invalidKeyResponse = Cancellations.describeInvalidKey(
-                            actions.size(), index, Tables.parseName(action.parameters().tableName), e.getMessage());
-                }
+                recordInvalidKey(index, Tables.parseName(action.parameters().tableName), e);
             }
         }
         if (payloadBytes > MAX_PAYLOAD_BYTES) {
@@ -95,22 +91,64 @@ final class TransactWriteRequest implements Runnable {
         Parameters.requireDistinctKeys(operations, Operation::key, DUPLICATE_KEY);
     }
 
+    /**
+     * Encodes the keys for the tables that now have the same names. The programs stay valid: they do not depend on the table, and an update whose key still fits has the same key attributes.
+     */
+    private Runnable rebindTables() {
+        List<Operation> staleOperations = operations;
+        operations = new ArrayList<>(schemas.length);
+        for (int index = 0; index < schemas.length; index++) {
+            Operation stale = staleOperations.get(index);
+            String tableName = schemas[index].getTable().name();
+            KeySchema schema = call.getContext().tables().resolveTable(tableName);
+            byte[] item = WritePrograms.findPutItem(stale.program());
+            try {
+                byte[] key = item == null
+                        ? schema.encodeKey(schemas[index].decodeKey(stale.key()))
+                        : schema.encodeKeyOfItem(item);
+                operations.add(new Operation(key, stale.program()));
+            } catch (KeySchemaException e) {
+                recordInvalidKey(index, tableName, e);
+            }
+            schemas[index] = schema;
+        }
+        Parameters.requireDistinctKeys(operations, Operation::key, DUPLICATE_KEY);
+        return this;
+    }
+
+    private void recordInvalidKey(int index, String tableName, KeySchemaException error) {
+        if (invalidKeyResponse == null) {
+            invalidKeyResponse = Cancellations.describeInvalidKey(schemas.length, index, tableName, error.getMessage());
+        }
+    }
+
     @Override
     public void run() {
-        if (invalidKeyResponse == null) {
-            call.getContext().database().writeTransaction(token, operations, this::handleResult);
-        } else {
+        if (invalidKeyResponse != null) {
             call.respond(invalidKeyResponse);
+            return;
         }
+        call.releaseInput(this::rebindTables);
+        RandomGenerator random = call.getContext().loop().random();
+        Digest token = clientToken == null ? new Digest(random.nextLong(), random.nextLong()) : clientToken;
+        call.getContext().database().writeTransaction(token, operations, this::handleResult);
+    }
+
+    private List<ItemReference> listItems() {
+        List<ItemReference> items = new ArrayList<>(schemas.length);
+        for (int index = 0; index < schemas.length; index++) {
+            items.add(new ItemReference(schemas[index], operations.get(index).key()));
+        }
+        return items;
     }
 
     private void handleResult(Result result) {
         if (result instanceof Result.Committed) {
             call.respond(Response.EMPTY_JSON);
         } else if (result instanceof Result.Cancelled cancelled && !Call.isTableDeleted(result)) {
-            call.respond(Cancellations.describeTransaction(cancelled, items));
+            call.respond(Cancellations.describeTransaction(cancelled, listItems()));
         } else if (result instanceof Result.Revoked) {
-            call.respond(Cancellations.describeRevoked(items.size()));
+            call.respond(Cancellations.describeRevoked(schemas.length));
         } else {
             call.handleFailure(result);
         }

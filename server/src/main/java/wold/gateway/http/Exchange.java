@@ -20,6 +20,9 @@ public abstract class Exchange implements SignatureVerifier.Headers {
     private final long startNanos;
     private byte[] body = NO_BYTES;
     private int bodyLength;
+    /** The share of the memory budget. After {@link #releaseRequest}, it stands for what the handler keeps. */
+    private int reservedBytes;
+
     private State state = State.RECEIVING;
 
     private enum State {
@@ -40,6 +43,8 @@ public abstract class Exchange implements SignatureVerifier.Headers {
 
     abstract Iterator<? extends CharSequence> iterateHeaderValues(AsciiString lowercaseName);
 
+    abstract void releaseHeaders();
+
     abstract void writeResponse(Response response);
 
     @Override
@@ -57,7 +62,7 @@ public abstract class Exchange implements SignatureVerifier.Headers {
         return joined.toString();
     }
 
-    /** Returns an array whose first {@link #getBodyLength} bytes are the body. */
+    /** Returns an array whose first {@link #getBodyLength} bytes are the body. The caller must not keep it. */
     public final byte[] getBody() {
         return body;
     }
@@ -81,9 +86,16 @@ public abstract class Exchange implements SignatureVerifier.Headers {
         if (!server.canBuffer(newBody.length)) {
             return false;
         }
-        setBody(newBody);
+        setBody(newBody, newBody.length);
         bodyLength = newBody.length;
         return true;
+    }
+
+    /** Drops the body and the headers, so that the garbage collector does not copy them while the request waits. */
+    public final void releaseRequest() {
+        body = NO_BYTES;
+        bodyLength = 0;
+        releaseHeaders();
     }
 
     public final void respond(Response response) {
@@ -105,8 +117,10 @@ public abstract class Exchange implements SignatureVerifier.Headers {
         }
     }
 
-    /** Grows with the bytes received, not with the announced length, which costs a client nothing to send. */
-    final void appendBody(ByteBuf content) {
+    /**
+     * Grows with the bytes received, not with the announced length, which costs a client nothing to send. If {@code isLast}, the caller must call {@link #dispatch} next: a body that arrives whole borrows the loop's shared buffer until then.
+     */
+    final void appendBody(ByteBuf content, boolean isLast) {
         int count = content.readableBytes();
         int newLength = bodyLength + count;
         checkContentLength(newLength);
@@ -119,7 +133,8 @@ public abstract class Exchange implements SignatureVerifier.Headers {
                 fail(Failure.OUT_OF_MEMORY, "the node's request buffers are full");
                 return;
             }
-            setBody(Arrays.copyOf(body, capacity));
+            boolean borrows = isLast && bodyLength == 0 && count <= server.getSharedBody().length;
+            setBody(borrows ? server.getSharedBody() : Arrays.copyOf(body, capacity), capacity);
         }
         content.getBytes(content.readerIndex(), body, bodyLength, count);
         bodyLength = newLength;
@@ -132,6 +147,9 @@ public abstract class Exchange implements SignatureVerifier.Headers {
                 server.getHandler().handleRequest(this);
             } catch (RuntimeException | Error e) {
                 HttpServer.reportFatal(e);
+            }
+            if (body == server.getSharedBody()) {
+                body = Arrays.copyOf(body, bodyLength);
             }
         }
     }
@@ -157,12 +175,13 @@ public abstract class Exchange implements SignatureVerifier.Headers {
 
     private void finish() {
         state = State.FINISHED;
-        setBody(NO_BYTES);
+        setBody(NO_BYTES, 0);
         bodyLength = 0;
     }
 
-    private void setBody(byte[] newBody) {
-        server.addBufferedBytes(newBody.length - body.length);
+    private void setBody(byte[] newBody, int newReservedBytes) {
+        server.addBufferedBytes(newReservedBytes - reservedBytes);
+        reservedBytes = newReservedBytes;
         body = newBody;
     }
 }

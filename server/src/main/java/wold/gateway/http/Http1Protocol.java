@@ -82,7 +82,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
                     Failure.MALFORMED,
                     "invalid HTTP request: " + message.decoderResult().cause().getMessage());
         } else if (message instanceof HttpContent content) {
-            exchange.appendBody(content.content());
+            exchange.appendBody(content.content(), content instanceof LastHttpContent);
         } else {
             exchange.checkContentLength(HttpUtil.getContentLength(exchange.request, 0L));
             if (HttpUtil.is100ContinueExpected(exchange.request)) {
@@ -248,6 +248,11 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
         @Override
         Iterator<? extends CharSequence> iterateHeaderValues(AsciiString lowercaseName) {
             return request.headers().valueCharSequenceIterator(lowercaseName);
+        }
+
+        @Override
+        void releaseHeaders() {
+            request.headers().clear();
         }
 
         @Override

@@ -75,7 +75,7 @@ final class Http2Streams {
         // A closed stream's frames can still be on their way.
         Stream stream = streams.get(streamId);
         if (stream != null && stream.isReceiving()) {
-            stream.appendBody(data);
+            stream.appendBody(data, endOfStream);
             if (endOfStream) {
                 stream.endRequest();
             }
@@ -165,7 +165,8 @@ final class Http2Streams {
 
     private final class Stream extends Exchange {
         final int id;
-        final Http2Headers headers;
+        final boolean isHead;
+        Http2Headers headers;
         boolean requestEnded;
         boolean closed;
         long windowIncrease;
@@ -177,6 +178,7 @@ final class Http2Streams {
             super(Http2Streams.this.server);
             this.id = id;
             this.headers = headers;
+            isHead = AsciiString.contentEquals(headers.method(), "HEAD");
         }
 
         void endRequest() {
@@ -206,11 +208,16 @@ final class Http2Streams {
         }
 
         @Override
+        void releaseHeaders() {
+            headers = EmptyHttp2Headers.INSTANCE;
+        }
+
+        @Override
         void writeResponse(Response response) {
             if (closed) {
                 return;
             }
-            boolean headersOnly = response.body().length == 0 || AsciiString.contentEquals(getMethod(), "HEAD");
+            boolean headersOnly = response.body().length == 0 || isHead;
             output.writeHeaders(id, response, headersOnly);
             if (headersOnly) {
                 endResponse();

@@ -16,6 +16,7 @@ public final class HttpServer {
     /** A larger buffer may fill only three quarters of the budget, so that bulk transfers cannot starve small requests. */
     private static final int SMALL_BUFFER_BYTES = 64 << 10;
 
+    private static final int SHARED_BODY_BYTES = 16 << 10;
     private static final int SWEEPS_PER_TRANSFER_TIMEOUT = 20;
 
     private final Clock clock;
@@ -24,6 +25,9 @@ public final class HttpServer {
     private final ResponseHeaders responseHeaders;
     private final Set<Connection> connections = new LinkedHashSet<>();
     private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
+    /** Stays in the CPU cache, which a new array for each request would not be in. */
+    private final byte[] sharedBody = new byte[SHARED_BODY_BYTES];
+
     private long bufferedBytes;
     private long nextSweepNanos;
 
@@ -102,6 +106,10 @@ public final class HttpServer {
 
     void removeConnection(Connection connection) {
         connections.remove(connection);
+    }
+
+    byte[] getSharedBody() {
+        return sharedBody;
     }
 
     long getNanos() {
