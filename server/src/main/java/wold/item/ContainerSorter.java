@@ -8,31 +8,37 @@ final class ContainerSorter {
 
     private ContainerSorter() {}
 
-    /** Sorts the payload from {@code start} to {@code end} in place. Rejects duplicates and an empty set. */
-    static void sortEntries(ValueType type, byte[] array, int start, int end) {
+    /** Returns whether the payload from {@code start} to {@code end} is strictly ascending. Rejects an empty set. */
+    static boolean isSorted(ValueType type, byte[] array, int start, int end) {
         if (start == end && type.isSet()) {
             String elementName = type == ValueType.SS ? "string" : type == ValueType.NS ? "number" : "binary";
             throw ValidationException.createForParameter("An " + elementName + " set  may not be empty");
         }
-        int entryCount = 0;
-        boolean sorted = true;
         for (int offset = start, previous = -1; offset < end; offset = Encoding.getEntryEnd(type, array, offset)) {
-            sorted = sorted && (previous < 0 || Encoding.comparePayloads(array, previous, array, offset) < 0);
+            if (previous >= 0 && Encoding.comparePayloads(array, previous, array, offset) >= 0) {
+                return false;
+            }
             previous = offset;
+        }
+        return true;
+    }
+
+    /** Sorts the payload in place and rejects duplicates. Overwrites as many bytes after {@code end} as the payload has. */
+    static void sortEntries(ValueType type, byte[] array, int start, int end) {
+        System.arraycopy(array, start, array, end, end - start);
+        int entryCount = 0;
+        for (int offset = start; offset < end; offset = Encoding.getEntryEnd(type, array, offset)) {
             entryCount++;
         }
-        if (sorted) {
-            return;
-        }
-        byte[] unsorted = Arrays.copyOfRange(array, start, end);
         int[] offsets = new int[entryCount];
-        for (int index = 1; index < entryCount; index++) {
-            offsets[index] = Encoding.getEntryEnd(type, unsorted, offsets[index - 1]);
+        for (int index = 0, offset = end; index < entryCount; index++) {
+            offsets[index] = offset;
+            offset = Encoding.getEntryEnd(type, array, offset);
         }
         int position = start;
-        for (int offset : sortOffsets(type, unsorted, offsets)) {
-            int entryLength = Encoding.getEntryEnd(type, unsorted, offset) - offset;
-            System.arraycopy(unsorted, offset, array, position, entryLength);
+        for (int offset : sortOffsets(type, array, offsets)) {
+            int entryLength = Encoding.getEntryEnd(type, array, offset) - offset;
+            System.arraycopy(array, offset, array, position, entryLength);
             position += entryLength;
         }
     }

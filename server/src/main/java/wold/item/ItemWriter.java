@@ -78,8 +78,10 @@ public final class ItemWriter {
     /** Ends the innermost container. Sorts a map or set, and rejects duplicates and an empty set. */
     public ItemWriter endContainer() {
         ValueType type = Encoding.getType(array, containerOffset);
-        if (type != ValueType.L) {
-            ContainerSorter.sortEntries(type, array, containerOffset + RESERVED_HEADER_BYTES, length);
+        int payloadOffset = containerOffset + RESERVED_HEADER_BYTES;
+        if (type != ValueType.L && !ContainerSorter.isSorted(type, array, payloadOffset, length)) {
+            ensureCapacity(length - payloadOffset);
+            ContainerSorter.sortEntries(type, array, payloadOffset, length);
         }
         return endSortedContainer();
     }

@@ -95,15 +95,20 @@ final class Parameters {
 
     /** Validates the current member, which is one of the {@code allowed} options that need no action. */
     static void readOption(JsonReader json, String name, Set<Parameter> allowed) {
-        new Parameters().readMember(json, name, allowed);
+        json.readEnum(
+                getParameter(json, name, allowed) == Parameter.RETURN_CAPACITY ? CAPACITY_REPORTS : METRICS_REPORTS);
     }
 
-    private void readMember(JsonReader json, String name, Set<Parameter> allowed) {
+    private static Parameter getParameter(JsonReader json, String name, Set<Parameter> allowed) {
         Parameter parameter = Parameter.findParameter(name);
         if (parameter == null || !allowed.contains(parameter)) {
             throw json.createUnsupportedError();
         }
-        switch (parameter) {
+        return parameter;
+    }
+
+    private void readMember(JsonReader json, String name, Set<Parameter> allowed) {
+        switch (getParameter(json, name, allowed)) {
             case TABLE_NAME -> tableName = json.readSymbol();
             case KEY -> key = json.readAttributes();
             case KEYS -> keys = readList(json, name, MAX_KEY_COUNT, JsonReader::readAttributes);
@@ -118,8 +123,7 @@ final class Parameters {
             case RETURN_VALUES -> returnValues = json.readEnum(ALL_RETURN_VALUES);
             case RETURN_VALUES_ON_FAILURE ->
                 returnOldOnFailure = json.readEnum(FAILURE_RETURN_VALUES) == ReturnValues.ALL_OLD;
-            case RETURN_CAPACITY -> json.readEnum(CAPACITY_REPORTS);
-            case RETURN_METRICS -> json.readEnum(METRICS_REPORTS);
+            case RETURN_CAPACITY, RETURN_METRICS -> readOption(json, name, allowed);
             case CONSISTENT_READ -> consistentRead = json.readBoolean();
             case SELECT -> select = json.readEnum(ALL_SELECTS);
             case LIMIT -> limit = json.readInt(1, Integer.MAX_VALUE);

@@ -140,6 +140,7 @@ public abstract class Exchange implements SignatureVerifier.Headers {
         bodyLength = newLength;
     }
 
+    @SuppressWarnings("ReferenceEquality")
     final void dispatch() {
         if (isReceiving()) {
             state = State.HANDLING;

@@ -2,6 +2,7 @@ package wold.gateway.json;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
@@ -257,17 +258,20 @@ public final class JsonReader {
     }
 
     private void copyBinary() {
-        String text = readString();
-        if (text.length() % 4 != 0) {
+        String text = scanString();
+        ByteBuffer encoded = text == null
+                ? ByteBuffer.wrap(scanner.getInput(), scanner.getStringOffset(), scanner.getStringLength())
+                : ISO_8859_1.encode(text);
+        if (encoded.remaining() % 4 != 0) {
             throw createTypeError("Base64 with padding");
         }
-        byte[] bytes;
+        ByteBuffer decoded;
         try {
-            bytes = Base64.getDecoder().decode(text);
+            decoded = Base64.getDecoder().decode(encoded);
         } catch (IllegalArgumentException e) {
             throw createTypeError("Base64");
         }
-        writer.writeBinary(bytes, 0, bytes.length);
+        writer.writeBinary(decoded.array(), decoded.arrayOffset(), decoded.remaining());
     }
 
     private void copyNull() {

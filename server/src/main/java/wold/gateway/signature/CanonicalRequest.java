@@ -1,6 +1,7 @@
 package wold.gateway.signature;
 
 import io.netty.util.AsciiString;
+import java.security.DigestException;
 import java.security.MessageDigest;
 import wold.item.Digest;
 import wold.runtime.ByteWriter;
@@ -15,6 +16,7 @@ final class CanonicalRequest {
 
     private final MessageDigest sha256 = Digest.createSha256();
     private final ByteWriter text = new ByteWriter(1024);
+    private final byte[] hashBuffer = new byte[SIGNATURE_CHARS / 2];
     private final byte[] hex = new byte[SIGNATURE_CHARS];
 
     void reset() {
@@ -67,7 +69,12 @@ final class CanonicalRequest {
 
     private byte[] hashToHex(byte[] source, int offset, int length) {
         sha256.update(source, offset, length);
-        return encodeHex(sha256.digest());
+        try {
+            sha256.digest(hashBuffer, 0, hashBuffer.length);
+        } catch (DigestException e) {
+            throw new AssertionError("a SHA-256 hash has " + hashBuffer.length + " bytes", e);
+        }
+        return encodeHex(hashBuffer);
     }
 
     private byte[] encodeHex(byte[] hash) {

@@ -29,6 +29,7 @@ public final class SignatureVerifier {
     private final String region;
     private final Function<String, @Nullable AccessKey> accessKeys;
     private final CanonicalRequest request = new CanonicalRequest();
+    private final byte[] actualSignature = new byte[CanonicalRequest.SIGNATURE_CHARS];
 
     /** By the part of {@code Authorization} before the signature, which a client repeats all day. */
     private final Map<AsciiString, Credential> credentials = new HashMap<>();
@@ -132,8 +133,8 @@ public final class SignatureVerifier {
             return timeFailure;
         }
         byte[] expected = request.sign(credential.signedHeaders(), body, 0, length, timestamp, credential.signingKey());
-        byte[] actual = authorization.toByteArray(authorization.length() - expected.length, authorization.length());
-        return MessageDigest.isEqual(expected, actual)
+        authorization.copy(authorization.length() - expected.length, actualSignature, 0, expected.length);
+        return MessageDigest.isEqual(expected, actualSignature)
                 ? credential.success()
                 : new Verification.Invalid("The request signature we calculated does not match the signature you "
                         + "provided. Check your secret access key and signing method.");
