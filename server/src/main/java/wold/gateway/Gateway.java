@@ -51,6 +51,11 @@ public final class Gateway {
         admission.recordLoopLag(nanos);
     }
 
+    /** Asks clients to leave their connections, and keeps serving them. */
+    public void announceShutdown() {
+        server.announceShutdown();
+    }
+
     /** Refuses new API requests from now on, and lets those in flight finish. */
     public void startDraining() {
         admission.startDraining();

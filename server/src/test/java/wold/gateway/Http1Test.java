@@ -181,6 +181,14 @@ class Http1Test {
     }
 
     @Test
+    void servesRequestAndClosesConnectionAfterShutdownIsAnnounced() throws IOException {
+        server.runOnLoop(server.gateway::announceShutdown);
+        assertThat(exchange(formatRequest("Scan", SCAN)))
+                .contains("\r\nconnection: close\r\n")
+                .endsWith(SCAN_RESULT);
+    }
+
+    @Test
     void refusesRequestWithAnySignedPartChanged() throws IOException {
         String request = formatRequest("Scan", SCAN);
         assertThat(exchange(request)).endsWith(SCAN_RESULT);

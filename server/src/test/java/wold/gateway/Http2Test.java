@@ -18,6 +18,7 @@ import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
 import io.netty.handler.codec.http2.Http2DataFrame;
+import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2HeadersEncoder;
@@ -103,6 +104,17 @@ class Http2Test {
         server.runOnLoop(() -> server.fixture.database.holding = false);
         server.releaseAnswers(1);
         assertThat(restarted.body().get()).contains("ScannedCount");
+    }
+
+    @Test
+    void sendsGoAwayAndFinishesOpenStreamsAtShutdown() throws Exception {
+        Stream stream = send(createHeaders("Scan", SCAN), SCAN, false, true);
+        assertThat(call("Scan", SCAN)).contains("ScannedCount");
+        server.runOnLoop(server.gateway::announceShutdown);
+        stream.channel().writeAndFlush(new DefaultHttp2DataFrame(true));
+        assertThat(stream.body().get()).contains("ScannedCount");
+        assertThat(connection.pipeline().get(Http2FrameCodec.class).connection().goAwayReceived())
+                .isTrue();
     }
 
     @Test

@@ -7,7 +7,7 @@ import wold.item.ValidationException;
 import wold.runtime.ByteWriter;
 
 /** Derives the ledger's identifiers. The first byte keeps tokens and the ids of plain writes apart. */
-final class RequestDigests {
+public final class RequestDigests {
     private static final int TOKEN_DOMAIN = 1;
     private static final int INVOCATION_DOMAIN = 2;
     private static final int MAX_TOKEN_CHARS = 36;
@@ -15,7 +15,7 @@ final class RequestDigests {
     private final ByteWriter input = new ByteWriter(256);
 
     /** A token has the same meaning for every access key, so that it survives the rotation of a client's key. */
-    Digest digestToken(String token) {
+    public Digest digestToken(String token) {
         int length = token.codePointCount(0, token.length());
         if (length < 1 || length > MAX_TOKEN_CHARS) {
             throw new ValidationException(

@@ -45,6 +45,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     void setProtocol(Protocol newProtocol) {
         protocol = newProtocol;
+        if (server.isShutdownAnnounced()) {
+            // An HTTP/2 connection has just queued its settings, which must be its first frame.
+            announceShutdown();
+        }
+    }
+
+    void announceShutdown() {
+        if (protocol != null) {
+            protocol.announceShutdown();
+        }
     }
 
     void scheduleFlush() {

@@ -45,6 +45,8 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     /** When the connection took its last request. Later input is discarded. */
     private long closingNanos = NEVER;
 
+    private boolean isShutdownAnnounced;
+
     private Http1Protocol(Connection connection) {
         this.connection = connection;
         server = connection.getServer();
@@ -127,6 +129,9 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
         while ((first = exchanges.peek()) != null && first.response != null) {
             Response response = first.response;
             exchanges.remove();
+            if (isShutdownAnnounced && exchanges.isEmpty()) {
+                stopReceiving(first);
+            }
             closing = first.closesConnection;
             server.addBufferedBytes(-response.body().length);
             output.writeBytes(heads.getHead(response));
@@ -183,6 +188,11 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
         if (exchanges.isEmpty() && receiveStartNanos == NEVER) {
             connection.getChannel().close();
         }
+    }
+
+    @Override
+    public void announceShutdown() {
+        isShutdownAnnounced = true;
     }
 
     @Override

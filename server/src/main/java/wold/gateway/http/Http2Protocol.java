@@ -106,6 +106,13 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
     }
 
     @Override
+    public void announceShutdown() {
+        // RFC 9113, section 6.8: the highest stream id refuses no stream.
+        output.writeGoAway(Integer.MAX_VALUE, Http2Error.NO_ERROR);
+        connection.scheduleFlush();
+    }
+
+    @Override
     public boolean canReceive() {
         return true;
     }

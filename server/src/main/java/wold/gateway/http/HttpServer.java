@@ -30,6 +30,7 @@ public final class HttpServer {
 
     private long bufferedBytes;
     private long nextSweepNanos;
+    private boolean isShutdownAnnounced;
 
     public HttpServer(Clock clock, long firstRequestId, HttpSettings settings, RequestHandler handler) {
         this.clock = clock;
@@ -75,6 +76,16 @@ public final class HttpServer {
         for (Connection connection; (connection = unflushedConnections.poll()) != null; ) {
             connection.flush();
         }
+    }
+
+    /** Sends GOAWAY on HTTP/2 connections, and closes each HTTP/1.1 connection with its next response. */
+    public void announceShutdown() {
+        isShutdownAnnounced = true;
+        connections.forEach(Connection::announceShutdown);
+    }
+
+    boolean isShutdownAnnounced() {
+        return isShutdownAnnounced;
     }
 
     /** Returns whether the memory budget has room for a buffer of {@code byteCount}. */

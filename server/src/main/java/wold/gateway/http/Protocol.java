@@ -11,6 +11,9 @@ interface Protocol {
     /** Closes the connection unless a request is being received or awaits its response. */
     void closeIfIdle();
 
+    /** Asks the client to use this connection no more. Requests that are already on their way are still served. */
+    void announceShutdown();
+
     /** Returns whether the connection has room for more requests. */
     boolean canReceive();
 

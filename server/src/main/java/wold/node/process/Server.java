@@ -52,6 +52,8 @@ public final class Server {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
     private static final int MAX_STALL_SECONDS = 10;
     private static final long DRAIN_STEP_TIMEOUT_NANOS = SECONDS.toNanos(5);
+    /** Serves the requests that clients sent before they learned of the shutdown. */
+    private static final long CLIENT_GRACE_NANOS = MILLISECONDS.toNanos(500);
     /** Lets the last responses and redirects leave, and peers learn the new leaders. */
     private static final long DRAIN_SETTLE_NANOS = MILLISECONDS.toNanos(200);
 
@@ -155,6 +157,8 @@ public final class Server {
         loops.forEach(loop -> loop.thread.execute(loop.components.getRaft()::beginShutdown));
         waitUntilZero("leaders", loop -> loop.components.getRaft().getLeaderCount());
         clientListener.close().awaitUninterruptibly();
+        loops.forEach(loop -> loop.thread.execute(loop.gateway::announceShutdown));
+        LockSupport.parkNanos(CLIENT_GRACE_NANOS);
         loops.forEach(loop -> loop.thread.execute(loop.gateway::startDraining));
         waitUntilZero("requests", loop -> loop.gateway.getStatistics().inFlightCount());
         LockSupport.parkNanos(DRAIN_SETTLE_NANOS);

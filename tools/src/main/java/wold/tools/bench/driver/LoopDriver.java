@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import wold.client.RetryPolicy;
+import wold.gateway.api.RequestDigests;
 import wold.tools.bench.audit.Audit;
 import wold.tools.bench.http.LoopClient;
 import wold.tools.bench.http.Reply;
@@ -41,6 +42,7 @@ final class LoopDriver {
     final RetryPolicy policy;
     final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     final RequestWriter writer;
+    final RequestDigests digests = new RequestDigests();
     final Audit audit = Audit.createEmpty();
     final LoopClient client;
 

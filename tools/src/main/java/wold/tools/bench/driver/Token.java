@@ -5,9 +5,12 @@ import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import wold.gateway.api.RequestDigests;
+import wold.item.KeyLayout;
 import wold.tools.bench.audit.Audit;
 import wold.tools.bench.http.BlockingClient;
 import wold.tools.bench.http.Reply;
+import wold.tools.bench.report.Interval;
 import wold.tools.bench.workload.Transaction;
 
 /** One token of a transaction. Checks that all replies for it agree, and reports a commit to the audit once. */
@@ -58,6 +61,12 @@ final class Token {
         }
         mayApply |= reply.isIndeterminate() || isInProgress(reply);
         return null;
+    }
+
+    /** Returns the token's range of hashes, by the rule that selects its coordinator's shard. */
+    int computeHashRange(RequestDigests digests) {
+        int hash = (int) (digests.digestToken(id.toString()).high() >>> Integer.SIZE);
+        return KeyLayout.getShardOfHash(hash, Interval.TOKEN_RANGE_COUNT);
     }
 
     static boolean isInProgress(Reply reply) {

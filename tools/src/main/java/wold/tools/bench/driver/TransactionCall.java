@@ -89,7 +89,9 @@ final class TransactionCall extends Call {
         if (latencyNanos <= GOODPUT_LIMIT_NANOS) {
             interval.goodCount++;
         }
+        recordArrival(latencyNanos > GOODPUT_LIMIT_NANOS);
         if (outcome == Outcome.COMMITTED) {
+            interval.recordCommittedRange(token.computeHashRange(driver.digests));
             interval.recordCommit(timeMillis);
             getSeries().commitCount++;
             getSeries().committedTokenCount += tokenCount;
@@ -105,11 +107,16 @@ final class TransactionCall extends Call {
         Interval interval = driver.getInterval(driver.toRunMillis(System.nanoTime()));
         interval.latencyMillis.recordValue(NANOSECONDS.toMillis(latencyNanos));
         interval.failureCount++;
+        recordArrival(true);
         if (token.isUnsettled()) {
             count(Counter.SETTLED);
             settleToken();
         }
         driver.releaseClient();
+    }
+
+    private void recordArrival(boolean isLate) {
+        driver.getInterval(driver.toRunMillis(arrivalNanos)).recordArrival(transaction.hot(), isLate);
     }
 
     /** Learns the token's outcome for the audit. This cannot wait for the end of a run longer than the ledger's window. */

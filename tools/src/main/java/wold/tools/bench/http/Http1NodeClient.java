@@ -135,6 +135,9 @@ final class Http1NodeClient extends NodeClient {
                 exchange = null;
                 releaseConnection();
                 current.finishResponse();
+                if (!keepAlive) {
+                    markUnavailable();
+                }
             }
         }
 

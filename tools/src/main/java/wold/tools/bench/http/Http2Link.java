@@ -180,7 +180,7 @@ final class Http2Link extends Http2EventAdapter {
                     headers.getInt(RequestHeaders.RETRY_AFTER, RetryPolicy.NO_HINT),
                     headers.get(HttpHeaderNames.DATE));
             if (endStream) {
-                exchangeByStreamId.remove(streamId).finishResponse();
+                finishResponse(streamId);
             }
         }
     }
@@ -192,10 +192,22 @@ final class Http2Link extends Http2EventAdapter {
         if (exchange != null) {
             exchange.acceptData(data);
             if (endStream) {
-                exchangeByStreamId.remove(streamId).finishResponse();
+                finishResponse(streamId);
             }
         }
         return consumedBytes;
+    }
+
+    private void finishResponse(int streamId) {
+        exchangeByStreamId.remove(streamId).finishResponse();
+        if (connection.goAwayReceived()) {
+            node.markUnavailable();
+        }
+    }
+
+    @Override
+    public void onGoAwayReceived(int lastStreamId, long errorCode, ByteBuf debugData) {
+        node.markUnavailable();
     }
 
     @Override

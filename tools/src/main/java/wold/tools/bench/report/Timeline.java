@@ -62,16 +62,27 @@ public record Timeline(List<Interval> intervals) {
         return recoveredMillis - startMillis;
     }
 
-    /** The column {@code seconds} is negative during the warm-up. */
+    /**
+     * The column {@code seconds} is negative during the warm-up. Every range of token hashes has had a commit between
+     * {@code shard_gap_ms} before a row's start and its end.
+     */
     public String formatCsv(long startWallMillis, long warmupMillis) {
-        var csv =
-                new StringBuilder("unix_ms,seconds,goodput_per_s,commits_per_s,p50_ms,p99_ms,max_ms,failures,errors\n");
+        var csv = new StringBuilder("unix_ms,seconds,goodput_per_s,commits_per_s,p50_ms,p99_ms,max_ms,failures,errors,"
+                + "shard_gap_ms,arrivals,late,hot_arrivals,hot_late\n");
+        int[] commitIndexByRange = new int[Interval.TOKEN_RANGE_COUNT];
         for (int index = 0; index < intervals.size(); index++) {
             Interval interval = intervals.get(index);
             long timeMillis = (long) index * INTERVAL_MILLIS;
+            int oldestCommitIndex = index;
+            for (int range = 0; range < commitIndexByRange.length; range++) {
+                if (interval.hasCommittedRange(range)) {
+                    commitIndexByRange[range] = index;
+                }
+                oldestCommitIndex = Math.min(oldestCommitIndex, commitIndexByRange[range]);
+            }
             csv.append(String.format(
                     Locale.ROOT,
-                    "%d,%.1f,%d,%d,%d,%d,%d,%d,%d\n",
+                    "%d,%.1f,%d,%d,%d,%d,%d,%d,%d,%d,%d,%d,%d,%d\n",
                     startWallMillis + timeMillis,
                     (timeMillis - warmupMillis) / 1000.0,
                     interval.goodCount * INTERVALS_PER_SECOND,
@@ -80,7 +91,12 @@ public record Timeline(List<Interval> intervals) {
                     interval.latencyMillis.getValueAtPercentile(99),
                     interval.latencyMillis.getMaxValue(),
                     interval.failureCount,
-                    interval.errorCount));
+                    interval.errorCount,
+                    (index - oldestCommitIndex) * INTERVAL_MILLIS,
+                    interval.arrivalCount,
+                    interval.lateCount,
+                    interval.hotArrivalCount,
+                    interval.hotLateCount));
         }
         return csv.toString();
     }
