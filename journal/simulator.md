@@ -64,3 +64,79 @@ mutation is worth reading.
 - An erased disk must catch up, but not if a copy with everything that it had acknowledged is restored next (16585, 17138).
 - Settings under which no correct system progresses: a vote timeout of 300 ms with votes that take 300 ms (810, 828),
   and 5 KB/s of snapshot bandwidth for a 23 KB row (1204, 1809).
+
+## Mutation testing
+
+`testing/mutate` breaks one rule at a time (`testing/mutations.txt`) and reports the lowest failing seed, counting from 1.
+The figures are from one run on commit 3126502, and change with every commit.
+
+The first run, of 1,500 seeds each, missed 12 of 47 mutations, and two more failed for an unrelated reason. What helped:
+
+| change to the simulator | mutations that it first caught |
+| --- | --- |
+| A leader cut off from its followers only; shorter election timeouts; a vote timeout of 5 s; faults focused on one family of points | `FENCE`, `ORPHAN_TERM_CHECK`, `NO_COMMIT_AFTER_RELEASE`, `NO_RELEASE_AFTER_COMMITTED_NOTICE`, `READ_WAITS_FOR_COMMIT` |
+| A second fault soon after a restart, and the check that an erased replica has caught up | `PERSIST_RECOVERING` |
+| Each new leader killed within a round trip, with half of the appends lost | `COMMIT_IN_OWN_TERM`, `INFERENCE_SAME_TERM` |
+| Message types lost for longer than the token window | `EXPIRY_AFTER_END` (expiry in flight) |
+
+`RESOLVE_ONCE` first changed the leader's check, which the same check in the state machine masks; it now changes the latter.
+
+| mutation | seeds needed | caught by |
+| --- | ---: | --- |
+| `FENCE` | 500 | `NOT_APPLIED` |
+| `KEEP_VOTE_UNTIL_FINALIZE` | 9 | `SAME_OUTCOME` |
+| `COMMIT_VOTE_ID` | 499 | `AT_MOST_ONCE` |
+| `RESOLVE_ONCE` | 2 | `STRICT_SERIALIZABILITY` |
+| `ORPHAN_RELEASE` | 2 | liveness: votes remain |
+| `DURABLE_VOTE` | 12 | `NO_LOST_WRITE` |
+| `OUTCOME_AFTER_BEGIN_COMMITS` | 36 | `SAME_OUTCOME` |
+| `FINALIZE_AFTER_DECISION_COMMITS` | 2 | `SAME_OUTCOME` |
+| `ORPHAN_DECISION_COMMITTED` | 211 | `SAME_OUTCOME` |
+| `ORPHAN_TERM_CHECK` | 3,317 | `NO_LOST_WRITE` |
+| `ONLY_BEGIN_TERM_RELEASES` | 14 | `NO_LOST_WRITE` |
+| `NO_ABANDON_AFTER_NOTICE` | 31 | `NO_LOST_WRITE` |
+| `NOTICE_BEGIN_POSITION` | 17 | `NO_LOST_WRITE` |
+| `NO_COMMIT_AFTER_RELEASE` | 284 | `CONDITION` |
+| `RELEASED_VOTE_IS_VOID` | 43 | `NO_LOST_WRITE` |
+| `END_AFTER_ACKNOWLEDGEMENTS` | 1 | `NO_LOST_WRITE` |
+| `EXPIRY_AFTER_END` | 2,137 | `NO_LOST_WRITE` |
+| `TOKEN_WINDOW` | 65 | `TOKEN_WINDOW` |
+| `PAYLOAD_MISMATCH` | 2 | `REASONS` |
+| `EXCLUSIVE_MARKS` | 1 | two marks on one item |
+| `READ_WAITS_FOR_MARK` | 4 | `STRICT_SERIALIZABILITY` |
+| `READ_CONFIRMS_TERM` | 254 | an isolated site answered |
+| `READ_WAITS_FOR_COMMIT` | 4,019 | liveness: a removal never ends, probably because nodes cached an uncommitted map; on an earlier commit `STRICT_SERIALIZABILITY` at 1,144 |
+| `SECOND_PASS_COMPARISON` | 12 | `STRICT_SERIALIZABILITY` |
+| `SECOND_PASS_MARK_CHECK` | 1,614 | `STRICT_SERIALIZABILITY` |
+| `NOTICE_EXACT_POSITION` | 29 | `NOT_APPLIED` |
+| `SYNC_BEFORE_ACKNOWLEDGEMENT` | 2 | an undamaged disk was discarded |
+| `FOLLOWER_WAITS_FOR_SYNC` | 819 | a leader lacks a committed entry |
+| `LEADER_WAITS_FOR_SYNC` | 353 | a leader lacks a committed entry |
+| `COMMIT_IN_OWN_TERM` | 1,990 | a leader lacks a committed entry |
+| `VOTE_COMPARES_LOGS` | 5 | an erased replica counted too early |
+| `ONE_VOTE_PER_TERM` | 10 | two leaders in a term |
+| `NO_SITE_MAJORITY` | 100 | one site holds a majority |
+| `MARKER_CHECK` | 396 | a leader lacks a committed entry |
+| `CATCH_UP` | 2 | an erased replica counted too early |
+| `PERSIST_RECOVERING` | 5 | an erased replica counted too early |
+| `NO_ACKNOWLEDGEMENT_WHILE_RECOVERING` | 179 | liveness: a removal never ends |
+| `RECOVERING_VOTE_NEEDS_UNANIMITY` | 31 | an erased replica counted too early |
+| `RECOVERING_CAMPAIGNS` | 4 | liveness: a request has no outcome |
+| `INFERENCE_SAME_TERM` | 223 | a leader lacks a committed entry |
+| `INFERENCE_THREE_VOTERS` | 47 | a leader lacks a committed entry |
+
+41 of 47 are caught. These were not, so `testing/mutate` exits with 1 for them:
+
+| mutation | seeds run | remark |
+| --- | ---: | --- |
+| `FINALIZE_ALWAYS_APPENDS` | 8,000 | needs a deposed participant that never saw the vote and whose log has fully committed |
+| `NO_RELEASE_AFTER_COMMITTED_NOTICE` | 8,000 | caught at seed 1,703 on an earlier commit |
+| `SITE_READ_CONFIRMS_TERM` | 8,000 | needs a remote gateway that routes to a deposed leader after a newer write |
+| `ASK_EVERY_VOTER` | 4,000 | caught at seed 703 on an earlier commit |
+| `TERM_QUERY_NONCE` | 8,000 | needs a delayed term reply that outlives a second loss of the same disk |
+| `NO_INFERENCE_WHILE_RECOVERING` | 6,000 | needs a deposed leader to reach a replica that has forgotten its term; run on 927cdfc, after a false alarm at seed 990 |
+
+## Runs
+
+Commit 3126502 ran seeds 1 to 20,000, with the two false alarms above. Commit 927cdfc passed seeds 100,001 to 112,000,
+in 97 s on 10 threads of a machine whose load average was about twice its core count.
