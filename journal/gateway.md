@@ -38,8 +38,44 @@ those of the same throttling response. They are now cached like a commit's. The 
 
 ## What remains
 
-Shares of the HTTP/2 profile after both changes: JSON to encoded maps 41%, SigV4 23% (SHA-256 itself 15%), compiling the
+Shares of the HTTP/2 profile after the first two changes: JSON to encoded maps 41%, SigV4 23% (SHA-256 itself 15%), compiling the
 actions 12%, HPACK decoding 7%, the response 3%. No method other than SHA-256 has more than 6%.
+
+## Allocation
+
+A request cost about 28 µs on a running cluster and 8 µs here. On that hardware a miss in the 1 MB L2 cache costs about
+180 ns, and new heap memory is such a miss. What a request keeps during its 45 ms wait is also copied by young
+collections. Each change ran three times beside its predecessor, with compact object headers, at a load average of 50 or
+more. Times are the median rounds.
+
+| change | allocated bytes | µs before | µs after |
+| --- | --- | --- | --- |
+| A body of up to 16 KB that arrives in one frame is parsed in the loop's shared buffer; a transaction releases its body and headers | 6,249-6,354 to 4,849-5,018 | 8.8, 7.3, 6.3 | 8.5, 6.9, 6.0 |
+| Maps are sorted in the writer's spare capacity | to 4,578-4,682 | 8.5, 6.9, 6.0 | 8.6, 6.5, 6.5 |
+| No temporary object for options, Base64 values, hashes and the signature | to 4,050-4,282 | 10.4, 10.3, 10.3 | 10.8, 9.6, 8.6 |
+| A pool of Jackson buffers instead of one set per thread (argument `conflict`: every purchase is cancelled) | 24,600 to 8,620 | 13.3, 13.9, 14.6 | 12.6, 12.7, 12.7 |
+
+The first change also cut the heap that a waiting purchase keeps from 3,506 to 1,066 bytes (3,000 open requests, measured
+after a full collection). The body had been kept in order to parse it again if a table turned out to be recreated. Programs
+do not depend on the table, so a transaction now only encodes its keys again. Other operations still keep a copy of the body.
+
+The profile showed response bodies as a large allocation, and the guess was that the `{}` of a commit was built each time.
+It was a constant already. A conflict's message contains its key as JSON, and that nested generator found the thread's
+buffers in use and allocated 16 KB.
+
+A local cluster at 3,000 purchases/s (one 10 s allocation profile of each version, before the last change; about 1,600
+samples) allocated 6.0 KB per transaction in the gateway's own classes before and 4.4 KB after. Its CPU time per
+transaction did not change measurably: at that rate the cost of each loop iteration dominates. The gain at saturation was
+not measured.
+
+Not built:
+
+- Reusing Netty's header map saves 140 bytes. The entries and decoded values (0.6 KB here, 1.1 KB with a real client)
+  would need another HPACK decoder.
+- Reusing `Parameters`, `WriteAction` and the encoded maps of an action saves about 1.2 KB, but needs slices of a shared
+  buffer in every signature from the JSON reader to the template cache.
+- Reusing peer frames (2.6 KB per transaction over three nodes) needs reference counts, because a frame waits in a queue
+  after the read that produced it.
 
 ## What went wrong
 

@@ -40,12 +40,48 @@ The 1,306 bytes of JSON become 138 bytes of keys and 395 bytes of programs (86, 
 | `ADD` of a set of n numbers to another | 7 | 67 | 1,324 |
 
 The last column grows more than tenfold. Items above 100 KB get an extra pass to compute their size, which is the
-likely cause; it was not profiled.
+likely cause; it was not profiled. These figures precede the next two sections.
+
+## The work limit
+
+Each `contains` or `size` was linear in its operand, but an expression may repeat it. 100 searches of a 400 KB string took
+94 to 120 ms of an event loop, and a transaction may have 100 such actions. An election starts after 200 ms.
+
+| option | verdict |
+| --- | --- |
+| A timeout | Rejected: the same request would pass or fail by chance, and the simulator could not reproduce it |
+| A limit on the expression at compile time | Rejected: the cost depends on the stored item, and 100 searches of a short string are harmless |
+| A fixed limit for each action | Rejected: ten searches of one large item are reasonable, and 100 actions with ten each take a second |
+| A limit for each shard's part of a transaction | Rejected: it depends on the placement, and many shards share a loop |
+| 4,000,000 steps divided by the number of actions, plus one pass over the item | Chosen. The program carries the number of actions in one byte |
+
+A filtered page ends at the limit instead of failing, since clients follow `LastEvaluatedKey` anyway.
+
+| on 400 KB strings | before | after |
+| --- | --- | --- |
+| one action with 100 searches | 94 to 120 ms | refused after 11 to 13 ms |
+| 100 such actions | 100 times that, by extrapolation | refused after 110 to 140 ms in all |
+| 100 `size` calls | not measured; each decoded the string | 0.08 ms, with the size computed once |
+
+## Allocation
+
+On the measured hardware new heap memory misses the L2 cache, at about 180 ns a line, which this benchmark does not show.
+The first version's 2 KB per purchase was therefore worth removing, contrary to the first guess.
+
+| change | allocated bytes |
+| --- | --- |
+| One `WriteEvaluator` per loop reuses its reader and output buffer, and paths resolve by offset | 2,160 to 984 per purchase, of which 450 are the new items |
+| The same code with a new evaluator for each action | 6,504 |
+| An item's size is computed by offset (with the reuse above) | 3.4 MB to 0.5 MB for 200 `SET` actions on 30,000 attributes |
+
+The warm time of a purchase did not change: 0.52 and 0.75 µs before, 0.53 and 0.69 µs after, in two runs on a busy machine.
+On a local cluster, evaluation allocated 2.9 KB per transaction before and 1.2 KB after (one profile each). Removing the
+size pass's allocation did not make the 30,000-attribute update faster: it took 1.1 ms before and 1.3 ms after.
 
 ## What is not solved
 
-- The aim was an interpreter with almost no allocation. It allocates 2 KB per purchase, of which 0.4 KB is the new items.
-  The rest is small views and one output buffer per update. At 0.5 µs in total, reusing them was not worth mutable state.
-- Each `contains` or `size` is linear in its operand, but an expression may repeat it. 100 searches of a 400 KB string
-  take 94 ms of an event loop, and a transaction may have 100 such actions.
+- One pass over each item is always allowed, so a transaction on 40 MB of stored items that all belong to one loop can
+  still occupy it for 140 ms. Arithmetic is not counted; the 300 operators of an expression bound it.
 - An update carries its key attributes twice, in the key and in the program, because a missing item is created from them.
+  Taking the values from the key would save about 35 of a purchase's 399 program bytes, and 55 more for the put. It was not
+  built: the evaluator would need the key schema, and a put would need a merge instead of a copy.

@@ -21,11 +21,12 @@ import wold.gateway.signature.RequestSigner;
 import wold.gateway.signature.SignatureHeaders;
 import wold.item.Digest;
 import wold.transaction.Operation;
+import wold.transaction.Reason;
 import wold.transaction.Result;
 
 /**
  * Measures the gateway's CPU time and allocation for one purchase, without sockets or a database. Arguments: the HTTP
- * version (1 or 2), and the number of requests in one read.
+ * version (1 or 2), the number of requests in one read, and optionally {@code conflict} to cancel every purchase.
  */
 final class GatewayBenchmark {
     private static final String HOST = "127.0.0.1:8000";
@@ -49,9 +50,15 @@ final class GatewayBenchmark {
             .sign(HOST, TARGET, body, 0, body.length, fixture.getWallMillis());
     private byte[] http2Head;
     private int nextStreamId = 1;
+    private Result result = new Result.Committed();
 
     public static void main(String[] arguments) throws Http2Exception {
-        new GatewayBenchmark().run(arguments[0].equals("2"), Integer.parseInt(arguments[1]));
+        GatewayBenchmark benchmark = new GatewayBenchmark();
+        if (arguments.length > 2 && arguments[2].equals("conflict")) {
+            benchmark.result =
+                    new Result.Cancelled(List.of(Reason.NONE, Reason.NONE, Reason.CONFLICT, Reason.NONE), 20);
+        }
+        benchmark.run(arguments[0].equals("2"), Integer.parseInt(arguments[1]));
     }
 
     private void run(boolean http2, int batchSize) throws Http2Exception {
@@ -138,7 +145,7 @@ final class GatewayBenchmark {
 
     private void exchange(ByteBuf input) {
         channel.pipeline().fireChannelRead(input).fireChannelReadComplete();
-        callbacks.forEach(callback -> callback.accept(new Result.Committed()));
+        callbacks.forEach(callback -> callback.accept(result));
         callbacks.clear();
         gateway.flush();
         for (ByteBuf output; (output = channel.readOutbound()) != null; ) {

@@ -13,8 +13,9 @@ import wold.item.Value;
 
 /** Writes response bodies, and encoded items in DynamoDB's JSON form. */
 public final class Json {
+    /** A pool, because a nested document needs a second set of buffers: one set per thread cost 16 KB per conflict. */
     static final JsonFactory FACTORY = JsonFactory.builder()
-            .recyclerPool(JsonRecyclerPools.threadLocalPool())
+            .recyclerPool(JsonRecyclerPools.newConcurrentDequePool())
             .build();
 
     private Json() {}
