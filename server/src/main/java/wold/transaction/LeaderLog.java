@@ -74,7 +74,7 @@ abstract class LeaderLog {
     }
 
     long prefetchLog() {
-        return replica.getLastIndex();
+        return replica.prefetchAppend();
     }
 
     Position getPosition(long index) {
