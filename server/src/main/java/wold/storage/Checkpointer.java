@@ -12,8 +12,8 @@ final class Checkpointer {
 
     private static final int BACKLOG_PERCENT = 90;
     private static final int BACKLOG_LOG_FACTOR = 2;
-/** The first checkpoints run code that is not compiled yet, so they are small, each twice the one before. */
-private static final int SMALL_CHECKPOINT_COUNT = 5;
+    /** The first checkpoints run code that is not compiled yet, so they are small, each twice the one before. */
+    private static final int SMALL_CHECKPOINT_COUNT = 5;
 
     private enum Phase {
         /** Some loop has yet to replay the log. */
@@ -96,7 +96,9 @@ private static final int SMALL_CHECKPOINT_COUNT = 5;
         boolean isIntervalOver = context.clock().getNanos() - lastCheckpointNanos >= settings.checkpointIntervalNanos();
         if (phase == Phase.IDLE
                 && (bufferPercent >= TRIGGER_PERCENT
-                        || logBytes >= settings.checkpointLogBytes() >> Math.max(0, SMALL_CHECKPOINT_COUNT - checkpointCount)
+                        || logBytes
+                                >= settings.checkpointLogBytes()
+                                        >> Math.max(0, SMALL_CHECKPOINT_COUNT - checkpointCount)
                         || (isIntervalOver && (logBytes > 0 || hasBufferedWrites)))) {
             phase = Phase.FREEZING;
             replaySequence = progress.sequence();
