@@ -5,6 +5,7 @@ import wold.raft.GroupStorage.AppliedState;
 import wold.runtime.ByteReader;
 import wold.runtime.DecodingException;
 import wold.runtime.Invariants;
+import wold.runtime.PeerStatus;
 
 /**
  * Owns a group's state machine, and applies committed entries to it. They are applied in batches, so that the state
@@ -15,6 +16,8 @@ final class Applier {
     private static final int MIN_BATCH_ENTRIES = 64;
     /** More committed entries, or more than {@code maxAppendBytes} of them, do not wait for the periodic batch. */
     private static final int MAX_DEFERRED_ENTRIES = 1024;
+
+    private static final int CATCH_UP_BATCH_ENTRIES = 512;
 
     private final RaftLoop loop;
     private final RaftGroup group;
@@ -56,6 +59,13 @@ final class Applier {
         return hasBacklog;
     }
 
+    /** Returns whether this is a follower that is far behind with applying, as after a restart. Nothing waits for it. */
+    boolean isCatchingUp() {
+        return group.commitIndex - appliedIndex > 2 * MAX_DEFERRED_ENTRIES
+                && group.leader == null
+                && group.leaderId != PeerStatus.NO_NODE;
+    }
+
     void resetPosition(AppliedState state) {
         group.commitIndex = state.index();
         appliedIndex = state.index();
@@ -95,14 +105,18 @@ final class Applier {
         if (index <= group.commitIndex) {
             return;
         }
+        long newEntryCount = index - group.commitIndex;
         group.commitIndex = index;
         if (group.leader != null || index >= requestedIndex) {
             notifyProgress();
         }
-        if (appliedIndex < Math.max(expeditedIndex, group.configurationIndex)
+        if (isCatchingUp()) {
+            // Twice the new entries shrinks the backlog even if the loop has no time to spare.
+            applyEntries(Math.min(2 * newEntryCount, MIN_BATCH_ENTRIES));
+        } else if (appliedIndex < Math.max(expeditedIndex, group.configurationIndex)
                 || index - appliedIndex > MAX_DEFERRED_ENTRIES
                 || log.exceedsByteCount(appliedIndex, index, loop.settings.maxAppendBytes())) {
-            applyEntries();
+            applyEntries(getBudgetEntryCount());
         }
     }
 
@@ -126,7 +140,7 @@ final class Applier {
 
     void applyBacklog() {
         isQueued = false;
-        applyEntries();
+        applyEntries(isCatchingUp() ? CATCH_UP_BATCH_ENTRIES : getBudgetEntryCount());
     }
 
     void notifyProgress() {
@@ -144,13 +158,17 @@ final class Applier {
         }
     }
 
-    private void applyEntries() {
+    private long getBudgetEntryCount() {
+        return Math.max(MIN_BATCH_ENTRIES, loop.remainingApplyCount);
+    }
+
+    private void applyEntries(long maxEntryCount) {
         StateMachine target = stateMachine;
         if (target == null) {
             return;
         }
         long entryCount =
-                Math.min(group.commitIndex - appliedIndex, Math.max(MIN_BATCH_ENTRIES, loop.remainingApplyCount));
+                Math.min(group.commitIndex - appliedIndex, maxEntryCount);
         loop.remainingApplyCount -= entryCount;
         if (entryCount == 0) {
             return;
@@ -168,6 +186,9 @@ final class Applier {
             }
         }
         hasBacklog = group.commitIndex - appliedIndex > MAX_DEFERRED_ENTRIES;
+        if (hasBacklog) {
+            loop.recordLag();
+        }
         queueCommittedEntries();
         if (group.leader != null) {
             group.leader.onApplied(appliedIndex);

@@ -34,6 +34,8 @@ final class Leader {
     private long sentRound;
     private long confirmedRound;
     private long lazyDeadlineNanos;
+    private long sweptIndex;
+    private long idleFromNanos;
     /** The placement under which the members and the leader were last found as desired, or -1. */
     private long settledPlacementVersion = -1;
     /** The weight that the other members must add to the leader's for a quorum. */
@@ -57,6 +59,7 @@ final class Leader {
         this.writtenIndex = log.getLastIndex();
         this.syncedIndex = writtenIndex;
         this.firstIndex = writtenIndex + 1;
+        this.sweptIndex = firstIndex;
         this.transfer = new LeaderTransfer(group, this);
     }
 
@@ -83,6 +86,11 @@ final class Leader {
                 && canCommit
                 && !isTransferring
                 && !log.exceedsByteCount(group.commitIndex, log.getLastIndex(), loop.settings.maxUncommittedBytes());
+    }
+
+    /** Returns whether nothing was appended recently, so that a transfer disturbs nobody and moves little load. */
+    boolean isIdle() {
+        return sweptIndex == log.getLastIndex() && loop.nowNanos >= idleFromNanos;
     }
 
     long getWrittenIndex() {
@@ -298,6 +306,10 @@ final class Leader {
             group.forgetLeader();
         } else if (isServing) {
             reconcile();
+        }
+        if (sweptIndex != log.getLastIndex()) {
+            sweptIndex = log.getLastIndex();
+            idleFromNanos = loop.nowNanos + loop.settings.heartbeatNanos() / 2;
         }
     }
 

@@ -26,6 +26,8 @@ sealed interface Message {
     int RECOVERING_FLAG = 1;
     /** Flag of an acknowledgement: the sender should not be made leader now. */
     int BUSY_FLAG = 2;
+    /** Flag of an acknowledgement: the sender's loop is behind with its work, so optional transfers should wait. */
+    int LAGGING_FLAG = 4;
 
     int getType();
 

@@ -10,6 +10,7 @@ final class Peer {
     private static final int TICKS_PER_WINDOW = 16;
 
     final int nodeId;
+    final TransferPacer transferPacer;
     final ArrayDeque<Progress> catchUpQueue = new ArrayDeque<>();
     final ArrayDeque<Progress> snapshotQueue = new ArrayDeque<>();
     final List<SnapshotSender> snapshotSenders = new ArrayList<>();
@@ -25,6 +26,7 @@ final class Peer {
     Peer(RaftLoop loop, int nodeId) {
         this.loop = loop;
         this.nodeId = nodeId;
+        this.transferPacer = new TransferPacer(loop);
         this.isSuspected = loop.peerStatus.isSuspected(nodeId);
         this.incarnation = loop.peerStatus.getIncarnation(nodeId);
         this.changeNanos = loop.nowNanos;

@@ -98,7 +98,11 @@ final class Progress {
     }
 
     boolean canLead() {
-        return isVoter() && flags == 0 && isCaughtUp();
+        return isVoter() && (flags & ~Message.LAGGING_FLAG) == 0 && isCaughtUp();
+    }
+
+    boolean isLagging() {
+        return (flags & Message.LAGGING_FLAG) != 0;
     }
 
     void streamEntries() {

@@ -23,6 +23,11 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     /** A checkpoint writes applied entries again up to this fraction of {@code maxLogBytes}. */
     private static final int CHECKPOINT_LOG_DIVISOR = 16;
 
+    /** Leaves the rest of an iteration to clients and replication while followers apply a backlog. */
+    private static final long MAX_BACKLOG_NANOS_PER_ITERATION = 2_000_000;
+    /** Well below the lag at which admission control starts to refuse requests. */
+    private static final long MAX_MEAN_LAG_NANOS = 4_000_000;
+
     private final RaftLoop loop;
     private final @Nullable RaftGroup[] groupsByShard;
     /** Includes removed groups, which keep their hard state. */
@@ -96,6 +101,13 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         applyRotation.visitDueGroups(loop.nowNanos);
         loop.lazyLeaders.expireEntries(loop.nowNanos);
         loop.peers.forEach(Peer::sendBacklog);
+    }
+
+    /** Reports how late the loop's recent ticks ran on average. While that is long, leaders are slow to move here. */
+    public void recordMeanLoopLag(long nanos) {
+        if (nanos > MAX_MEAN_LAG_NANOS) {
+            loop.recordLag();
+        }
     }
 
     /** Writes this iteration's urgent entries and sends its confirmations. Call it before {@link LoopStorage#flush}. */
@@ -214,6 +226,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
             group = new RaftGroup(loop, shard);
             groupsByShard[shard] = group;
             groups.add(group);
+            loop.groupCount++;
         }
         return group;
     }
@@ -231,8 +244,18 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
 
     private void applyBacklog() {
         isBacklogScheduled = false;
-        while (!loop.applyingGroups.isEmpty() && loop.remainingApplyCount > 0) {
-            loop.applyingGroups.remove().applier.applyBacklog();
+        long deadlineNanos = loop.context.clock().getNanos() + MAX_BACKLOG_NANOS_PER_ITERATION;
+        boolean isOverdue = false;
+        for (int count = loop.applyingGroups.size(); count > 0 && loop.remainingApplyCount > 0; count--) {
+            RaftGroup group = loop.applyingGroups.remove();
+            if (!group.applier.isCatchingUp()) {
+                group.applier.applyBacklog();
+            } else if (isOverdue) {
+                loop.applyingGroups.add(group);
+            } else {
+                group.applier.applyBacklog();
+                isOverdue = loop.context.clock().getNanos() >= deadlineNanos;
+            }
         }
     }
 

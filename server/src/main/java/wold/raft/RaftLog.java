@@ -319,7 +319,9 @@ final class RaftLog {
 
     private void ensureCapacity(int byteCount) {
         if (bytes.length - tailOffset < byteCount) {
-            bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, tailOffset + byteCount));
+            // All logs of a node grow together, in a replay or while a member is away, so doubling could fill the heap.
+            int growthBytes = bytes.length < MAX_IDLE_CAPACITY_BYTES ? bytes.length : bytes.length / 4;
+            bytes = Arrays.copyOf(bytes, Math.max(bytes.length + growthBytes, tailOffset + byteCount));
         }
     }
 

@@ -45,6 +45,8 @@ final class RaftLoop {
 
     RaftHost.LeaderListener leaderListener = (_, _) -> {};
     ByteWriter entryWriter = new ByteWriter(INITIAL_ENTRY_BYTES);
+    long laggingUntilNanos;
+    int groupCount;
     long remainingApplyCount;
     boolean isDiskTrusted;
     boolean isShuttingDown;
@@ -84,6 +86,14 @@ final class RaftLoop {
         }
         peer.recordUse();
         return peer;
+    }
+
+    boolean isLagging() {
+        return nowNanos < laggingUntilNanos;
+    }
+
+    void recordLag() {
+        laggingUntilNanos = nowNanos + settings.heartbeatNanos() / 4;
     }
 
     void sendMessage(int targetId, int shard, Message message) {

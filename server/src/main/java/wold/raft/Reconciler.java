@@ -151,7 +151,7 @@ final class Reconciler {
                 }
             }
         }
-        if (best != null) {
+        if (best != null && (isRequired || leader.isIdle() || best.peer.transferPacer.tryAcquireTransfer(best.isLagging()))) {
             leader.transfer.start(best);
         }
         return best != null;

@@ -48,6 +48,18 @@ public record StorageSettings(
                 trustDisk);
     }
 
+    /** Lowers {@code checkpointLogBytes} to {@code maxBytes}. */
+    public StorageSettings withMaxCheckpointLogBytes(long maxBytes) {
+        return new StorageSettings(
+                memoryBytes,
+                Math.min(checkpointLogBytes, maxBytes),
+                checkpointIntervalNanos,
+                maxSegmentBytes,
+                logBlockBytes,
+                reserveBytes,
+                trustDisk);
+    }
+
     public StorageSettings withTrustDisk(boolean newTrustDisk) {
         return new StorageSettings(
                 memoryBytes,

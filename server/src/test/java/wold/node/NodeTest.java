@@ -7,6 +7,7 @@ import static wold.routing.Topologies.createMember;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -88,7 +89,7 @@ class NodeTest {
         cluster.waitUntil(() -> cluster.getStatus(1).replicas().size() == (SHARD_COUNT + 1) / 2);
     }
 
-    /** Sends the same token until it commits, as a client does. */
+    /** Sends the same token until it has an outcome, and a new one after a conflict, as a client does. */
     private void incrementCounters(int nodeId, long token) {
         ExpressionCompiler compiler = new ExpressionCompiler();
         List<Operation> operations = IntStream.range(0, COUNTER_COUNT)
@@ -98,11 +99,17 @@ class NodeTest {
                 .map(action -> new Operation(action.encodeKey(schema), compiler.compileWrite(schema, action)))
                 .toList();
         AtomicReference<Result> result = new AtomicReference<>();
+        AtomicLong conflictCount = new AtomicLong();
         cluster.waitUntil(() -> {
             result.set(cluster.awaitAnswer(
                     nodeId,
                     (loop, callback) ->
-                            loop.getDatabase().writeTransaction(new Digest(token, 0), operations, callback)));
+                            loop.getDatabase().writeTransaction(new Digest(token, conflictCount.get()), operations, callback)));
+            if (result.get() instanceof Result.Cancelled cancelled && cancelled.hasConflict()) {
+                // A new leader may still hold the marks of the previous transaction.
+                conflictCount.incrementAndGet();
+                return false;
+            }
             return !(result.get() instanceof Result.InProgress || result.get() instanceof Result.Refused);
         });
         assertThat(result.get()).isInstanceOf(Result.Committed.class);

@@ -116,6 +116,55 @@ class ElectionTest {
     }
 
     @Test
+    void spacesTheTransfersOfBusyShards() {
+        cluster.runFor(1_000);
+        runUnderLoad(200, () -> {});
+        cluster.leaderPreference = List.of(2, 1, 3);
+
+        runUnderLoad(1_500, () -> {});
+        assertThat(cluster.getNode(2).host.getLeaderCount()).isBetween(2, 5);
+        runUnderLoad(2_500, () -> {});
+        assertThat(cluster.isEveryShardServedBy(2)).isTrue();
+    }
+
+    @Test
+    void defersTransfersToALaggingNodeForALimitedTime() {
+        Runnable reportLag = () -> cluster.getNode(2).host.recordMeanLoopLag(MILLISECONDS.toNanos(20));
+        runUnderLoad(1_000, reportLag);
+        cluster.leaderPreference = List.of(2, 1, 3);
+
+        runUnderLoad(25_000, reportLag);
+        assertThat(cluster.isEveryShardServedBy(1)).isTrue();
+        runUnderLoad(10_000, reportLag);
+        assertThat(cluster.isEveryShardServedBy(2)).isTrue();
+    }
+
+    @Test
+    void handsOffBusyShardsForShutdownAtOnceToALaggingNode() {
+        Runnable reportLag = () -> cluster.getNode(2).host.recordMeanLoopLag(MILLISECONDS.toNanos(20));
+        runUnderLoad(1_000, reportLag);
+        cluster.getNode(1).host.beginShutdown();
+
+        runUnderLoad(700, reportLag);
+        assertThat(cluster.isEveryShardServedBy(2)).isTrue();
+    }
+
+    /** Every 50 ms, runs {@code action} and appends a command to each shard that has a serving leader. */
+    private void runUnderLoad(int millis, Runnable action) {
+        for (int elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 50) {
+            action.run();
+            for (int shard = 0; shard < cluster.shardCount; shard++) {
+                TestNode leader = cluster.findLeader(shard);
+                if (leader != null) {
+                    CheckedStateMachine stateMachine = leader.stateMachines.get(shard);
+                    leader.runIteration(() -> stateMachine.appendCommand(1, 0, true));
+                }
+            }
+            cluster.runFor(50);
+        }
+    }
+
+    @Test
     void handsOffEveryShardForShutdownAndTakesNoneBack() {
         cluster.getNode(1).host.beginShutdown();
 

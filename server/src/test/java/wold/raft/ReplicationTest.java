@@ -67,7 +67,7 @@ class ReplicationTest {
     void delaysAnEntryThatIsNotUrgent() {
         cluster.getNode(1).runIteration(() -> getLeader().appendCommand(1, 0, false));
 
-        cluster.runFor(60);
+        cluster.runFor(50);
         assertThat(countCommittedCommands(cluster, 2)).isZero();
         cluster.runUntil(20, () -> countCommittedCommands(cluster, 2) == 1);
     }
@@ -81,7 +81,7 @@ class ReplicationTest {
             appliedCounts.add(countCommands(cluster, 2));
         }
 
-        assertThat(appliedCounts).hasSizeBetween(6, 8).endsWith(100L);
+        assertThat(appliedCounts).hasSizeBetween(11, 13).endsWith(100L);
     }
 
     @Test

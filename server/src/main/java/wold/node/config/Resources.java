@@ -39,6 +39,11 @@ public record Resources(int loopCount, int memoryMib) {
         return ((long) memoryMib << 20) * 4 / 10;
     }
 
+    /** A restart replays up to twice this much log into the heap. */
+    public long getMaxCheckpointLogBytes() {
+        return getHeapBytes() / 4;
+    }
+
     public long getLedgerBytes() {
         return ((long) memoryMib << 20) * 3 / 10;
     }

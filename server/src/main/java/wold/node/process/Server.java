@@ -212,7 +212,7 @@ public final class Server {
         NodeSettings defaults = NodeSettings.DEFAULT;
         NodeSettings settings = new NodeSettings(
                 defaults.transport(),
-                defaults.storage().withMemoryBytes(resources.getStorageBytes()).withTrustDisk(trustDisk),
+                defaults.storage().withMemoryBytes(resources.getStorageBytes()).withMaxCheckpointLogBytes(resources.getMaxCheckpointLogBytes()).withTrustDisk(trustDisk),
                 defaults.raft().withMaxLogBytes(resources.getHeapBytes() / 8 / resources.loopCount()),
                 defaults.transaction().withMaxLedgerBytes(resources.getLedgerBytes() / resources.loopCount()),
                 defaults.placement()

@@ -54,6 +54,7 @@ final class ServerLoop implements LoopThread.Work {
     public void tick(long lagNanos) {
         components.getTransactions().recordLoopLag(lagNanos);
         gateway.recordLoopLag(lagNanos);
+        components.getRaft().recordMeanLoopLag(thread.getLagNanos());
         components.tick();
         gateway.tick();
     }
