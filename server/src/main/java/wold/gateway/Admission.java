@@ -22,7 +22,11 @@ final class Admission {
     private static final Response DRAINING =
             ApiError.UNAVAILABLE.toResponse(Failures.NOT_STARTED + "the node is shutting down");
 
+    private static final Response STARTING =
+            ApiError.UNAVAILABLE.toResponse(Failures.NOT_STARTED + "the node is catching up after its start");
+
     private final ConcurrencyLimit limit;
+    private boolean starting;
     private int answerCount;
     private int refusalCount;
     private boolean draining;
@@ -36,6 +40,9 @@ final class Admission {
     Response findRefusal(BooleanSupplier isRetry) {
         if (draining) {
             return DRAINING;
+        }
+        if (starting) {
+            return STARTING;
         }
         if (limit.isReached(RETRY_LIMIT_PERCENT) && (limit.isReached(100) || isRetry.getAsBoolean())) {
             return OVERLOADED;
@@ -60,6 +67,10 @@ final class Admission {
         limit.recordTick(nanos, refusalCount * 100 > answerCount * DOWNSTREAM_REFUSAL_PERCENT);
         answerCount = 0;
         refusalCount = 0;
+    }
+
+    void setStarting(boolean isStarting) {
+        starting = isStarting;
     }
 
     void startDraining() {

@@ -51,6 +51,11 @@ public final class Gateway {
         admission.recordLoopLag(nanos);
     }
 
+    /** While {@code isStarting}, API requests are refused with a status that sends clients to another node. */
+    public void setStarting(boolean isStarting) {
+        admission.setStarting(isStarting);
+    }
+
     /** Asks clients to leave their connections, and keeps serving them. */
     public void announceShutdown() {
         server.announceShutdown();

@@ -110,6 +110,11 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         }
     }
 
+    /** Returns whether the loop has recently been late or had a backlog of committed entries. */
+    public boolean isLagging() {
+        return loop.isLagging();
+    }
+
     /** Writes this iteration's urgent entries and sends its confirmations. Call it before {@link LoopStorage#flush}. */
     public void flush() {
         while (!loop.dirtyLeaders.isEmpty()) {

@@ -17,6 +17,7 @@ import wold.transport.TransportCounters;
 public record ProcessSnapshot(
         NodeStatus status,
         List<GatewayStatistics> gateways,
+        boolean starting,
         boolean draining,
         long loopIterationCount,
         long loopLagNanos,
@@ -41,7 +42,10 @@ public record ProcessSnapshot(
         if (!status.loops().stream().allMatch(NodeStatus.Loop::canReachMajority)) {
             return "cut off from the other sites";
         }
-        return status.isReady() ? null : status.getWaitingReplicas().size() + " replicas are waiting";
+        if (!status.isReady()) {
+            return status.getWaitingReplicas().size() + " replicas are waiting";
+        }
+        return starting ? "catching up after its start" : null;
     }
 
     LoopStorage.Pressure getPressure() {

@@ -51,6 +51,11 @@ import wold.transport.netty.TcpSettings;
 public final class Server {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
     private static final int MAX_STALL_SECONDS = 10;
+    private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+    /** Covers the time in which peers notice the node and start to send what it has missed. */
+    private static final long CATCH_UP_SETTLE_NANOS = MILLISECONDS.toNanos(700);
+
+    private static final long CATCH_UP_TIMEOUT_NANOS = SECONDS.toNanos(30);
     private static final long DRAIN_STEP_TIMEOUT_NANOS = SECONDS.toNanos(5);
     /** Serves the requests that clients sent before they learned of the shutdown. */
     private static final long CLIENT_GRACE_NANOS = MILLISECONDS.toNanos(500);
@@ -62,6 +67,7 @@ public final class Server {
     private final Phaser replayBarrier;
     private final TcpNetwork network;
     private final Node node;
+    private volatile boolean starting = true;
     private volatile boolean draining;
     private int nextClientLoopIndex;
 
@@ -99,6 +105,7 @@ public final class Server {
                     config.cluster().region(),
                     operatorApi.createExtensions(loop),
                     GatewaySettings.DEFAULT);
+            gateway.setStarting(true);
             loops.add(new ServerLoop(threads.get(i), loop, gateway, tls == null ? null : tls.api(), replayBarrier));
         }
     }
@@ -112,6 +119,7 @@ public final class Server {
         LOG.info("starting {} with {}", config.identity().self(), config.resources());
         Server server = new Server(config, trustDisk);
         server.startServing();
+        Thread.ofPlatform().name("startup").daemon().start(server::admitClientsAfterCatchUp);
         server.watchLoops();
     }
 
@@ -129,6 +137,22 @@ public final class Server {
                 "listening for clients on {} and for peers on {}",
                 config.clientListenAddress(),
                 config.peerListenAddress());
+    }
+
+    /** A node that applies a backlog with uncompiled code would delay or throttle clients that other nodes can serve. */
+    private void admitClientsAfterCatchUp() {
+        long startNanos = System.nanoTime();
+        long laggingNanos = startNanos;
+        while (System.nanoTime() - laggingNanos < CATCH_UP_SETTLE_NANOS
+                && System.nanoTime() - startNanos < CATCH_UP_TIMEOUT_NANOS) {
+            LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+            if (sumOverLoops(loop -> loop.components.getRaft().isLagging() ? 1 : 0) > 0) {
+                laggingNanos = System.nanoTime();
+            }
+        }
+        loops.forEach(loop -> loop.thread.execute(() -> loop.gateway.setStarting(false)));
+        starting = false;
+        LOG.info("admitting clients");
     }
 
     /** A stuck loop would keep its shards for good, because loop 0 goes on answering pings. */
@@ -169,10 +193,7 @@ public final class Server {
     private void waitUntilZero(String description, ToIntFunction<ServerLoop> getCount) {
         long deadlineNanos = System.nanoTime() + DRAIN_STEP_TIMEOUT_NANOS;
         while (true) {
-            int count = loops.stream()
-                    .mapToInt(loop ->
-                            loop.submitQuery(() -> getCount.applyAsInt(loop)).join())
-                    .sum();
+            int count = sumOverLoops(getCount);
             if (count == 0) {
                 return;
             }
@@ -180,8 +201,14 @@ public final class Server {
                 LOG.warn("stopping with {} {} left", count, description);
                 return;
             }
-            LockSupport.parkNanos(MILLISECONDS.toNanos(20));
+            LockSupport.parkNanos(POLL_INTERVAL_NANOS);
         }
+    }
+
+    private int sumOverLoops(ToIntFunction<ServerLoop> getCount) {
+        return loops.stream()
+                .mapToInt(loop -> loop.submitQuery(() -> getCount.applyAsInt(loop)).join())
+                .sum();
     }
 
     /** Blocks, so no loop may call it. */
@@ -194,6 +221,7 @@ public final class Server {
         return new ProcessSnapshot(
                 status.join(),
                 gateways,
+                starting,
                 draining,
                 loops.stream()
                         .mapToLong(loop -> loop.thread.getIterationCount())
