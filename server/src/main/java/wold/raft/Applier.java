@@ -167,8 +167,7 @@ final class Applier {
         if (target == null) {
             return;
         }
-        long entryCount =
-                Math.min(group.commitIndex - appliedIndex, maxEntryCount);
+        long entryCount = Math.min(group.commitIndex - appliedIndex, maxEntryCount);
         loop.remainingApplyCount -= entryCount;
         if (entryCount == 0) {
             return;

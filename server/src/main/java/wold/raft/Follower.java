@@ -118,7 +118,9 @@ final class Follower {
                 .writeVarint(group.term)
                 .writeVarint(index)
                 .writeVarint(round)
-                .writeByte((group.recovery != null ? Message.RECOVERING_FLAG : 0) | (isBusy ? Message.BUSY_FLAG : 0) | (loop.isLagging() ? Message.LAGGING_FLAG : 0));
+                .writeByte((group.recovery != null ? Message.RECOVERING_FLAG : 0)
+                        | (isBusy ? Message.BUSY_FLAG : 0)
+                        | (loop.isLagging() ? Message.LAGGING_FLAG : 0));
         loop.outbox.endMessage();
         // The leader sends only what it has synced, so the entry is now durable on two of its three voters.
         if (group.formsMajorityWithLeader() && index >= group.configurationIndex && log.getTerm(index) == group.term) {

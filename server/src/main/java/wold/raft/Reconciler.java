@@ -151,7 +151,8 @@ final class Reconciler {
                 }
             }
         }
-        if (best != null && (isRequired || leader.isIdle() || best.peer.transferPacer.tryAcquireTransfer(best.isLagging()))) {
+        if (best != null
+                && (isRequired || leader.isIdle() || best.peer.transferPacer.tryAcquireTransfer(best.isLagging()))) {
             leader.transfer.start(best);
         }
         return best != null;

@@ -183,7 +183,9 @@ class Http1Test {
     @Test
     void refusesRequestsWhileStarting() throws IOException {
         server.runOnLoop(() -> server.gateway.setStarting(true));
-        assertThat(exchange(formatRequest("Scan", SCAN))).startsWith("HTTP/1.1 503").contains("catching up");
+        assertThat(exchange(formatRequest("Scan", SCAN)))
+                .startsWith("HTTP/1.1 503")
+                .contains("catching up");
         server.runOnLoop(() -> server.gateway.setStarting(false));
         assertThat(exchange(formatRequest("Scan", SCAN))).endsWith(SCAN_RESULT);
     }

@@ -23,6 +23,7 @@ import wold.item.TableDefinition;
 import wold.placement.Catalog.Status;
 import wold.routing.NodeEntry;
 import wold.transaction.Operation;
+import wold.transaction.Reason;
 import wold.transaction.Result;
 
 /** Every layer below the gateway together, on real storage. The founders a0, b0 and c0 have the ids 1, 2 and 3. */
@@ -103,9 +104,10 @@ class NodeTest {
         cluster.waitUntil(() -> {
             result.set(cluster.awaitAnswer(
                     nodeId,
-                    (loop, callback) ->
-                            loop.getDatabase().writeTransaction(new Digest(token, conflictCount.get()), operations, callback)));
-            if (result.get() instanceof Result.Cancelled cancelled && cancelled.hasConflict()) {
+                    (loop, callback) -> loop.getDatabase()
+                            .writeTransaction(new Digest(token, conflictCount.get()), operations, callback)));
+            if (result.get() instanceof Result.Cancelled cancelled
+                    && cancelled.reasons().stream().anyMatch(reason -> reason.code() == Reason.Code.CONFLICT)) {
                 // A new leader may still hold the marks of the previous transaction.
                 conflictCount.incrementAndGet();
                 return false;

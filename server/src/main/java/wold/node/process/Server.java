@@ -207,7 +207,8 @@ public final class Server {
 
     private int sumOverLoops(ToIntFunction<ServerLoop> getCount) {
         return loops.stream()
-                .mapToInt(loop -> loop.submitQuery(() -> getCount.applyAsInt(loop)).join())
+                .mapToInt(loop ->
+                        loop.submitQuery(() -> getCount.applyAsInt(loop)).join())
                 .sum();
     }
 
@@ -240,7 +241,10 @@ public final class Server {
         NodeSettings defaults = NodeSettings.DEFAULT;
         NodeSettings settings = new NodeSettings(
                 defaults.transport(),
-                defaults.storage().withMemoryBytes(resources.getStorageBytes()).withMaxCheckpointLogBytes(resources.getMaxCheckpointLogBytes()).withTrustDisk(trustDisk),
+                defaults.storage()
+                        .withMemoryBytes(resources.getStorageBytes())
+                        .withMaxCheckpointLogBytes(resources.getMaxCheckpointLogBytes())
+                        .withTrustDisk(trustDisk),
                 defaults.raft().withMaxLogBytes(resources.getHeapBytes() / 8 / resources.loopCount()),
                 defaults.transaction().withMaxLedgerBytes(resources.getLedgerBytes() / resources.loopCount()),
                 defaults.placement()
