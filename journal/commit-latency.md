@@ -1,0 +1,62 @@
+# Commit latency, step by step
+
+## Problem
+
+The [baseline](baseline.md) replicates `Begin`, the votes and `Decision` one after another. That takes three round trips,
+plus one to the leader site for a remote client, and holds marks for two. At 10 purchases/s on one counter, over 40% of
+the hot transactions miss 1 s. [commit-protocol.md](commit-protocol.md) has the design; this entry measures it.
+
+| commit | step |
+| --- | --- |
+| `d662eea` | The sequential form (tag `baseline`) |
+| `a0e9c18` | The parallel form, with early release |
+| `9a83b63` | Replies from the client's site, for transactions and reads |
+| `0e9a250` | Retry slots, and hot items prepared in shard order |
+
+Each commit enables one step and changes nothing else.
+
+## Method
+
+Alternating runs on an otherwise idle 32-vCPU KVM guest, in the [baseline's conditions](baseline.md#conditions), with
+1,000,000 members and 300,000 merchants. The first two commits alternated in one guest, the last two in another. Each ran
+three times at 10,000/s, which has 20 hot merchants. Only the last two ran the variants. Every audit passed.
+
+    data="--members 1000000 --merchants 300000 --rate 10000"
+    scripts/benchmark-one-machine.sh data $data --warmup-seconds 20 --seconds 15 \
+      -- $data --variant single-table --warmup-seconds 5 --seconds 10 \
+      -- $data --variant hammer --warmup-seconds 2 --seconds 6
+
+## Results
+
+Latencies are in milliseconds, as medians of three runs; "a / b / c" are the sites. Lists give each run in order.
+
+| | sequential | parallel | site replies | retry slots |
+| --- | --- | --- | --- | --- |
+| p50, a / b / c | 132.4 / 172.7 / 192.8 | 45.6 / 86.0 / 106.0 | 45.7 / 45.2 / 65.2 | 45.6 / 45.1 / 65.1 |
+| p99, a / b / c | 625 / 858 / 1033 | 103 / 188 / 226 | 106 / 111 / 151 | 91 / 91 / 130 |
+| overall p99 | 962, 680, 848 | 176, 126, 138 | 127, 119, 109 | 93, 92, 127 |
+| read p50, a / b / c | 43.3 / 83.6 / 103.6 | 44.1 / 84.5 / 104.5 | 44.2 / 43.9 / 63.9 | 44.1 / 43.8 / 63.8 |
+| read p99, a / b / c | 52 / 95 / 112 | 49 / 89 / 109 | 50 / 49 / 69 | 50 / 48 / 68 |
+| hot within 1 s (%) | 52.8, 60.1, 56.7 | 97.6, 98.0, 97.7 | 98.1, 97.6, 98.5 | 99.6, 100, 99.4 |
+| hot p99 | 5108, 5091, 5116 | 1606, 1395, 1666 | 1456, 1794, 1360 | 516, 416, 799 |
+| hot attempts per commit | 4.38, 4.02, 4.18 | 1.88, 1.80, 1.85 | 1.91, 1.93, 1.82 | 1.64, 1.61, 1.72 |
+| CPU µs per transaction | 387, 337, 357 | 326, 345, 332 | 384, 344, 332 | 335, 320, 365 |
+| `single-table`, hot within 1 s (%) | | | 97.9, 98.0, 98.6 | 99.95, 100, 98.9 |
+| `single-table`, hot p99 | | | 1411, 1373, 1341 | 500, 446, 1026 |
+| `hammer`, commits/s | | | 26.8, 25.5, 24.3 | 25.2, 25.5, 26.0 |
+
+In the third run of the last column, the guest's vCPUs waited 258 s in total for the host, against 10 s in the other two.
+
+- **The parallel form** removes two round trips, 87 ms, at every site, and raises hot merchants from 57% to 98%.
+- **Site replies** remove 41 ms at sites b and c, for reads too. They do not help hot merchants measurably.
+- **Retry slots** cut the hot p99 from 1,456 to 516 ms. They do not change `hammer`, whose clients ignore hints.
+- The ranges of CPU per transaction overlap for all four commits.
+
+## Targets that `0e9a250` misses
+
+| target | measured |
+| --- | --- |
+| p50 of at most 45 / 45 / 65 ms | 0.6 / 0.1 / 0.1 ms over; the generator's 1 ms tick adds about 0.5 ms |
+| hot p99 of at most 300 ms | 416 ms at best; the simulation predicted 256 ms |
+| 99.9% of hot transactions within 1 s | met in one run of three |
+| 99% of them with `single-table` | met in two runs of three |
