@@ -22,8 +22,8 @@ None of them keeps a replica with an old disk from voting, so Wold has its own c
 
 ## Decisions
 
-- **The leader syncs before it sends.** That adds one sync to a commit. In return every append proves that the leader
-  has the entry, followers infer commits, and a batch costs two appends and two acknowledgements, with no commit message.
+- **The leader's sync overlaps with the followers'.** See [below](#overlapping-the-syncs). A batch costs two appends and
+  two acknowledgements per shard, with no commit message.
 - **One byte array per log,** with terms stored per run. An append message and a WAL record share one encoding.
 - **Followers keep what the leader says that some member lacks.** The first plan kept a few seconds of log on every
   replica, which at about 140 MB/s is hundreds of MB and still no guarantee against snapshots after a failover.
@@ -38,6 +38,35 @@ None of them keeps a replica with an old disk from voting, so Wold has its own c
   log, and could vote for a member of an old configuration. Now the leader, confirmed by a quorum after the learner's
   query, stands in for the answers of the other members. A removed replica also remembers the position of its removal,
   and supports no candidate whose log ends before it.
+
+## Overlapping the syncs
+
+At first the leader sent only what it had synced, so every append proved that the leader had the entry. The two syncs
+were in series, about 1.2 ms each with the wait for the group commit, and p50 was 46.7/45.8/65.8 ms against a target of
+45/45/65. The leader now sends when it writes. A report of the synced index per shard would add a message and a cache
+miss per entry, so all bookkeeping uses the WAL batch numbers of the leader's loop:
+
+- An append names the batch that makes it durable on the leader, with the loop's random nonce, or 0 if that is synced.
+  The nonce keeps a report of an earlier process, whose batch numbers were higher, from matching.
+- After a sync the loop sends one cumulative report to each peer loop that waits for one. Acknowledgements state the
+  peer's loop count. A follower whose own sync finishes first queues its inference until the report arrives.
+- The acknowledgement returns the batch number, and the leader compares it with its synced batch. It queues the shard
+  only if the acknowledgement came first, so a sync no longer visits the shards that the loop leads.
+
+| Rule that relied on the old order | Now |
+| --- | --- |
+| A leader has every entry that it sent | A crash can lose them. It never leads that term again, so they are ordinary uncommitted entries |
+| Every quorum includes the leader | Kept: two followers alone commit nothing, so a leader never applies or snapshots an entry that it has not synced |
+| A leader with a stalled disk goes silent | It stops sending entries with its heartbeats, after 2 s; otherwise its followers would never time out |
+| A recovering replica that wins an election is current on disk before its first entry is sent | Before that entry commits, which precedes any service |
+| A read's round travels with entries that are being synced | With entries written in the same iteration, or else with a heartbeat |
+| A transfer's order follows the last append | Unchanged; it also still waits for the leader's sync |
+
+Not chosen: holding the acknowledgement until the report arrives. It would save the follower's second visit, but the
+leader's commit would wait for the slower of the two syncs and depend on the delivery of reports.
+
+The simulator passed 8,000 seeds. It caught inference without the report (`INFERENCE_WAITS_FOR_REPORT`) at seed 214, and
+a leader that counts itself before its sync (`LEADER_WAITS_FOR_SYNC`) at seed 280.
 
 ## What went wrong
 

@@ -15,6 +15,10 @@ final class Follower {
     private int sourceId = NO_NODE;
     /** The log is known to equal the current leader's through this index. */
     private long matchIndex;
+    /** The leader's WAL batch whose sync makes {@code matchIndex} durable there, or 0 if it is known to be durable. */
+    private long matchLeaderBatch;
+    /** Identifies the leader's loop. Valid unless {@code matchLeaderBatch} has been 0 throughout the term. */
+    private long leaderNonce;
 
     private long round;
     private long retainedIndex;
@@ -52,6 +56,7 @@ final class Follower {
     void resetTermState() {
         sourceId = NO_NODE;
         matchIndex = 0;
+        matchLeaderBatch = 0;
         round = 0;
         retainedIndex = 0;
         abortSnapshot();
@@ -66,6 +71,10 @@ final class Follower {
         round = Math.max(round, body.readVarlong());
         long commitIndex = body.readVarlong();
         retainedIndex = body.readVarlong();
+        long leaderBatch = body.readVarlong();
+        if (leaderBatch != 0) {
+            leaderNonce = body.readLong();
+        }
         int spanOffset = body.getPosition();
         long previousIndex = body.readVarlong();
         long previousTerm = body.readVarlong();
@@ -91,6 +100,9 @@ final class Follower {
                 group.refreshConfiguration();
             }
         }
+        if (endIndex >= matchIndex) {
+            matchLeaderBatch = leaderBatch;
+        }
         acknowledgeThrough(endIndex);
         group.applier.commitThrough(Math.min(commitIndex, matchIndex));
     }
@@ -102,13 +114,13 @@ final class Follower {
             group.recovery.finishIfCaughtUp();
         }
         if (group.storage.isSynced()) {
-            onEntriesSynced(matchIndex);
+            onEntriesSynced(matchIndex, matchLeaderBatch);
         } else {
-            loop.syncQueue.addEntries(group, group.term, matchIndex);
+            loop.syncQueue.addFollowerPosition(group, matchIndex, matchLeaderBatch);
         }
     }
 
-    void onEntriesSynced(long index) {
+    void onEntriesSynced(long index, long leaderBatch) {
         if (sourceId == NO_NODE) {
             return;
         }
@@ -117,12 +129,22 @@ final class Follower {
                 .beginMessage(sourceId, group.shard, Message.ACKNOWLEDGEMENT)
                 .writeVarint(group.term)
                 .writeVarint(index)
+                .writeVarint(leaderBatch)
+                .writeVarint(loop.context.loopCount())
                 .writeVarint(round)
                 .writeByte((group.recovery != null ? Message.RECOVERING_FLAG : 0)
                         | (isBusy ? Message.BUSY_FLAG : 0)
                         | (loop.isLagging() ? Message.LAGGING_FLAG : 0));
         loop.outbox.endMessage();
-        // The leader sends only what it has synced, so the entry is now durable on two of its three voters.
+        if (leaderBatch == 0) {
+            inferCommit(index);
+        } else if (group.formsMajorityWithLeader()) {
+            loop.syncReports.inferAfterReport(group, index, leaderNonce, leaderBatch);
+        }
+    }
+
+    /** The log through {@code index} must be durable both here and on the leader of the current term. */
+    void inferCommit(long index) {
         if (group.formsMajorityWithLeader() && index >= group.configurationIndex && log.getTerm(index) == group.term) {
             group.applier.commitThrough(index);
         }

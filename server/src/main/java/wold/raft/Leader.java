@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 import wold.runtime.ByteReader;
 
 /**
- * A group's leadership in one term. An entry is appended, then written to the WAL, then synced, and only then sent, so
- * every acknowledgement implies that the leader holds the entry durably too.
+ * A group's leadership in one term. An entry is sent when it is written to the WAL, so the leader's sync overlaps with
+ * the followers'. It is committed only once the leader has synced it too. An append names the WAL batch that it depends
+ * on and the acknowledgement returns that number, so a sync does not visit the leaders whose entries it contains.
  */
 final class Leader {
     /** The index of the empty entry that starts the term. */
@@ -29,7 +30,11 @@ final class Leader {
     private final RaftLog log;
     private final Map<Integer, LearnerQuery> learnerQueries = new TreeMap<>();
     private long writtenIndex;
+    /** The WAL batch that contains {@code writtenIndex}. */
+    private long writtenBatch;
+    /** A lower bound, which advances with acknowledgements. */
     private long syncedIndex;
+
     private long retainedIndex;
     private long sentRound;
     private long confirmedRound;
@@ -97,8 +102,9 @@ final class Leader {
         return writtenIndex;
     }
 
-    long getSyncedIndex() {
-        return syncedIndex;
+    /** Returns the WAL batch whose sync makes every written entry durable, or 0 if they are durable. */
+    long getUnsyncedBatch() {
+        return loop.syncQueue.isSynced(writtenBatch) ? 0 : writtenBatch;
     }
 
     /** Returns the index through which no member needs entries. */
@@ -131,6 +137,10 @@ final class Leader {
             sum += member.prefetchFields();
         }
         return sum;
+    }
+
+    long prefetchFlush() {
+        return prefetchMembers() + log.prefetchEntries(writtenIndex);
     }
 
     boolean isServingCatchUp() {
@@ -213,18 +223,20 @@ final class Leader {
         if (isClosed) {
             return;
         }
+        boolean hasNewRound = isConfirmationRequested;
+        if (hasNewRound) {
+            isConfirmationRequested = false;
+            sentRound++;
+        }
+        long previousWrittenIndex = writtenIndex;
         if (hasUrgentEntries && !(isTransferring && transfer.isLogFrozen())) {
             writeEntries();
         }
-        if (isConfirmationRequested) {
-            isConfirmationRequested = false;
-            sentRound++;
-            // Entries that are being synced will carry the round.
-            if (syncedIndex == writtenIndex) {
-                for (Progress member : members) {
-                    if (member.isVoter()) {
-                        member.sendHeartbeatIfStreaming();
-                    }
+        // New entries have carried the round.
+        if (hasNewRound && writtenIndex == previousWrittenIndex) {
+            for (Progress member : members) {
+                if (member.isVoter()) {
+                    member.sendHeartbeatIfStreaming();
                 }
             }
         }
@@ -235,15 +247,17 @@ final class Leader {
         if (writtenIndex < log.getLastIndex()) {
             group.storage.writeEntries(writtenIndex, log.getLastIndex());
             writtenIndex = log.getLastIndex();
-            loop.syncQueue.addEntries(group, group.term, writtenIndex);
+            writtenBatch = group.storage.getLastBatch();
+            for (Progress member : members) {
+                member.streamEntries();
+            }
         }
     }
 
+    /** Called only for an {@code index} that a member acknowledged before the leader had synced it. */
     void onEntriesSynced(long index) {
-        syncedIndex = index;
-        for (Progress member : members) {
-            member.streamEntries();
-        }
+        syncedIndex = Math.max(syncedIndex, index);
+        advanceCommitIndex();
     }
 
     /** Decodes what {@link Follower#onEntriesSynced} encodes after the term. */
@@ -252,7 +266,15 @@ final class Leader {
         if (member == null) {
             return;
         }
-        member.recordAcknowledgement(body.readVarlong(), body.readVarlong(), body.readByte());
+        long index = body.readVarlong();
+        long batch = body.readVarlong();
+        member.peer.setLoopCount(body.readVarint());
+        member.recordAcknowledgement(index, body.readVarlong(), body.readByte());
+        if (loop.syncQueue.isSynced(batch)) {
+            syncedIndex = Math.max(syncedIndex, index);
+        } else {
+            loop.syncQueue.addLeaderPosition(group, index, batch);
+        }
         boolean hasConfirmed = member.quorumRound > confirmedRound && advanceConfirmedRound();
         if (member.quorumIndex > group.commitIndex) {
             advanceCommitIndex();
@@ -362,7 +384,7 @@ final class Leader {
     }
 
     private void advanceCommitIndex() {
-        long index = findQuorumValue(false);
+        long index = Math.min(findQuorumValue(false), syncedIndex);
         if (index < firstIndex || index <= group.commitIndex) {
             return;
         }

@@ -53,7 +53,7 @@ final class LeaderTransfer {
             isLogFrozen = true;
             phaseDeadlineNanos = loop.nowNanos + member.peer.getReplyTimeoutNanos();
         }
-        if (isLogFrozen && leader.getSyncedIndex() == leader.getWrittenIndex() && loop.nowNanos >= orderNanos) {
+        if (isLogFrozen && leader.getUnsyncedBatch() == 0 && loop.nowNanos >= orderNanos) {
             loop.reachFaultPoint("raft.beforeLeaderTransfer");
             orderNanos = loop.nowNanos + loop.settings.retryNanos();
             group.sendMessage(member.nodeId, new Message.CampaignOrder(group.term, leader.getWrittenIndex()));

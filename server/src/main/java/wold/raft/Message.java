@@ -5,8 +5,8 @@ import wold.runtime.ByteWriter;
 import wold.runtime.DecodingException;
 
 /**
- * The messages off the hot path. Appends and acknowledgements have no object: {@link Progress} and {@link Follower}
- * encode them directly.
+ * The messages off the hot path. Appends, acknowledgements and sync reports have no object: {@link Progress},
+ * {@link Follower} and {@link SyncReports} encode them directly.
  */
 sealed interface Message {
     int APPEND = 16;
@@ -21,6 +21,7 @@ sealed interface Message {
     int SNAPSHOT_CHUNK = 25;
     int SNAPSHOT_REPLY = 26;
     int TERM_NOTICE = 27;
+    int SYNC_REPORT = 28;
 
     /** Flag of an acknowledgement: it counts in no quorum. */
     int RECOVERING_FLAG = 1;

@@ -3,11 +3,14 @@ package wold.raft;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import wold.runtime.DecodingException;
 
 /** Another node as one loop sees it: its health, and the flow control of catch-up and snapshot traffic to it. */
 final class Peer {
     /** The window is released over this many ticks, so that live traffic never queues behind a long burst. */
     private static final int TICKS_PER_WINDOW = 16;
+    /** The number of message addresses. */
+    private static final int MAX_LOOP_COUNT = 1 << 16;
 
     final int nodeId;
     final TransferPacer transferPacer;
@@ -16,6 +19,9 @@ final class Peer {
     final List<SnapshotSender> snapshotSenders = new ArrayList<>();
 
     private final RaftLoop loop;
+    /** For each loop of the peer, the highest local WAL batch whose entries were sent to it before their sync. */
+    private long[] awaitedBatchByLoop;
+
     private boolean isSuspected;
     private long incarnation;
     private long changeNanos;
@@ -27,6 +33,7 @@ final class Peer {
         this.loop = loop;
         this.nodeId = nodeId;
         this.transferPacer = new TransferPacer(loop);
+        this.awaitedBatchByLoop = new long[loop.context.loopCount()];
         this.isSuspected = loop.peerStatus.isSuspected(nodeId);
         this.incarnation = loop.peerStatus.getIncarnation(nodeId);
         this.changeNanos = loop.nowNanos;
@@ -42,6 +49,29 @@ final class Peer {
 
     void recordUse() {
         useNanos = loop.nowNanos;
+    }
+
+    /** Equals the local loop count until an acknowledgement has stated the peer's. */
+    int getLoopCount() {
+        return awaitedBatchByLoop.length;
+    }
+
+    void setLoopCount(int loopCount) {
+        if (loopCount != awaitedBatchByLoop.length) {
+            if (loopCount < 1 || loopCount > MAX_LOOP_COUNT) {
+                throw new DecodingException("loopCount=" + loopCount + " is not in 1.." + MAX_LOOP_COUNT);
+            }
+            awaitedBatchByLoop = new long[loopCount];
+        }
+    }
+
+    long getAwaitedBatch(int loopIndex) {
+        return awaitedBatchByLoop[loopIndex];
+    }
+
+    void recordAwaitedBatch(int shard, long batch) {
+        int loopIndex = shard % awaitedBatchByLoop.length;
+        awaitedBatchByLoop[loopIndex] = Math.max(awaitedBatchByLoop[loopIndex], batch);
     }
 
     Change pollChange() {

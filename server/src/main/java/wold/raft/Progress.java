@@ -9,7 +9,7 @@ final class Progress {
     private static final int SMALL_BACKLOG_DIVISOR = 32;
 
     private enum Mode {
-        /** Entries are sent as soon as they are synced. */
+        /** Entries are sent as soon as they are written to the WAL. */
         STREAMING,
         /** Only empty appends are sent, until one is acknowledged or rejected. */
         PROBING,
@@ -55,7 +55,7 @@ final class Progress {
         this.leader = leader;
         this.nodeId = nodeId;
         this.peer = loop.getPeer(nodeId);
-        this.sentIndex = leader.getSyncedIndex();
+        this.sentIndex = leader.getWrittenIndex();
         this.retainedIndex = log.getBaseIndex();
         this.replyNanos = loop.nowNanos;
         if (peer.isSuspected()) {
@@ -105,15 +105,15 @@ final class Progress {
         return (flags & Message.LAGGING_FLAG) != 0;
     }
 
+    /** A leader whose disk is stalled sends nothing, so that its followers time out. {@link #sweep} resumes. */
     void streamEntries() {
-        while (mode == Mode.STREAMING && sentIndex < leader.getSyncedIndex()) {
+        while (mode == Mode.STREAMING && sentIndex < leader.getWrittenIndex() && !loop.isDiskStalled) {
             sendEntries();
         }
     }
 
     /** Sends the round and the commit index. A follower that lacks what was sent before rejects it. */
     void sendHeartbeat() {
-        // A leader that cannot write lets its followers time out.
         if (!loop.isDiskStalled) {
             long previousIndex = Math.max(sentIndex, log.getBaseIndex());
             sendAppend(previousIndex, previousIndex);
@@ -171,7 +171,7 @@ final class Progress {
 
     /** Continues from the last position that may be common with a log that has the given position. */
     void seekPosition(long term, long index) {
-        long commonIndex = log.findIndexAtMost(term, Math.min(index, leader.getSyncedIndex()));
+        long commonIndex = log.findIndexAtMost(term, Math.min(index, leader.getWrittenIndex()));
         if (commonIndex < log.getBaseIndex() || log.getTerm(commonIndex) == term) {
             resumeAfter(commonIndex);
         } else if (mode != Mode.PROBING || commonIndex != sentIndex) {
@@ -201,7 +201,7 @@ final class Progress {
             peer.acquireWindow(byteCount);
             windowBytes += byteCount;
             windowEndIndex = sentIndex;
-            if (sentIndex == leader.getSyncedIndex()) {
+            if (sentIndex == leader.getWrittenIndex()) {
                 mode = Mode.STREAMING;
             }
         }
@@ -219,6 +219,7 @@ final class Progress {
 
     void sweep() {
         peer.recordUse();
+        streamEntries();
         long heartbeatNanos = loop.settings.heartbeatNanos();
         if (snapshotSender != null && !snapshotSender.hasTimedOut()) {
             snapshotSender.resendIfDue();
@@ -250,7 +251,7 @@ final class Progress {
         if (index < log.getBaseIndex()) {
             enterMode(Mode.SNAPSHOT, index);
             peer.snapshotQueue.add(this);
-        } else if (log.getByteCount(index, leader.getSyncedIndex())
+        } else if (log.getByteCount(index, leader.getWrittenIndex())
                 <= loop.settings.maxAppendBytes() / SMALL_BACKLOG_DIVISOR) {
             enterMode(Mode.STREAMING, index);
             streamEntries();
@@ -279,19 +280,25 @@ final class Progress {
     }
 
     private void sendEntries() {
-        long endIndex = log.findSpanEnd(sentIndex, leader.getSyncedIndex(), loop.settings.maxAppendBytes());
+        long endIndex = log.findSpanEnd(sentIndex, leader.getWrittenIndex(), loop.settings.maxAppendBytes());
         sendAppend(sentIndex, endIndex);
         sentIndex = endIndex;
     }
 
     private void sendAppend(long previousIndex, long endIndex) {
+        long unsyncedBatch = leader.getUnsyncedBatch();
         ByteWriter writer = loop.outbox
                 .beginMessage(nodeId, group.shard, Message.APPEND)
                 .writeVarint(group.term)
                 .writeVarint(epoch)
                 .writeVarint(leader.getSentRound())
                 .writeVarint(group.commitIndex)
-                .writeVarint(leader.getRetainedIndex());
+                .writeVarint(leader.getRetainedIndex())
+                .writeVarint(unsyncedBatch);
+        if (unsyncedBatch != 0) {
+            writer.writeLong(loop.nonce);
+            peer.recordAwaitedBatch(group.shard, unsyncedBatch);
+        }
         log.writeSpan(writer, previousIndex, endIndex);
         loop.outbox.endMessage();
         sendNanos = loop.nowNanos;

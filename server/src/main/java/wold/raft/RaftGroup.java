@@ -142,10 +142,9 @@ final class RaftGroup implements Replica {
     }
 
     long prefetchSynced() {
-        return term
-                + (leader != null
-                        ? leader.prefetchMembers() + log.prefetchEntries(leader.getSyncedIndex())
-                        : follower.prefetchFields() + log.getLastTerm() + applier.prefetchFields());
+        return leader != null
+                ? prefetchAcknowledgement()
+                : term + follower.prefetchFields() + log.getLastTerm() + applier.prefetchFields();
     }
 
     void sendMessage(int targetId, Message message) {
@@ -215,14 +214,6 @@ final class RaftGroup implements Replica {
     void notifyIfRemoved(int nodeId) {
         if (leader != null && leader.isServing() && isConfigurationCommitted() && !configuration.isMember(nodeId)) {
             sendMessage(nodeId, new Message.Removal(term, commitIndex, configuration));
-        }
-    }
-
-    void onEntriesSynced(long entriesTerm, long index) {
-        if (entriesTerm == term && leader != null) {
-            leader.onEntriesSynced(index);
-        } else if (entriesTerm == term && isReady) {
-            follower.onEntriesSynced(index);
         }
     }
 

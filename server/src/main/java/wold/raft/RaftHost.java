@@ -36,6 +36,10 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     private final GroupRotation sweepRotation;
     private final GroupRotation applyRotation;
 
+    /** Keeps the compiler from removing the prefetching reads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
+
     private long tickClockNanos;
     private boolean isBacklogScheduled;
 
@@ -101,6 +105,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         applyRotation.visitDueGroups(loop.nowNanos);
         loop.lazyLeaders.expireEntries(loop.nowNanos);
         loop.peers.forEach(Peer::sendBacklog);
+        loop.syncReports.expireSources();
     }
 
     /** Reports how late the loop's recent ticks ran on average. While that is long, leaders are slow to move here. */
@@ -115,8 +120,11 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         return loop.isLagging();
     }
 
-    /** Writes this iteration's urgent entries and sends its confirmations. Call it before {@link LoopStorage#flush}. */
+    /** Writes and sends this iteration's urgent entries and confirmations. Call it before {@link LoopStorage#flush}. */
     public void flush() {
+        for (Leader leader : loop.dirtyLeaders) {
+            prefetchSum += leader.prefetchFlush();
+        }
         while (!loop.dirtyLeaders.isEmpty()) {
             loop.dirtyLeaders.remove().flush();
         }
@@ -166,6 +174,10 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
 
     @Override
     public void handleMessage(int senderId, int address, int type, ByteReader body) {
+        if (type == Message.SYNC_REPORT) {
+            loop.syncReports.handleReport(body);
+            return;
+        }
         RaftGroup group = findGroup(address);
         if (group != null && group.isReady) {
             MessageDispatcher.dispatchMessage(group, senderId, type, body);
@@ -191,6 +203,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     @Override
     public void onSynced(long batch) {
         loop.syncQueue.onSynced(batch, loop.nowNanos);
+        loop.syncReports.sendReports(batch);
     }
 
     @Override

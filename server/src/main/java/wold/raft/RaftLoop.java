@@ -23,10 +23,11 @@ final class RaftLoop {
     final ShardPlacement placement;
     final StateMachine.Factory stateMachines;
     final RaftSettings settings;
-    /** Distinguishes replies to this process's vote requests from replies to those of an earlier process. */
+    /** Distinguishes this loop's vote requests and WAL batch numbers from those of other loops and earlier processes. */
     final long nonce;
 
     final SyncQueue syncQueue = new SyncQueue();
+    final SyncReports syncReports = new SyncReports(this);
     final ByteReader entryReader = new ByteReader(new byte[0]);
     final List<Peer> peers = new ArrayList<>();
     /** Leaders with urgent entries or confirmations to send at the end of this iteration. */

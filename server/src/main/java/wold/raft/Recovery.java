@@ -111,7 +111,7 @@ final class Recovery {
         });
     }
 
-    /** The record precedes the leader's first entry, so it is durable before that entry is sent. */
+    /** The record precedes the leader's first entry, so it is durable before that entry is committed. */
     void finishAsLeader() {
         writeDiskIdentity();
         group.recovery = null;

@@ -1,20 +1,20 @@
 package wold.raft;
 
 import java.util.ArrayDeque;
-import org.agrona.collections.LongArrayQueue;
 
 /** What must wait until the WAL records written so far are durable. */
 final class SyncQueue {
     private record Task(long batch, Runnable action) {}
 
-    private final ArrayDeque<RaftGroup> groups = new ArrayDeque<>();
-    /** The batch, term and index for each element of {@code groups}. */
-    private final LongArrayQueue positions = new LongArrayQueue();
+    private final PositionQueue followerPositions =
+            new PositionQueue((group, index, leaderBatch) -> group.follower.onEntriesSynced(index, leaderBatch));
+    private final PositionQueue leaderPositions = new PositionQueue((group, index, _) -> {
+        if (group.leader != null) {
+            group.leader.onEntriesSynced(index);
+        }
+    });
 
     private final ArrayDeque<Task> tasks = new ArrayDeque<>();
-    /** Keeps the compiler from removing the prefetching reads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSum;
 
     private long writtenBatch;
     private long syncedBatch;
@@ -36,12 +36,14 @@ final class SyncQueue {
         return isSynced(writtenBatch) ? 0 : nowNanos - waitStartNanos;
     }
 
-    /** Calls {@link RaftGroup#onEntriesSynced} after the sync, which must be outstanding. Does not allocate. */
-    void addEntries(RaftGroup group, long term, long index) {
-        groups.add(group);
-        positions.addLong(writtenBatch);
-        positions.addLong(term);
-        positions.addLong(index);
+    /** Calls {@link Follower#onEntriesSynced} after the sync, which must be outstanding. */
+    void addFollowerPosition(RaftGroup group, long index, long leaderBatch) {
+        followerPositions.addPosition(writtenBatch, group, index, leaderBatch);
+    }
+
+    /** Calls {@link Leader#onEntriesSynced} after the sync of {@code batch}, which must be outstanding. */
+    void addLeaderPosition(RaftGroup group, long index, long batch) {
+        leaderPositions.addPosition(batch, group, index, batch);
     }
 
     void runAfterSync(Runnable action) {
@@ -55,23 +57,10 @@ final class SyncQueue {
     void onSynced(long batch, long nowNanos) {
         syncedBatch = batch;
         waitStartNanos = nowNanos;
-        prefetchGroups(batch);
-        while (!groups.isEmpty() && positions.peekLong() <= batch) {
-            positions.pollLong();
-            groups.remove().onEntriesSynced(positions.pollLong(), positions.pollLong());
-        }
+        followerPositions.drainThrough(batch);
+        leaderPositions.drainThrough(batch);
         while (!tasks.isEmpty() && tasks.element().batch() <= batch) {
             tasks.remove().action().run();
-        }
-    }
-
-    private void prefetchGroups(long batch) {
-        LongArrayQueue.LongIterator position = positions.iterator();
-        for (RaftGroup group : groups) {
-            if (position.nextValue() > batch) {
-                return;
-            }
-            prefetchSum += group.prefetchSynced() + position.nextValue() + position.nextValue();
         }
     }
 }

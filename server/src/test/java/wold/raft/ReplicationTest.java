@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class ReplicationTest {
@@ -19,7 +20,8 @@ class ReplicationTest {
         assertThat(countCommittedCommands(cluster, 2)).isEqualTo(3);
         cluster.runFor(200);
         assertThat(countCommittedCommands(cluster, 1)).isEqualTo(3);
-        assertThat(cluster.messageCountByType).isEqualTo(Map.of(Message.APPEND, 2L, Message.ACKNOWLEDGEMENT, 2L));
+        assertThat(cluster.messageCountByType)
+                .isEqualTo(Map.of(Message.APPEND, 2L, Message.SYNC_REPORT, 2L, Message.ACKNOWLEDGEMENT, 2L));
     }
 
     @Test
@@ -37,30 +39,23 @@ class ReplicationTest {
     void infersNoCommitForAnEntryOfAnEarlierTerm() {
         cluster.getNode(3).crash();
         cluster.isLost = _ -> true;
-        cluster.appendCommands(1);
+        int entryBytes = cluster.settings.maxAppendBytes();
+        cluster.getNode(1).runIteration(() -> getLeader().appendCommand(1, entryBytes, true));
         cluster.runFor(10);
-        cluster.isLost = _ -> false;
+        // The entry fills one append. Every later append, which has the new term's first entry, is lost.
+        var isEntrySent = new AtomicBoolean();
+        cluster.isLost = envelope -> envelope.type() == Message.APPEND
+                && isEntrySent.getAndSet(isEntrySent.get() || envelope.body().length > entryBytes);
         TestNode node = cluster.getNode(1);
         long lastIndex = node.getStatus(0).lastIndex();
         long term = node.getStatus(0).term();
         node.crash();
         node.start();
         cluster.runUntil(500, () -> node.getStatus(0).term() > term);
-        node.isDiskStalled = true;
         cluster.runFor(500);
 
         assertThat(cluster.getNode(2).getStatus(0).lastIndex()).isEqualTo(lastIndex);
         assertThat(countCommittedCommands(cluster, 2)).isZero();
-    }
-
-    @Test
-    void sendsNoEntryBeforeTheLeaderHasSyncedIt() {
-        cluster.getNode(1).isDiskStalled = true;
-        cluster.appendCommands(1);
-
-        cluster.runFor(1_500);
-        assertThat(cluster.getNode(2).getStatus(0).lastIndex())
-                .isLessThan(cluster.getNode(1).getStatus(0).lastIndex());
     }
 
     @Test

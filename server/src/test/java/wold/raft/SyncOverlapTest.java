@@ -1,0 +1,116 @@
+package wold.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SyncOverlapTest {
+    private final TestCluster cluster = TestCluster.startCluster(3, 3, 1, RaftSettings.DEFAULT);
+    private final TestNode leader = cluster.getNode(1);
+    private final TestNode follower = cluster.getNode(2);
+
+    @Test
+    void commitsAfterOneSyncAndTheNetworkDelay() {
+        cluster.diskDelayNanos = () -> MILLISECONDS.toNanos(10);
+        cluster.appendCommands(1);
+
+        cluster.runFor(49);
+        assertThat(countUncommittedEntries(follower)).isEqualTo(1);
+        cluster.runFor(2);
+        assertThat(countUncommittedEntries(follower)).isZero();
+        cluster.runFor(40);
+        assertThat(countUncommittedEntries(leader)).isZero();
+    }
+
+    @Test
+    void commitsNowhereUntilTheLeaderHasSynced() {
+        leader.isDiskStalled = true;
+        cluster.appendCommands(1);
+
+        cluster.runFor(200);
+        assertThat(cluster.nodes).allMatch(node -> countUncommittedEntries(node) == 1);
+        leader.isDiskStalled = false;
+        cluster.runFor(7);
+        assertThat(countUncommittedEntries(leader)).isZero();
+        cluster.runFor(40);
+        assertThat(countUncommittedEntries(follower)).isZero();
+    }
+
+    @Test
+    void commitsSyncedEntriesWhileLaterOnesAreUnsynced() {
+        cluster.appendCommands(1);
+        cluster.runFor(2);
+        leader.isDiskStalled = true;
+        cluster.appendCommands(2);
+
+        cluster.runFor(100);
+        assertThat(cluster.nodes).allMatch(node -> countUncommittedEntries(node) == 2);
+    }
+
+    @Test
+    void sendsOneReportPerPeerForAllShardsOfABatch() {
+        TestCluster sharded = TestCluster.startCluster(3, 3, 8, RaftSettings.DEFAULT);
+        TestNode node = sharded.getNode(1);
+        sharded.messageCountByType.clear();
+        node.runIteration(() -> node.stateMachines.values().forEach(shard -> shard.appendCommand(1, 0, true)));
+
+        sharded.runFor(45);
+        assertThat(sharded.messageCountByType).containsEntry(Message.SYNC_REPORT, 2L);
+        assertThat(sharded.getNode(2).stateMachines.values())
+                .hasSize(8)
+                .allMatch(shard -> shard.replica.getCommitIndex() == 2);
+    }
+
+    @Test
+    void commitsWhenEveryReportIsLost() {
+        cluster.isLost = envelope -> envelope.type() == Message.SYNC_REPORT;
+        cluster.appendCommands(1);
+
+        cluster.runFor(85);
+        assertThat(countUncommittedEntries(leader)).isZero();
+        assertThat(countUncommittedEntries(follower)).isEqualTo(1);
+        cluster.runUntil(1_500, () -> countUncommittedEntries(follower) == 0);
+    }
+
+    @Test
+    void ignoresReportsOfAnEarlierProcess() {
+        List<TestCluster.Envelope> oldReports = new ArrayList<>();
+        cluster.isLost = envelope -> envelope.type() == Message.SYNC_REPORT && oldReports.add(envelope);
+        for (int batch = 0; batch < 100; batch++) {
+            cluster.appendCommands(1);
+            cluster.runFor(2);
+        }
+        cluster.isLost = _ -> false;
+        leader.crash();
+        leader.start();
+        cluster.runUntil(10_000, () -> cluster.isEveryShardServedBy(1) && cluster.hasConverged());
+        leader.isDiskStalled = true;
+        cluster.appendCommands(1);
+        cluster.runFor(50);
+
+        assertThat(oldReports).hasSize(200);
+        oldReports.forEach(report -> cluster.getNode(report.targetId()).deliverMessage(report));
+        assertThat(countUncommittedEntries(follower)).isEqualTo(1);
+    }
+
+    @Test
+    void replacesALeaderThatKeepsAppendingWithAStalledDisk() {
+        leader.isDiskStalled = true;
+        for (int step = 0; step < 100; step++) {
+            if (leader.getStatus(0).isServing()) {
+                leader.runIteration(() -> leader.stateMachines.get(0).appendCommand(1, 0, true));
+            }
+            cluster.runFor(100);
+        }
+
+        assertThat(cluster.isEveryShardServedBy(2, 3)).isTrue();
+    }
+
+    private static long countUncommittedEntries(TestNode node) {
+        Replica replica = node.stateMachines.get(0).replica;
+        return replica.getLastIndex() - replica.getCommitIndex();
+    }
+}
