@@ -68,7 +68,7 @@ public record Timeline(List<Interval> intervals) {
      */
     public String formatCsv(long startWallMillis, long warmupMillis) {
         var csv = new StringBuilder("unix_ms,seconds,goodput_per_s,commits_per_s,p50_ms,p99_ms,max_ms,failures,errors,"
-                + "shard_gap_ms,arrivals,late,hot_arrivals,hot_late\n");
+                + "shard_gap_ms,arrivals,late,hot_arrivals,hot_late,p999_ms\n");
         int[] commitIndexByRange = new int[Interval.TOKEN_RANGE_COUNT];
         for (int index = 0; index < intervals.size(); index++) {
             Interval interval = intervals.get(index);
@@ -82,7 +82,7 @@ public record Timeline(List<Interval> intervals) {
             }
             csv.append(String.format(
                     Locale.ROOT,
-                    "%d,%.1f,%d,%d,%d,%d,%d,%d,%d,%d,%d,%d,%d,%d\n",
+                    "%d,%.1f,%d,%d,%d,%d,%d,%d,%d,%d,%d,%d,%d,%d,%d\n",
                     startWallMillis + timeMillis,
                     (timeMillis - warmupMillis) / 1000.0,
                     interval.goodCount * INTERVALS_PER_SECOND,
@@ -96,7 +96,8 @@ public record Timeline(List<Interval> intervals) {
                     interval.arrivalCount,
                     interval.lateCount,
                     interval.hotArrivalCount,
-                    interval.hotLateCount));
+                    interval.hotLateCount,
+                    interval.latencyMillis.getValueAtPercentile(99.9)));
         }
         return csv.toString();
     }
