@@ -1,4 +1,4 @@
-// Pays 30 points for an order, at most once. Usage: java -cp 'dist/lib/*' Purchase.java CLUSTER_JSON ORDER_ID
+// Pays 30 points for an order, at most once. Usage: wold java Purchase.java CLUSTER_JSON ORDER_ID
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.regions.Region;

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** Seeded schedules of faults. {@code -Draft.firstSeed} and {@code -Draft.seedCount} select other or more seeds. */
 class RandomScheduleTest {
-    private static final int NODE_COUNT = 6;
+    private static final int CLUSTER_SIZE = 6;
     private static final int SHARD_COUNT = 2;
     private static final int STEP_COUNT = 1_500;
 
@@ -54,7 +54,7 @@ class RandomScheduleTest {
 
         Schedule(long seed) {
             RaftSettings settings = seed % 3 == 0 ? RaftSettings.DEFAULT : TestCluster.SMALL_SETTINGS;
-            cluster = new TestCluster(seed, seed % 4 == 3 ? 5 : 3, NODE_COUNT, SHARD_COUNT, settings);
+            cluster = new TestCluster(seed, seed % 4 == 3 ? 5 : 3, CLUSTER_SIZE, SHARD_COUNT, settings);
             random = cluster.random;
             for (int fault = 0; fault < faultWeights.length; fault++) {
                 faultWeights[fault] = random.nextInt(4) == 0 ? 0 : 1 + random.nextInt(20);
@@ -77,7 +77,7 @@ class RandomScheduleTest {
                 cluster.nodes.forEach(this::submitWork);
                 for (int fault = 0; fault < faultWeights.length; fault++) {
                     if (random.nextInt(1_000) < faultWeights[fault]) {
-                        injectFault(fault, cluster.nodes.get(random.nextInt(NODE_COUNT)));
+                        injectFault(fault, cluster.nodes.get(random.nextInt(CLUSTER_SIZE)));
                     }
                 }
                 repairFaults(40);

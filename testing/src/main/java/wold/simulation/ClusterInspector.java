@@ -32,6 +32,7 @@ final class ClusterInspector {
     private final SimulatedCluster cluster;
     private final Map<ShardTerm, Integer> leaderIdByTerm = new HashMap<>();
     private final Map<Integer, long[]> requiredIndexesByNodeId = new HashMap<>();
+    private final Map<Integer, long[]> restoreIndexesByNodeId = new HashMap<>();
     private final long[] appliedIndexByShard;
 
     ClusterInspector(SimulatedCluster cluster) {
@@ -44,14 +45,18 @@ final class ClusterInspector {
         requiredIndexesByNodeId.put(machine.getId(), appliedIndexByShard.clone());
     }
 
-    /** The copy may hold all that the node has ever acknowledged, which undoes an erasure. */
+    /**
+     * The copy may hold all that the node has ever acknowledged, which undoes an erasure. So the requirement of {@link
+     * #recordErasedDisk} applies only to the replicas that are then seen in recovery.
+     */
     void recordRestoredDisk(SimulatedMachine machine) {
-        requiredIndexesByNodeId.remove(machine.getId());
+        requiredIndexesByNodeId.put(machine.getId(), new long[appliedIndexByShard.length]);
+        restoreIndexesByNodeId.put(machine.getId(), appliedIndexByShard.clone());
     }
 
     /**
      * Checks, from now on, that a term has one leader, that no site holds the majority of a configuration, and that a
-     * replica with an erased disk catches up before it counts.
+     * replica with an erased or old disk catches up before it counts.
      */
     void scheduleInvariantChecks() {
         for (SimulatedLoop loop : cluster.listLoops()) {
@@ -178,6 +183,10 @@ final class ClusterInspector {
     private void checkRecovery(SimulatedMachine machine, ReplicaStatus status) {
         appliedIndexByShard[status.shard()] = Math.max(appliedIndexByShard[status.shard()], status.appliedIndex());
         long[] requiredIndexes = requiredIndexesByNodeId.get(machine.getId());
+        long[] restoreIndexes = restoreIndexesByNodeId.get(machine.getId());
+        if (requiredIndexes != null && restoreIndexes != null && status.isRecovering()) {
+            requiredIndexes[status.shard()] = Math.max(requiredIndexes[status.shard()], restoreIndexes[status.shard()]);
+        }
         if (requiredIndexes != null
                 && !status.isRecovering()
                 && status.waitReason() != ReplicaStatus.WaitReason.LOADING_STATE

@@ -35,7 +35,7 @@ final class NetworkFaults {
 
     /** Cuts pairs of machines, so that reachability is not transitive. */
     Runnable cutRandomLinks() {
-        int stride = SimulatedNetwork.MAX_NODE_COUNT + 1;
+        int stride = SimulatedNetwork.MAX_NODE_ID + 1;
         BitSet links = drawSubset(stride * stride, 0.3);
         return cluster.addPartition((sender, receiver) -> links.get(
                 Math.min(sender.getId(), receiver.getId()) * stride + Math.max(sender.getId(), receiver.getId())));

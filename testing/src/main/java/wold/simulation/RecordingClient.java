@@ -71,7 +71,7 @@ final class RecordingClient {
                 : (database, answer) ->
                         database.writeTransaction(Objects.requireNonNull(digest), write.operations(), answer);
         callDatabase(loop, write.isPlain() ? "plainWrite" : "transaction", request, call, callback, (start, result) -> {
-            Outcome outcome = convertWriteResult(result);
+            Outcome outcome = convertWriteResult(start, result);
             events.add(new Event.Write(start, scheduler.getNanos(), request, outcome));
             if (outcome.isFinal()) {
                 checkMajority(loop, firstUseNanos, request);
@@ -100,7 +100,7 @@ final class RecordingClient {
                 call,
                 callback,
                 (start, result) -> events.add(
-                        new Event.Lookup(start, scheduler.getNanos(), token, revoking, convertWriteResult(result))));
+                        new Event.Lookup(start, scheduler.getNanos(), token, revoking, convertWriteResult(start, result))));
     }
 
     void readItems(SimulatedLoop loop, List<String> keys, boolean allowSubset, Consumer<Result> callback) {
@@ -196,8 +196,8 @@ final class RecordingClient {
     }
 
     /** A refusal is not recorded, so it cannot stop a second copy of the same message. TCP delivers none. */
-    private Outcome convertWriteResult(Result result) {
-        return result instanceof Result.Refused && cluster.network.hasDuplicates
+    private Outcome convertWriteResult(long startNanos, Result result) {
+        return result instanceof Result.Refused && cluster.network.lastDuplicationNanos >= startNanos
                 ? Status.UNKNOWN
                 : convertResult(result);
     }

@@ -141,12 +141,16 @@ final class SimulatedDisk implements Disk {
         operationListener.accept(name);
     }
 
-    /** A failed sync drops dirty pages, as Linux does. */
+    /** A failed sync of the engine stops the node, so it may drop the dirty pages of every file. */
     void reachSync(String name) {
+        reachSync(name, this::handlePowerLoss);
+    }
+
+    private void reachSync(String name, Runnable dropDirtyPages) {
         reachOperation(name);
         if (failNextSync) {
             failNextSync = false;
-            handlePowerLoss();
+            dropDirtyPages.run();
             throw createFault(StorageException.Kind.FAILED);
         }
     }
@@ -195,7 +199,8 @@ final class SimulatedDisk implements Disk {
 
         @Override
         public void sync() {
-            reachSync("disk.beforeSync");
+            // Linux drops the dirty pages that it could not write, and reports that to the syncs of their own file.
+            reachSync("disk.beforeSync", () -> file.tearUnsyncedWrites(scheduler.random));
             file.syncWrites();
             reachOperation("disk.afterSync");
         }

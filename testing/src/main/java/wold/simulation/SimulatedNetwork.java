@@ -21,7 +21,7 @@ final class SimulatedNetwork {
     /** Older frames are lost. It bounds how late a duplicate can arrive, as signature expiry does for a real client. */
     static final long MAX_FRAME_AGE_NANOS = 2 * SECOND;
 
-    static final int MAX_NODE_COUNT = 32;
+    static final int MAX_NODE_ID = 32;
 
     /** The last of the failure detector's message types, which the trace omits. */
     static final int PONG_TYPE = 1;
@@ -53,10 +53,13 @@ final class SimulatedNetwork {
     /** Whether a frame may ever be delivered twice. */
     boolean hasDuplicates;
 
+    /** When a frame was last duplicated, or -1. */
+    long lastDuplicationNanos = -1;
+
     private final Scheduler scheduler;
     private final List<SimulatedMachine> machines;
     private final SimulationSettings settings;
-    private final long[][] lastArrivalNanos = new long[MAX_NODE_COUNT + 1][MAX_NODE_COUNT + 1];
+    private final long[][] lastArrivalNanos = new long[MAX_NODE_ID + 1][MAX_NODE_ID + 1];
     private final ByteReader body = new ByteReader(new byte[0]);
 
     /** {@code machines} lists the machine with id {@code n} at index {@code n - 1}, and may grow. */
@@ -141,6 +144,7 @@ final class SimulatedNetwork {
         }
         transmitFrame(sender, receiver, frame, scheduler.drawChance(noise.delayProbability()) ? drawLongDelay() : 0);
         if (scheduler.drawChance(noise.duplicateProbability())) {
+            lastDuplicationNanos = scheduler.getNanos();
             transmitFrame(sender, receiver, frame, drawLongDelay());
         }
     }

@@ -76,7 +76,7 @@ record SimulationSettings(
                 scheduler.drawLogUniform(20 * MICROSECOND, 4 * MILLISECOND),
                 scheduler.drawElement(List.of(0.0, 0.02, 0.3)),
                 scheduler.drawChance(0.8),
-                drawTransactionSettings(scheduler, maxDelayNanos),
+                drawTransactionSettings(scheduler),
                 replacesDeadNodes ? scheduler.drawLogUniform(SECOND, 4 * SECOND) : NEVER_NANOS);
     }
 
@@ -124,8 +124,7 @@ record SimulationSettings(
                         placement.expiryPassIntervalNanos()));
     }
 
-    /** A vote can take two round trips between sites, so only nearby sites may have a short vote timeout. */
-    private static TransactionSettings drawTransactionSettings(Scheduler scheduler, long maxDelayNanos) {
+    private static TransactionSettings drawTransactionSettings(Scheduler scheduler) {
         TransactionSettings standard = TransactionSettings.DEFAULT;
         boolean expiring = scheduler.drawChance(0.15);
         return new TransactionSettings(
@@ -133,7 +132,7 @@ record SimulationSettings(
                 expiring || scheduler.drawChance(0.5) ? 1_000 : standard.requestTimeoutMillis(),
                 scheduler.drawElement(List.of(60, 200, standard.resendMillis())),
                 scheduler.drawElement(
-                        List.of(maxDelayNanos <= 40 * MILLISECOND ? 300 : 500, standard.voteTimeoutMillis(), 5_000)),
+                        List.of(300, standard.voteTimeoutMillis(), 5_000)),
                 scheduler.drawElement(List.of(20, standard.markWaitMillis())),
                 scheduler.drawChance(0.1) ? 8 : standard.maxAttempts(),
                 standard.maxLedgerBytes());

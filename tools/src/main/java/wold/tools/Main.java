@@ -19,6 +19,7 @@ import wold.tools.command.TransactionCommand;
         name = "wold",
         description = "A transactional key-value store for three sites, with the DynamoDB API.",
         footer = {
+            "  java         Run a Java program with the client library and the AWS SDK.",
             "In a source checkout:",
             "  test         Run every test and check.",
             "  simulate     Run the deterministic simulator.",

@@ -112,7 +112,7 @@ public record Deployment(
     private static Host parseHost(String line) {
         String[] fields = line.split("\\h+", -1);
         if (fields.length < 2 || fields.length > 3 || (fields.length == 3 && !fields[2].matches("[0-9]{1,4}"))) {
-            throw new IllegalArgumentException("expected HOST SITE [NODE_COUNT], got \"" + line + "\"");
+            throw new IllegalArgumentException("expected HOST SITE [NODES], got \"" + line + "\"");
         }
         int nodeCount = fields.length == 3 ? Integer.parseInt(fields[2]) : 1;
         if (nodeCount < 1 || nodeCount > MAX_NODES_PER_HOST) {

@@ -15,7 +15,7 @@ public final class DeployCommand implements Runnable {
     @Mixin
     ClusterCommand.DirectoryOption directory = new ClusterCommand.DirectoryOption();
 
-    @Option(names = "--hosts", required = true, paramLabel = "FILE", description = "Lines of HOST SITE [NODE_COUNT].")
+    @Option(names = "--hosts", required = true, paramLabel = "FILE", description = "Lines of HOST SITE [NODES].")
     Path hostsFile = Path.of("");
 
     @Option(

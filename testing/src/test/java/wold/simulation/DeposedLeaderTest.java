@@ -1,0 +1,134 @@
+package wold.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scenario.FINALIZE_ACKNOWLEDGEMENT;
+import static wold.simulation.Scenario.NEIGHBOR_SHARD;
+import static wold.simulation.Scenario.NOTICE;
+import static wold.simulation.Scenario.PREPARE;
+import static wold.simulation.Scenario.REMOTE_SHARD;
+import static wold.simulation.Scenario.RESOLVE;
+import static wold.simulation.Scenario.SITE_A;
+import static wold.simulation.Scenario.SITE_B;
+import static wold.simulation.Scenario.SITE_C;
+import static wold.simulation.Scenario.VOTE_REPORT;
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import wold.history.Condition;
+import wold.history.Mutation;
+import wold.raft.RaftHost;
+import wold.simulation.RecordingClient.Write;
+import wold.simulation.SimulatedNetwork.MessageFilter;
+import wold.transaction.Result;
+import wold.transaction.TransactionStatistics;
+
+/** Rules against a leader that serves but can no longer commit. Random schedules rarely reach them. */
+class DeposedLeaderTest {
+    private final Scenario scenario = new Scenario();
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final String key = scenario.createKey(REMOTE_SHARD);
+    private final SimulatedMachine oldLeader = scenario.getLeader(REMOTE_SHARD);
+
+    @AfterEach
+    void auditCluster() {
+        scenario.finishScenario();
+    }
+
+    /** A leader without the vote cannot tell whether it has dropped the vote or a successor holds it. */
+    @Test
+    void acknowledgesFinalizeOnlyAfterANewEntryCommits() {
+        Runnable passAcknowledgements = scenario.dropMessages(FINALIZE_ACKNOWLEDGEMENT);
+        Runnable passRepeats = cluster.network.addFilter((_, _, type, _) ->
+                type == RESOLVE && getVoteCount() == 0 ? MessageFilter.DROP : MessageFilter.PASS);
+        scenario.commitWrite(SITE_A, scenario.createTransaction(key));
+        scenario.waitUntil("the participant drops its vote", () -> getVoteCount() == 0);
+        scenario.scheduler.runFor(SECOND);
+
+        dropReplication(oldLeader);
+        passAcknowledgements.run();
+        passRepeats.run();
+        AtomicInteger finalizeCount = countMessages(RESOLVE);
+        AtomicInteger acknowledgementCount = countMessages(FINALIZE_ACKNOWLEDGEMENT);
+        scenario.scheduler.runFor(SECOND);
+
+        assertThat(scenario.getLeader(REMOTE_SHARD)).isEqualTo(oldLeader);
+        assertThat(finalizeCount).hasPositiveValue();
+        assertThat(acknowledgementCount).hasValue(0);
+    }
+
+    /** The gateway has no replica of the shard, so it routes to the old leader, whose notice has the old value. */
+    @Test
+    void answersNoRemoteReadAfterItsSuccessorCommitted() {
+        SimulatedMachine gateway = cluster.listSite(SITE_C).getFirst();
+        // The followers suspect the leader, which still receives their heartbeats.
+        cluster.addPartition((sender, receiver) ->
+                sender.equals(oldLeader) && receiver.site != SITE_A && !receiver.equals(gateway));
+        cluster.network.addFilter((_, receiver, type, _) ->
+                receiver.equals(oldLeader) && isRaftMessage(type) ? MessageFilter.DROP : MessageFilter.PASS);
+        scenario.waitUntil("site b elects a leader", () -> scenario.getLeader(REMOTE_SHARD).site == SITE_B);
+        Write write = scenario.createPlainWrite(key);
+        scenario.commitWrite(SITE_B, write);
+
+        AtomicInteger noticeCount = countMessages(NOTICE);
+        var results = new ArrayList<Result>();
+        cluster.connectClient(
+                0, gateway::equals, loop -> scenario.client.readItems(loop, List.of(key), false, results::add));
+        scenario.scheduler.runFor(200 * MILLISECOND);
+
+        assertThat(noticeCount).hasValue(1);
+        assertThat(results).isEmpty();
+    }
+
+    /** The no vote could be overwritten and the yes vote commit, and then the gateway would report the notice. */
+    @Test
+    void releasesOnlyOnADurableNoAfterACommitNotice() {
+        Write transaction = scenario.createTransaction(List.of(
+                Scenario.createAppend(scenario.createKey(NEIGHBOR_SHARD)),
+                Mutation.createAppend(key, 1, new Condition.Absent())));
+        dropReplication(oldLeader);
+        scenario.sendUntilFault(SITE_B, transaction, "coordinator.afterNotice", _ -> {});
+        Runnable passPrepares = scenario.dropMessages(PREPARE);
+        Scenario.killMachine(oldLeader);
+        scenario.commitWrite(SITE_B, scenario.createPlainWrite(key));
+
+        Runnable passReplication = dropReplication(scenario.getLeader(REMOTE_SHARD));
+        AtomicInteger voteCount = countMessages(VOTE_REPORT);
+        passPrepares.run();
+        scenario.waitUntil("the new leader reports a tentative no", () -> voteCount.get() > 0);
+        scenario.scheduler.runFor(200 * MILLISECOND);
+        assertThat(scenario.getMarkCount()).isEqualTo(1);
+
+        passReplication.run();
+        assertThat(scenario.resolveWrite(SITE_B, transaction)).isInstanceOf(Result.Cancelled.class);
+    }
+
+    /** Drops what {@code leader} replicates for the remote shard, and returns the action that lets it pass again. */
+    private Runnable dropReplication(SimulatedMachine leader) {
+        return cluster.network.addFilter((sender, _, type, shard) ->
+                sender.equals(leader) && shard == REMOTE_SHARD && isRaftMessage(type)
+                        ? MessageFilter.DROP
+                        : MessageFilter.PASS);
+    }
+
+    private AtomicInteger countMessages(int countedType) {
+        var count = new AtomicInteger();
+        cluster.network.addFilter((_, _, type, _) -> {
+            count.addAndGet(type == countedType ? 1 : 0);
+            return MessageFilter.PASS;
+        });
+        return count;
+    }
+
+    private long getVoteCount() {
+        return scenario.simulation.inspector.sumStatistic(TransactionStatistics::voteCount);
+    }
+
+    private static boolean isRaftMessage(int type) {
+        return type >= RaftHost.FIRST_MESSAGE_TYPE && type <= RaftHost.LAST_MESSAGE_TYPE;
+    }
+}
