@@ -7,10 +7,10 @@ import java.util.random.RandomGenerator;
  *
  * @param requestTimeoutMillis how long one request waits for its reply
  * @param deadlineMillis the time from the first request after which no retry starts
- * @param polite if false, a conflict is retried at once and every hint is ignored; that is for load tests, since
+ * @param usesBackoff if false, a conflict is retried at once and every hint is ignored; that is for load tests, since
  *     contending clients then collide repeatedly
  */
-public record RetryPolicy(int requestTimeoutMillis, int deadlineMillis, boolean polite) {
+public record RetryPolicy(int requestTimeoutMillis, int deadlineMillis, boolean usesBackoff) {
     public static final RetryPolicy DEFAULT = new RetryPolicy(1000, 5000, true);
 
     /** The reply header that carries the server's retry slot, in milliseconds from now. */
@@ -64,11 +64,11 @@ public record RetryPolicy(int requestTimeoutMillis, int deadlineMillis, boolean 
      */
     public Decision decideRetry(
             Failure failure, int retryCount, int retryAfterMillis, long elapsedMillis, RandomGenerator random) {
-        int hintMillis = polite ? retryAfterMillis : NO_HINT;
+        int hintMillis = usesBackoff ? retryAfterMillis : NO_HINT;
         int jitterMillis = random.nextInt(1 + (failure.baseBackoffMillis << Math.min(retryCount, MAX_DOUBLINGS)));
         long delayMillis = switch (failure) {
             // A retry slot is already spread among the contenders, so jitter would only miss it.
-            case CONFLICT -> !polite ? 0 : hintMillis >= 0 ? hintMillis : jitterMillis;
+            case CONFLICT -> !usesBackoff ? 0 : hintMillis >= 0 ? hintMillis : jitterMillis;
             case IN_PROGRESS, THROTTLED, UNAVAILABLE -> (long) Math.max(hintMillis, 0) + jitterMillis;
         };
         if (elapsedMillis + delayMillis >= deadlineMillis) {

@@ -9,7 +9,7 @@ import wold.routing.Topology;
 
 /**
  * Who a node is, and which cluster it belongs to. Every component but {@code self} and {@code seeds} is fixed when the
- * cluster is created, and is the same on all nodes for good.
+ * cluster is created, and is always the same on all nodes.
  *
  * @param founders the nodes that the cluster was created with, in exactly three sites
  * @param seeds further nodes to learn the cluster map from and to join through; needed once the founders are gone

@@ -22,7 +22,7 @@ final class TimerQueue {
         scheduleOnce(1 + loop.random().nextLong(maxDelayNanos), task);
     }
 
-    /** Runs {@code task} for good, at a random phase so that nodes that start together do not stay in step. */
+    /** Runs {@code task} repeatedly, at a random phase so that nodes that start together do not stay in step. */
     void schedulePeriodic(long intervalNanos, Runnable task) {
         scheduleWithJitter(intervalNanos, () -> runPeriodic(intervalNanos, task));
     }

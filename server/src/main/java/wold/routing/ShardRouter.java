@@ -119,7 +119,7 @@ public final class ShardRouter implements Router {
         if (!peers.isSuspected(hint)) {
             return hint;
         }
-        // The hint moves on for good: once the node returns, it needs time before it can serve or even redirect.
+        // The hint moves on permanently: once the node returns, it needs time before it can serve or even redirect.
         int successorId = findUnsuspected(shard, 0);
         if (successorId != NO_NODE) {
             hintByShard[shard] = successorId;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The nodes of the cluster and the desired location of every replica and leader. Immutable; callers must not modify the
  * arrays that it returns.
  *
- * <p>Each shard has one replica per <em>slot</em>, and a slot belongs to one site for good, so no assignment can give a
+ * <p>Each shard has one replica per <em>slot</em>, and a slot belongs to one site permanently, so no assignment can give a
  * site the majority. Slots 0 to 2 are the three sites in name order; slots 3 and 4, with five replicas, are the first
  * two sites again.
  */

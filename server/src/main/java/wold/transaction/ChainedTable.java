@@ -40,7 +40,7 @@ final class ChainedTable<T extends ChainedTable.Entry<T>> {
 
     void addEntry(T entry) {
         if (++entryCount * SLOTS_PER_ENTRY > slots.length) {
-            grow();
+            growTable();
         }
         linkEntry(entry);
     }
@@ -75,7 +75,7 @@ final class ChainedTable<T extends ChainedTable.Entry<T>> {
     }
 
     @SuppressWarnings("unchecked")
-    private void grow() {
+    private void growTable() {
         @Nullable Object[] oldSlots = slots;
         slots = new Object[oldSlots.length * 2];
         for (Object first : oldSlots) {

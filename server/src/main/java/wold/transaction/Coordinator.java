@@ -338,7 +338,7 @@ final class Coordinator {
 
     private boolean isResendDue(Part part, long nowMillis) {
         return services.router.getTarget(part.shard) != part.lastTargetId
-                || services.getTurnedAwayMillis(part.shard) >= part.lastSendMillis
+                || services.getRejectionMillis(part.shard) >= part.lastSendMillis
                 || nowMillis - part.lastSendMillis >= services.settings.resendMillis();
     }
 

@@ -40,6 +40,6 @@ public interface Database {
     /** Revokes a token that has no outcome. Answers Revoked, the earlier Committed or Cancelled, or InProgress. */
     void cancelTransaction(Digest token, Consumer<Result> callback);
 
-    /** Makes one shard reject a table for good and reclaim its rows. Answers Committed or Unknown. Idempotent. */
+    /** Makes one shard reject a table permanently and reclaim its rows. Answers Committed or Unknown. Idempotent. */
     void dropTable(int tableId, int shard, Consumer<Result> callback);
 }

@@ -20,7 +20,7 @@ final class LoopServices {
     final Admission admission;
     final ByteWriter scratch = new ByteWriter(256);
     private final MessageCodec codec;
-    private final Long2LongHashMap turnedAwayMillisByShard = new Long2LongHashMap(-1);
+    private final Long2LongHashMap rejectionMillisByShard = new Long2LongHashMap(-1);
 
     long committedCount;
     long declinedCount;
@@ -70,13 +70,13 @@ final class LoopServices {
         }
     }
 
-    /** {@code shard} has turned a message away, so whatever was sent to it before now may need to be sent again. */
-    void recordTurnedAway(int shard) {
-        turnedAwayMillisByShard.put(shard, timers.getNowMillis());
+    /** {@code shard} has rejected a message, so every message that was sent to it before now may need to be sent again. */
+    void recordRejection(int shard) {
+        rejectionMillisByShard.put(shard, timers.getNowMillis());
     }
 
-    long getTurnedAwayMillis(int shard) {
-        return turnedAwayMillisByShard.get(shard);
+    long getRejectionMillis(int shard) {
+        return rejectionMillisByShard.get(shard);
     }
 
     void reach(String faultPoint) {

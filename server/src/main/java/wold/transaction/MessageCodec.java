@@ -48,7 +48,7 @@ final class MessageCodec {
         switch (message) {
             case Message.Call call ->
                 RequestCodec.writeRequest(
-                        begin(nodeId, address, Type.CALL)
+                        beginMessage(nodeId, address, Type.CALL)
                                 .writeLong(call.requestId())
                                 .writeVarint(call.sendCount())
                                 .writeVarint(call.loopIndex())
@@ -56,39 +56,41 @@ final class MessageCodec {
                         call.request());
             case Message.Reply reply ->
                 ResultCodec.writeResult(
-                        begin(nodeId, address, Type.REPLY).writeLong(reply.requestId()), reply.result());
+                        beginMessage(nodeId, address, Type.REPLY).writeLong(reply.requestId()), reply.result());
             case Message.Notice notice -> {
-                ByteWriter writer = begin(nodeId, address, Type.NOTICE).writeLong(notice.requestId());
+                ByteWriter writer = beginMessage(nodeId, address, Type.NOTICE).writeLong(notice.requestId());
                 ResultCodec.writeResult(writer, notice.result());
                 writeList(writer, notice.positions(), FieldCodec::writePosition);
                 writer.writeBoolean(notice.confirmsTerm());
             }
             case Message.Collected collected -> {
-                ByteWriter writer = begin(nodeId, address, Type.COLLECTED).writeLong(collected.requestId());
+                ByteWriter writer =
+                        beginMessage(nodeId, address, Type.COLLECTED).writeLong(collected.requestId());
                 ResultCodec.writeResult(writer, collected.result());
                 writePosition(writer, collected.position());
             }
             case Message.Retry retry ->
-                begin(nodeId, address, Type.RETRY)
+                beginMessage(nodeId, address, Type.RETRY)
                         .writeLong(retry.requestId())
                         .writeVarint(retry.sendCount())
                         .writeVarint(retry.leaderId())
                         .writeBoolean(retry.mayHaveStarted());
             case Message.Watch watch -> {
-                ByteWriter writer = begin(nodeId, address, Type.WATCH)
+                ByteWriter writer = beginMessage(nodeId, address, Type.WATCH)
                         .writeLong(watch.requestId())
                         .writeVarint(watch.loopIndex());
                 writePosition(writer, watch.position());
                 writer.writeBoolean(watch.confirmsTerm());
             }
             case Message.Watched watched ->
-                writePosition(begin(nodeId, address, Type.WATCHED).writeLong(watched.requestId()), watched.position());
+                writePosition(
+                        beginMessage(nodeId, address, Type.WATCHED).writeLong(watched.requestId()), watched.position());
             case Message.NotLeader notLeader ->
-                begin(nodeId, address, Type.NOT_LEADER)
+                beginMessage(nodeId, address, Type.NOT_LEADER)
                         .writeVarint(notLeader.shard())
                         .writeVarint(notLeader.leaderId());
             case Message.Prepare prepare -> {
-                ByteWriter writer = begin(nodeId, address, Type.PREPARE, prepare.attempt());
+                ByteWriter writer = beginMessage(nodeId, address, Type.PREPARE, prepare.attempt());
                 writeList(writer, prepare.operations(), FieldCodec::writeOperation);
                 writeNullablePosition(writer, prepare.voidAttempt());
                 writer.writeBoolean(prepare.released())
@@ -96,32 +98,32 @@ final class MessageCodec {
                         .writeVarint(prepare.retryTravelMillis());
             }
             case Message.Resolve resolve -> {
-                ByteWriter writer = begin(nodeId, address, Type.RESOLVE, resolve.attempt());
+                ByteWriter writer = beginMessage(nodeId, address, Type.RESOLVE, resolve.attempt());
                 writeNullablePosition(writer.writeVarint(resolve.senderTerm()), resolve.voteId());
                 writer.writeBoolean(resolve.drop());
             }
             case Message.Query query ->
-                begin(nodeId, address, Type.QUERY, query.attempt()).writeVarint(query.senderTerm());
+                beginMessage(nodeId, address, Type.QUERY, query.attempt()).writeVarint(query.senderTerm());
             case Message.VoteReport report -> {
-                ByteWriter writer = begin(nodeId, address, Type.VOTE_REPORT, report.attempt());
+                ByteWriter writer = beginMessage(nodeId, address, Type.VOTE_REPORT, report.attempt());
                 writePosition(writer, report.voteId());
                 writeReasons(writer.writeBoolean(report.durable()), report.reasons());
                 writer.writeVarint(report.slotDelayMillis());
             }
             case Message.FinalizeAcknowledgement acknowledgement ->
-                begin(nodeId, address, Type.FINALIZE_ACKNOWLEDGEMENT, acknowledgement.attempt())
+                beginMessage(nodeId, address, Type.FINALIZE_ACKNOWLEDGEMENT, acknowledgement.attempt())
                         .writeVarint(acknowledgement.participantShard());
             case Message.QueryAnswer answer -> {
-                ByteWriter writer = begin(nodeId, address, Type.QUERY_ANSWER, answer.attempt());
+                ByteWriter writer = beginMessage(nodeId, address, Type.QUERY_ANSWER, answer.attempt());
                 writeNullablePosition(
                         writer.writeVarint(answer.participantShard()).writeVarint(answer.queryTerm()), answer.voteId());
                 writeReasons(writer, answer.reasons());
                 writer.writeBoolean(answer.released());
             }
             case Message.OrphanQuery query ->
-                writePosition(begin(nodeId, address, Type.ORPHAN_QUERY, query.attempt()), query.voteId());
+                writePosition(beginMessage(nodeId, address, Type.ORPHAN_QUERY, query.attempt()), query.voteId());
             case Message.OrphanRelease release ->
-                writePosition(begin(nodeId, address, Type.ORPHAN_RELEASE, release.attempt()), release.voteId());
+                writePosition(beginMessage(nodeId, address, Type.ORPHAN_RELEASE, release.attempt()), release.voteId());
         }
         outbox.endMessage();
     }
@@ -187,12 +189,12 @@ final class MessageCodec {
         };
     }
 
-    private ByteWriter begin(int nodeId, int address, Type type) {
+    private ByteWriter beginMessage(int nodeId, int address, Type type) {
         return outbox.beginMessage(nodeId, address, FIRST_TYPE + type.ordinal());
     }
 
-    private ByteWriter begin(int nodeId, int address, Type type, Position attempt) {
-        ByteWriter writer = begin(nodeId, address, type);
+    private ByteWriter beginMessage(int nodeId, int address, Type type, Position attempt) {
+        ByteWriter writer = beginMessage(nodeId, address, type);
         writePosition(writer, attempt);
         return writer;
     }

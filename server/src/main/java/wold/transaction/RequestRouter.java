@@ -100,7 +100,7 @@ final class RequestRouter {
                 services.timers.getNowMillis() + services.settings.requestTimeoutMillis(),
                 callback);
         requestsById.addEntry(pending);
-        transmit(pending);
+        transmitRequest(pending);
         services.timers.schedule(FIRST_CHECK_MILLIS, pending);
     }
 
@@ -115,7 +115,7 @@ final class RequestRouter {
             // An earlier transmission of this request is running or may yet arrive, so this is not its answer.
             pending.outstanding = false;
         } else {
-            complete(pending, result, position);
+            completeRequest(pending, result, position);
         }
     }
 
@@ -158,7 +158,7 @@ final class RequestRouter {
                 && pending.noticeResult != null
                 && pending.uncommittedPositions.remove(watched.position())
                 && pending.uncommittedPositions.isEmpty()) {
-            complete(pending, pending.noticeResult, null);
+            completeRequest(pending, pending.noticeResult, null);
         }
     }
 
@@ -167,7 +167,7 @@ final class RequestRouter {
             return;
         }
         if (services.timers.getNowMillis() >= pending.deadlineMillis || !router.canReachMajority()) {
-            complete(pending, createTimeoutResult(pending), null);
+            completeRequest(pending, createTimeoutResult(pending), null);
             return;
         }
         resendIfDue(pending);
@@ -191,9 +191,9 @@ final class RequestRouter {
         // Nothing deduplicates a write without a request id.
         if (!(mayHaveStarted && pending.request instanceof Request.Write write && write.requestId() == null)) {
             pending.mayHaveStarted = mayHaveStarted;
-            transmit(pending);
+            transmitRequest(pending);
         } else if (!pending.outstanding) {
-            complete(pending, new Result.Unknown(), null);
+            completeRequest(pending, new Result.Unknown(), null);
         }
     }
 
@@ -204,7 +204,7 @@ final class RequestRouter {
                 : services.settings.resendMillis();
     }
 
-    private void transmit(PendingRequest pending) {
+    private void transmitRequest(PendingRequest pending) {
         pending.sendNanos = services.context.clock().getNanos();
         int timeoutMillis = (int) Math.max(0, pending.deadlineMillis - services.timers.getNowMillis());
         pending.targetId = services.sendToShard(
@@ -218,7 +218,7 @@ final class RequestRouter {
         pending.outstanding = pending.targetId != PeerStatus.NO_NODE;
     }
 
-    private void complete(PendingRequest pending, Result result, @Nullable Position position) {
+    private void completeRequest(PendingRequest pending, Result result, @Nullable Position position) {
         BiConsumer<Result, @Nullable Position> callback = Objects.requireNonNull(pending.callback);
         requestsById.removeEntry(pending);
         // The timer wheel still refers to the request, and must not keep its payload alive.

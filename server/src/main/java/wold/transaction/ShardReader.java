@@ -32,7 +32,7 @@ final class ShardReader {
     }
 
     void handleRead(ShardLeader leader, Caller caller, Request.Selection selection) {
-        evaluate(
+        evaluateRead(
                 new Read(
                         leader,
                         caller,
@@ -54,7 +54,8 @@ final class ShardReader {
         };
         Consumer<Result> onResult = result -> services.sendMessage(
                 caller.nodeId(), caller.loopIndex(), new Message.Collected(caller.requestId(), result, evaluatedAt[0]));
-        evaluate(new Read(leader, caller, services.timers.getNowMillis(), onEvaluation, onResult), collect.selection());
+        evaluateRead(
+                new Read(leader, caller, services.timers.getNowMillis(), onEvaluation, onResult), collect.selection());
     }
 
     void handleValidate(ShardLeader leader, Caller caller, Request.Validate validate) {
@@ -82,7 +83,7 @@ final class ShardReader {
         };
     }
 
-    private void evaluate(Read read, Request.Selection selection) {
+    private void evaluateRead(Read read, Request.Selection selection) {
         if (!read.leader.isServing() || services.timers.getNowMillis() > read.caller.deadlineMillis()) {
             return;
         }
@@ -115,13 +116,13 @@ final class ShardReader {
             }
         }
         if (hasColdItem) {
-            items.loadItems(leader, keys, () -> evaluate(read, selection));
+            items.loadItems(leader, keys, () -> evaluateRead(read, selection));
         } else if (firstMark == null
                 || (selection.allowSubset() && hasWaited(read) && unread.cardinality() < keys.size())) {
             read.onEvaluation.run();
             read.onResult.accept(new Result.Items(values, unread));
         } else {
-            firstMark.addReader(() -> evaluate(read, selection));
+            firstMark.addReader(() -> evaluateRead(read, selection));
         }
     }
 
@@ -140,7 +141,7 @@ final class ShardReader {
                 return;
             }
             if (leader.isTableDropped(selection.range().start())) {
-                evaluate(read, selection);
+                evaluateRead(read, selection);
             } else {
                 boolean exhausted = rows.size() < maxRows
                         && rows.stream().mapToLong(row -> row.value().length).sum() < selection.maxBytes();
@@ -175,13 +176,13 @@ final class ShardReader {
             boolean mayEndEarly =
                     unmarked.size() == selection.maxRows() || !selection.waitForMarks() || hasWaited(read);
             if (unmarked.isEmpty() || !mayEndEarly) {
-                firstMarked.writeMark().addReader(() -> evaluate(read, selection));
+                firstMarked.writeMark().addReader(() -> evaluateRead(read, selection));
             } else {
                 read.onResult.accept(new Result.Page(unmarked, false));
             }
         } else if (page.isEmpty() && !exhausted) {
             // Unapplied deletes cover every row that was read.
-            services.timers.schedule(APPLY_POLL_MILLIS, () -> evaluate(read, selection));
+            services.timers.schedule(APPLY_POLL_MILLIS, () -> evaluateRead(read, selection));
         } else {
             read.onResult.accept(new Result.Page(page, exhausted));
         }

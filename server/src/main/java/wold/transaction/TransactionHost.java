@@ -132,6 +132,6 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
         if (notLeader.leaderId() != senderId) {
             services.router.recordRedirect(notLeader.shard(), senderId, notLeader.leaderId());
         }
-        services.recordTurnedAway(notLeader.shard());
+        services.recordRejection(notLeader.shard());
     }
 }

@@ -16,8 +16,8 @@ public final class HistoryChecker {
     /** Returns the violations, none if the history keeps every promise. {@code events} may be in any order. */
     public static List<Violation> findViolations(List<Event> events, long tokenWindowNanos) {
         var violations = new ArrayList<Violation>();
-        var fates = new LedgerChecker(tokenWindowNanos, violations).checkEvents(events);
-        new SerializabilityChecker(fates, violations).checkEvents(events);
+        var summaries = new LedgerChecker(tokenWindowNanos, violations).checkEvents(events);
+        new SerializabilityChecker(summaries, violations).checkEvents(events);
         return violations;
     }
 }

@@ -9,19 +9,19 @@ import wold.history.Outcome.ReasonCode;
 import wold.history.Outcome.Status;
 import wold.history.Violation.Rule;
 
-/** Checks the answers for each token against each other, and derives each request's fate from them. */
+/** Checks the answers for each token against each other, and derives each request's outcome from them. */
 final class LedgerChecker {
     private final long tokenWindowNanos;
     private final List<Violation> violations;
-    private final Map<Long, RequestFate> fateById = new LinkedHashMap<>();
+    private final Map<Long, RequestSummary> summaryById = new LinkedHashMap<>();
 
     LedgerChecker(long tokenWindowNanos, List<Violation> violations) {
         this.tokenWindowNanos = tokenWindowNanos;
         this.violations = violations;
     }
 
-    /** Returns the fates by request id. */
-    Map<Long, RequestFate> checkEvents(List<Event> events) {
+    /** Returns the summaries by request id. */
+    Map<Long, RequestSummary> checkEvents(List<Event> events) {
         var callsByToken = new LinkedHashMap<Object, TokenCalls>();
         for (Event event : events) {
             switch (event) {
@@ -39,7 +39,7 @@ final class LedgerChecker {
             }
         }
         callsByToken.values().forEach(TokenCalls::checkAnswers);
-        return fateById;
+        return summaryById;
     }
 
     private void checkReasons(Event.Write write, List<Outcome.Reason> reasons) {
@@ -66,24 +66,25 @@ final class LedgerChecker {
     /** All calls that name one token. */
     private final class TokenCalls {
         private final List<Answer> answers = new ArrayList<>(2);
-        private final List<RequestFate> payloads = new ArrayList<>(1);
+        private final List<RequestSummary> payloads = new ArrayList<>(1);
         private long firstStartNanos = Long.MAX_VALUE;
         private long firstRevocationNanos = Long.MAX_VALUE;
 
         void addWrite(Event.Write write) {
-            RequestFate fate = fateById.computeIfAbsent(write.request().id(), _ -> new RequestFate(write.request()));
-            if (!payloads.contains(fate)) {
-                payloads.add(fate);
+            RequestSummary summary =
+                    summaryById.computeIfAbsent(write.request().id(), _ -> new RequestSummary(write.request()));
+            if (!payloads.contains(summary)) {
+                payloads.add(summary);
             }
             if (write.outcome() != Status.REFUSED) {
-                fate.earliestNanos = Math.min(fate.earliestNanos, write.startNanos());
+                summary.earliestNanos = Math.min(summary.earliestNanos, write.startNanos());
                 firstStartNanos = Math.min(firstStartNanos, write.startNanos());
             }
             if (write.outcome().isFinal() || write.outcome() == Status.MISMATCH) {
-                if (fate.outcome != null && isOwnOutcome(fate.outcome) != isOwnOutcome(write.outcome())) {
-                    violations.add(Violation.create(Rule.SAME_OUTCOME, "%s contradicts %s", write, fate.outcome));
+                if (summary.outcome != null && isOwnOutcome(summary.outcome) != isOwnOutcome(write.outcome())) {
+                    violations.add(Violation.create(Rule.SAME_OUTCOME, "%s contradicts %s", write, summary.outcome));
                 }
-                fate.recordOutcome(write.outcome(), write.endNanos());
+                summary.recordOutcome(write.outcome(), write.endNanos());
             }
             if (write.outcome() instanceof Outcome.Cancelled(var reasons)) {
                 checkReasons(write, reasons);
@@ -148,24 +149,24 @@ final class LedgerChecker {
                 if (firstRevocationNanos > endNanos) {
                     violations.add(Violation.create(Rule.SAME_OUTCOME, "no revocation precedes %s", first.call()));
                 }
-                payloads.forEach(fate -> fate.recordOutcome(Status.REVOKED, endNanos));
+                payloads.forEach(summary -> summary.recordOutcome(Status.REVOKED, endNanos));
                 return;
             }
-            List<RequestFate> owners = payloads.stream()
-                    .filter(fate -> fate.outcome != null && isOwnOutcome(fate.outcome))
+            List<RequestSummary> owners = payloads.stream()
+                    .filter(summary -> summary.outcome != null && isOwnOutcome(summary.outcome))
                     .toList();
             if (owners.size() > 1) {
                 violations.add(Violation.create(Rule.PAYLOAD_MISMATCH, "one token ran several payloads: %s", owners));
                 return;
             }
-            List<RequestFate> candidates = owners.isEmpty()
-                    ? payloads.stream().filter(RequestFate::mayApply).toList()
+            List<RequestSummary> candidates = owners.isEmpty()
+                    ? payloads.stream().filter(RequestSummary::mayApply).toList()
                     : owners;
             if (candidates.isEmpty()) {
                 violations.add(Violation.create(Rule.NOT_APPLIED, "no accepted payload explains %s", first.call()));
             } else if (candidates.size() == 1) {
-                for (RequestFate fate : payloads) {
-                    fate.recordOutcome(candidates.contains(fate) ? first.outcome() : Status.MISMATCH, endNanos);
+                for (RequestSummary summary : payloads) {
+                    summary.recordOutcome(candidates.contains(summary) ? first.outcome() : Status.MISMATCH, endNanos);
                 }
             }
         }

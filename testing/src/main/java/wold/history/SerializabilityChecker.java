@@ -11,13 +11,13 @@ import wold.history.Violation.Rule;
 
 /** Turns reads and applied requests into the nodes of a precedence graph, and lets each key add its edges. */
 final class SerializabilityChecker {
-    private final Map<Long, RequestFate> fateById;
+    private final Map<Long, RequestSummary> summaryById;
     private final List<Violation> violations;
     private final PrecedenceGraph graph = new PrecedenceGraph();
     private final Map<String, KeyHistory> historyByKey = new LinkedHashMap<>();
 
-    SerializabilityChecker(Map<Long, RequestFate> fateById, List<Violation> violations) {
-        this.fateById = fateById;
+    SerializabilityChecker(Map<Long, RequestSummary> summaryById, List<Violation> violations) {
+        this.summaryById = summaryById;
         this.violations = violations;
     }
 
@@ -28,7 +28,7 @@ final class SerializabilityChecker {
                 read.items().forEach((key, state) -> getHistory(key).addRead(node, state));
             }
         }
-        fateById.values().forEach(this::addFailedConditions);
+        summaryById.values().forEach(this::addFailedConditions);
         var observedIds = new HashSet<Long>();
         historyByKey.values().forEach(history -> history.collectWriteIds(observedIds));
         addRequests(observedIds);
@@ -40,41 +40,41 @@ final class SerializabilityChecker {
     }
 
     /** A failed condition is a read of one item: the participants of a cancelled transaction evaluate independently. */
-    private void addFailedConditions(RequestFate fate) {
-        List<Mutation> mutations = fate.request.mutations();
-        if (!(fate.outcome instanceof Outcome.Cancelled(var reasons)) || reasons.size() != mutations.size()) {
+    private void addFailedConditions(RequestSummary summary) {
+        List<Mutation> mutations = summary.request.mutations();
+        if (!(summary.outcome instanceof Outcome.Cancelled(var reasons)) || reasons.size() != mutations.size()) {
             return;
         }
         for (int index = 0; index < reasons.size(); index++) {
             Mutation mutation = mutations.get(index);
             if (reasons.get(index).code() == Outcome.ReasonCode.CONDITION_FAILED
                     && mutation.action() != Mutation.Action.UNTRACKED) {
-                Node node = graph.addNode(fate, fate.earliestNanos, fate.latestNanos);
+                Node node = graph.addNode(summary, summary.earliestNanos, summary.latestNanos);
                 getHistory(mutation.key()).addRead(node, reasons.get(index).item());
             }
         }
     }
 
     private void addRequests(Set<Long> observedIds) {
-        var appliedByToken = new HashMap<String, RequestFate>();
-        for (RequestFate fate : fateById.values()) {
-            WriteRequest request = fate.request;
-            if (fate.isCommitted() || observedIds.contains(request.id())) {
-                if (!fate.mayApply()) {
-                    violations.add(Violation.create(Rule.NOT_APPLIED, "a read observed %s", fate));
+        var appliedByToken = new HashMap<String, RequestSummary>();
+        for (RequestSummary summary : summaryById.values()) {
+            WriteRequest request = summary.request;
+            if (summary.isCommitted() || observedIds.contains(request.id())) {
+                if (!summary.mayApply()) {
+                    violations.add(Violation.create(Rule.NOT_APPLIED, "a read observed %s", summary));
                 }
-                RequestFate rival = request.token() == null ? null : appliedByToken.put(request.token(), fate);
+                RequestSummary rival = request.token() == null ? null : appliedByToken.put(request.token(), summary);
                 if (rival != null) {
-                    violations.add(Violation.create(Rule.AT_MOST_ONCE, "both %s and %s applied", rival, fate));
+                    violations.add(Violation.create(Rule.AT_MOST_ONCE, "both %s and %s applied", rival, summary));
                 }
-                Node node = graph.addNode(fate, fate.earliestNanos, fate.latestNanos);
+                Node node = graph.addNode(summary, summary.earliestNanos, summary.latestNanos);
                 for (Mutation mutation : request.mutations()) {
                     getHistory(mutation.key()).addApplied(node, request.id(), mutation);
                 }
-            } else if (fate.mayApply()
+            } else if (summary.mayApply()
                     && request.mutations().stream().noneMatch(m -> m.action() == Mutation.Action.APPEND)) {
                 for (Mutation mutation : request.mutations()) {
-                    getHistory(mutation.key()).addPossibleDelete(mutation, fate.earliestNanos);
+                    getHistory(mutation.key()).addPossibleDelete(mutation, summary.earliestNanos);
                 }
             }
         }

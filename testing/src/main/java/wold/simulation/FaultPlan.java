@@ -13,7 +13,7 @@ import java.util.List;
  * @param faultPointProbability the chance that a fault waits for a named protocol step and hits the node that takes it
  * @param faultPointPrefix selects the fault points that a fault may wait for
  * @param hasDuplicates whether the network may deliver a frame twice
- * @param losesMachines whether machines are destroyed for good. A replica that cannot trust its disk then waits for
+ * @param losesMachines whether machines are destroyed permanently. A replica that cannot trust its disk then waits for
  *     them forever, by design, so such a seed keeps the other sites' markers and disks intact
  * @param losesSite whether a whole site is destroyed at the end of the safety phase
  */

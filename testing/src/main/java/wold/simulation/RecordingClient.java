@@ -99,8 +99,8 @@ final class RecordingClient {
                 token,
                 call,
                 callback,
-                (start, result) -> events.add(
-                        new Event.Lookup(start, scheduler.getNanos(), token, revoking, convertWriteResult(start, result))));
+                (start, result) -> events.add(new Event.Lookup(
+                        start, scheduler.getNanos(), token, revoking, convertWriteResult(start, result))));
     }
 
     void readItems(SimulatedLoop loop, List<String> keys, boolean allowSubset, Consumer<Result> callback) {

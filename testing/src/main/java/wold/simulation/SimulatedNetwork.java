@@ -131,9 +131,10 @@ final class SimulatedNetwork {
 
     private void traceMessage(SimulatedMachine sender, SimulatedMachine receiver, FrameCursor cursor, long delayNanos) {
         String content = HexFormat.of().formatHex(body.readRaw(Math.min(body.getRemaining(), 48)));
-        String fate = delayNanos < 0 || isPartitioned(sender, receiver) ? " dropped" : delayNanos > 0 ? " delayed" : "";
+        String annotation =
+                delayNanos < 0 || isPartitioned(sender, receiver) ? " dropped" : delayNanos > 0 ? " delayed" : "";
         scheduler.printTrace(() -> "%s>%s type=%d address=%d %s%s"
-                .formatted(sender, receiver, cursor.getType(), cursor.getAddress(), content, fate));
+                .formatted(sender, receiver, cursor.getType(), cursor.getAddress(), content, annotation));
     }
 
     private void sendWithNoise(SimulatedMachine sender, SimulatedMachine receiver, byte[] frame) {

@@ -131,8 +131,7 @@ record SimulationSettings(
                 expiring ? SHORT_RETENTION_MILLIS : standard.tokenRetentionMillis(),
                 expiring || scheduler.drawChance(0.5) ? 1_000 : standard.requestTimeoutMillis(),
                 scheduler.drawElement(List.of(60, 200, standard.resendMillis())),
-                scheduler.drawElement(
-                        List.of(300, standard.voteTimeoutMillis(), 5_000)),
+                scheduler.drawElement(List.of(300, standard.voteTimeoutMillis(), 5_000)),
                 scheduler.drawElement(List.of(20, standard.markWaitMillis())),
                 scheduler.drawChance(0.1) ? 8 : standard.maxAttempts(),
                 standard.maxLedgerBytes());

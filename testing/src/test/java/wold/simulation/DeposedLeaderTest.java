@@ -43,8 +43,8 @@ class DeposedLeaderTest {
     @Test
     void acknowledgesFinalizeOnlyAfterANewEntryCommits() {
         Runnable passAcknowledgements = scenario.dropMessages(FINALIZE_ACKNOWLEDGEMENT);
-        Runnable passRepeats = cluster.network.addFilter((_, _, type, _) ->
-                type == RESOLVE && getVoteCount() == 0 ? MessageFilter.DROP : MessageFilter.PASS);
+        Runnable passRepeats = cluster.network.addFilter(
+                (_, _, type, _) -> type == RESOLVE && getVoteCount() == 0 ? MessageFilter.DROP : MessageFilter.PASS);
         scenario.commitWrite(SITE_A, scenario.createTransaction(key));
         scenario.waitUntil("the participant drops its vote", () -> getVoteCount() == 0);
         scenario.scheduler.runFor(SECOND);
@@ -66,8 +66,8 @@ class DeposedLeaderTest {
     void answersNoRemoteReadAfterItsSuccessorCommitted() {
         SimulatedMachine gateway = cluster.listSite(SITE_C).getFirst();
         // The followers suspect the leader, which still receives their heartbeats.
-        cluster.addPartition((sender, receiver) ->
-                sender.equals(oldLeader) && receiver.site != SITE_A && !receiver.equals(gateway));
+        cluster.addPartition(
+                (sender, receiver) -> sender.equals(oldLeader) && receiver.site != SITE_A && !receiver.equals(gateway));
         cluster.network.addFilter((_, receiver, type, _) ->
                 receiver.equals(oldLeader) && isRaftMessage(type) ? MessageFilter.DROP : MessageFilter.PASS);
         scenario.waitUntil("site b elects a leader", () -> scenario.getLeader(REMOTE_SHARD).site == SITE_B);
@@ -109,8 +109,8 @@ class DeposedLeaderTest {
 
     /** Drops what {@code leader} replicates for the remote shard, and returns the action that lets it pass again. */
     private Runnable dropReplication(SimulatedMachine leader) {
-        return cluster.network.addFilter((sender, _, type, shard) ->
-                sender.equals(leader) && shard == REMOTE_SHARD && isRaftMessage(type)
+        return cluster.network.addFilter(
+                (sender, _, type, shard) -> sender.equals(leader) && shard == REMOTE_SHARD && isRaftMessage(type)
                         ? MessageFilter.DROP
                         : MessageFilter.PASS);
     }

@@ -52,7 +52,7 @@ public record ClusterConfig(
         List<Member> founders = MemberConfig.readMembers(table, "founders");
         int shardCount = table.getInt("shards", 1, Topology.MAX_SHARD_COUNT, NodeIdentity.DEFAULT_SHARD_COUNT);
         int replicaCount = table.getInt("replicas", 3, 5, NodeIdentity.DEFAULT_REPLICA_COUNT);
-        List<String> sites = table.construct(() -> Topology.createFounding(founders, shardCount, replicaCount))
+        List<String> sites = table.runConstructor(() -> Topology.createFounding(founders, shardCount, replicaCount))
                 .getSites();
         return new ClusterConfig(
                 table.parseString("cluster_id", ClusterConfig::checkIdentifier),

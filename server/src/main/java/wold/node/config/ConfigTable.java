@@ -119,7 +119,7 @@ final class ConfigTable {
     }
 
     /** Runs a constructor, and reports its {@link IllegalArgumentException} at this table. */
-    <T> T construct(Supplier<T> constructor) {
+    <T> T runConstructor(Supplier<T> constructor) {
         try {
             return constructor.get();
         } catch (IllegalArgumentException exception) {

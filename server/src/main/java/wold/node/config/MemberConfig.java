@@ -12,7 +12,7 @@ final class MemberConfig {
 
     static Member readMember(ConfigTable table) {
         table.parseString("endpoint", MemberConfig::parseEndpoint);
-        return table.construct(() -> new Member(
+        return table.runConstructor(() -> new Member(
                 table.getInt("id", 1, Integer.MAX_VALUE),
                 table.getString("name"),
                 table.getString("site"),

@@ -49,7 +49,12 @@ public record NodeConfig(
                         seed.getInt("id", 1, Integer.MAX_VALUE),
                         seed.parseString("peer_address", HostAndPort::parse).toString()))
                 .toList();
-        NodeIdentity identity = table.construct(() -> new NodeIdentity(
+        List<String> sites =
+                cluster.founders().stream().map(Member::site).distinct().toList();
+        if (!sites.contains(self.site())) {
+            throw table.createError("site", "is \"" + self.site() + "\", expected one of " + sites);
+        }
+        NodeIdentity identity = table.runConstructor(() -> new NodeIdentity(
                 self, cluster.founders(), seeds, cluster.shardCount(), cluster.replicaCount(), cluster.initialKey()));
         TlsFiles tls = readTlsFiles(table);
         if (self.endpoint().startsWith("https:") != (tls != null)) {

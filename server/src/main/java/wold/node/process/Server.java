@@ -155,7 +155,7 @@ public final class Server {
         LOG.info("admitting clients");
     }
 
-    /** A stuck loop would keep its shards for good, because loop 0 goes on answering pings. */
+    /** A stuck loop would keep its shards indefinitely, because loop 0 goes on answering pings. */
     private void watchLoops() {
         long[] iterationCounts = new long[loops.size()];
         int[] stallSeconds = new int[loops.size()];

@@ -1,9 +1,10 @@
 package wold.storage.file;
 
+import static wold.storage.file.FileDisk.performOperation;
+
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static wold.storage.file.FileDisk.perform;
 
 import java.io.EOFException;
 import java.io.IOException;
@@ -24,12 +25,12 @@ final class ChannelFile implements Disk.File {
 
     @Override
     public long getSize() {
-        return perform("measure", path, channel::size);
+        return performOperation("measure", path, channel::size);
     }
 
     @Override
     public void read(ByteBuffer target, long offset) {
-        perform("read", path, () -> {
+        performOperation("read", path, () -> {
             for (long origin = offset - target.position(); target.hasRemaining(); ) {
                 if (channel.read(target, origin + target.position()) < 0) {
                     throw new EOFException("offset=" + (origin + target.position()) + " is past the end");
@@ -41,7 +42,7 @@ final class ChannelFile implements Disk.File {
 
     @Override
     public void write(ByteBuffer source, long offset) {
-        perform("write", path, () -> {
+        performOperation("write", path, () -> {
             for (long origin = offset - source.position(); source.hasRemaining(); ) {
                 channel.write(source, origin + source.position());
             }
@@ -51,7 +52,7 @@ final class ChannelFile implements Disk.File {
 
     @Override
     public void sync() {
-        perform("sync", path, () -> {
+        performOperation("sync", path, () -> {
             channel.force(false);
             return path;
         });
@@ -59,7 +60,7 @@ final class ChannelFile implements Disk.File {
 
     @Override
     public void close() {
-        perform("close", path, () -> {
+        performOperation("close", path, () -> {
             channel.close();
 
             return path;

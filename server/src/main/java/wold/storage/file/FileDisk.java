@@ -43,8 +43,8 @@ public final class FileDisk implements Disk {
 
     /** Locks the directory, creating it if needed. Throws {@link IllegalStateException} if another node uses it. */
     public static FileDisk open(Path dataDirectory, long engineMemoryBytes) {
-        FileDisk disk = perform("open", dataDirectory, () -> new FileDisk(dataDirectory, engineMemoryBytes));
-        if (!perform("lock", dataDirectory, disk::tryLock)) {
+        FileDisk disk = performOperation("open", dataDirectory, () -> new FileDisk(dataDirectory, engineMemoryBytes));
+        if (!performOperation("lock", dataDirectory, disk::tryLock)) {
             disk.close();
             throw new IllegalStateException("dataDirectory=" + dataDirectory + " is locked by another running node");
         }
@@ -61,7 +61,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public List<String> listFiles() {
-        return perform("list", stateDirectory, () -> {
+        return performOperation("list", stateDirectory, () -> {
             try (Stream<Path> paths = Files.list(stateDirectory)) {
                 return paths.filter(Files::isRegularFile)
                         .map(path -> path.getFileName().toString())
@@ -74,7 +74,7 @@ public final class FileDisk implements Disk {
     @Override
     public File openFile(String name) {
         Path path = stateDirectory.resolve(name);
-        return perform("open", path, () -> {
+        return performOperation("open", path, () -> {
             File file = new ChannelFile(path);
             syncDirectory(stateDirectory);
             return file;
@@ -84,7 +84,7 @@ public final class FileDisk implements Disk {
     @Override
     public void deleteFile(String name) {
         Path path = stateDirectory.resolve(name);
-        perform("delete", path, () -> {
+        performOperation("delete", path, () -> {
             Files.deleteIfExists(path);
             return syncDirectory(stateDirectory);
         });
@@ -94,7 +94,7 @@ public final class FileDisk implements Disk {
     public KeyValueEngine openEngine() {
         Path storeDirectory = stateDirectory.resolve("store");
         Path stagingDirectory = stateDirectory.resolve("staging");
-        perform("prepare", storeDirectory, () -> {
+        performOperation("prepare", storeDirectory, () -> {
             deleteTree(stagingDirectory);
             Files.createDirectories(stagingDirectory);
             Files.createDirectories(storeDirectory);
@@ -109,7 +109,7 @@ public final class FileDisk implements Disk {
             return;
         }
         Path quarantineDirectory = dataDirectory.resolve("damaged");
-        perform("quarantine", stateDirectory, () -> {
+        performOperation("quarantine", stateDirectory, () -> {
             deleteTree(quarantineDirectory);
             Files.move(stateDirectory, quarantineDirectory);
             Files.createDirectory(stateDirectory, OWNER_ONLY);
@@ -124,7 +124,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public void close() {
-        perform("unlock", dataDirectory, () -> {
+        performOperation("unlock", dataDirectory, () -> {
             lockChannel.close();
             return dataDirectory;
         });
@@ -155,7 +155,7 @@ public final class FileDisk implements Disk {
         return directory;
     }
 
-    static <T> T perform(String verb, Path path, FileOperation<T> operation) {
+    static <T> T performOperation(String verb, Path path, FileOperation<T> operation) {
         try {
             return operation.run();
         } catch (IOException e) {

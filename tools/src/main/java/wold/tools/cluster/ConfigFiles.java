@@ -31,7 +31,9 @@ final class ConfigFiles {
                 config.injectedDelays().stream()
                         .map(delay -> "from_site = %s, to_site = %s, round_trip_millis = %s"
                                 .formatted(
-                                        quote(delay.firstSite()), quote(delay.secondSite()), delay.roundTripMillis()))
+                                        quoteString(delay.firstSite()),
+                                        quoteString(delay.secondSite()),
+                                        delay.roundTripMillis()))
                         .toList());
         appendTables(
                 text,
@@ -50,7 +52,7 @@ final class ConfigFiles {
                 text,
                 "seeds",
                 seeds.stream()
-                        .map(seed -> "id = " + seed.id() + ", peer_address = " + quote(seed.peerAddress()))
+                        .map(seed -> "id = " + seed.id() + ", peer_address = " + quoteString(seed.peerAddress()))
                         .toList());
         if (tls) {
             text.append("\n[tls]\n");
@@ -71,20 +73,20 @@ final class ConfigFiles {
         return String.join(
                 separator,
                 "id = " + member.id(),
-                "name = " + quote(member.name()),
-                "site = " + quote(member.site()),
-                "peer_address = " + quote(member.peerAddress()),
-                "endpoint = " + quote(member.endpoint()));
+                "name = " + quoteString(member.name()),
+                "site = " + quoteString(member.site()),
+                "peer_address = " + quoteString(member.peerAddress()),
+                "endpoint = " + quoteString(member.endpoint()));
     }
 
     private static void appendEntry(StringBuilder text, String key, Object value) {
         text.append(key)
                 .append(" = ")
-                .append(value instanceof String string ? quote(string) : value)
+                .append(value instanceof String string ? quoteString(string) : value)
                 .append('\n');
     }
 
-    private static String quote(String value) {
+    private static String quoteString(String value) {
         return "\"" + Toml.tomlEscape(value) + "\"";
     }
 }

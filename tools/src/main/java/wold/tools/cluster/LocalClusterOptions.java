@@ -64,11 +64,6 @@ public record LocalClusterOptions(
                 nodesPerSite, profile, basePort, loopCount, memoryMib, newShardCount, replicaCount, tls);
     }
 
-    public LocalClusterOptions withReplicaCount(int newReplicaCount) {
-        return new LocalClusterOptions(
-                nodesPerSite, profile, basePort, loopCount, memoryMib, shardCount, newReplicaCount, tls);
-    }
-
     public LocalClusterOptions withTls(boolean newTls) {
         return new LocalClusterOptions(
                 nodesPerSite, profile, basePort, loopCount, memoryMib, shardCount, replicaCount, newTls);

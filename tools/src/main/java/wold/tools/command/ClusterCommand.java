@@ -81,7 +81,9 @@ public final class ClusterCommand {
         System.out.println("Added node " + directory.openCluster().addNode(site) + ".");
     }
 
-    @Command(name = "remove-node", description = "Move a node's replicas away, wait for that, and remove it for good.")
+    @Command(
+            name = "remove-node",
+            description = "Move a node's replicas away, wait for that, and remove it permanently.")
     void removeNode(@Mixin DirectoryOption directory, @Parameters(paramLabel = "NODE") String name) {
         ClusterDirectory cluster = new ClusterDirectory(directory.path);
         if (LocalCluster.isLocal(cluster)) {

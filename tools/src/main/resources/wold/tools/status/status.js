@@ -80,7 +80,7 @@ function renderSummary(text, isHealthy) {
 }
 
 function renderModel(model) {
-  const nodesBySite = Map.groupBy(model.nodes, (node) => node.site);
+  const nodesBySite = Map.groupBy(model.nodes.toSorted((first, second) => first.site.localeCompare(second.site)), (node) => node.site);
   const latest = model.samples.at(-1) ?? {};
   const ledgerSizes = [...nodesBySite.values()].map((nodes) => combineFigures(nodes).ledgerEntryCount ?? 0);
   renderSummary(model.summary, model.serving);

@@ -41,20 +41,20 @@ abstract sealed class Call permits TransactionCall, ReadCall {
     final void handleError(Reply reply) {
         if (reply.isIndeterminate()) {
             recordError(reply.status() == 0 ? Counter.NO_REPLY : Counter.SERVER_ERRORS, reply);
-            retry(Failure.UNAVAILABLE, reply);
+            retryCall(Failure.UNAVAILABLE, reply);
         } else if (reply.isThrottled()) {
             recordError(Counter.REFUSALS, reply);
-            retry(Failure.THROTTLED, reply);
+            retryCall(Failure.THROTTLED, reply);
         } else if (Token.isInProgress(reply)) {
-            count(Counter.IN_PROGRESS);
-            retry(Failure.IN_PROGRESS, reply);
+            incrementCounter(Counter.IN_PROGRESS);
+            retryCall(Failure.IN_PROGRESS, reply);
         } else {
             recordError(Counter.OTHER_ERRORS, reply);
             giveUp();
         }
     }
 
-    final void retry(Failure failure, Reply reply) {
+    final void retryCall(Failure failure, Reply reply) {
         long elapsedNanos = System.nanoTime() - arrivalNanos;
         RetryPolicy.Decision decision = driver.policy.decideRetry(
                 failure, retryCount++, reply.retryAfterMillis(), NANOSECONDS.toMillis(elapsedNanos), driver.random);
@@ -66,7 +66,7 @@ abstract sealed class Call permits TransactionCall, ReadCall {
                         && elapsedNanos + MILLISECONDS.toNanos(delayMillis) >= GOODPUT_LIMIT_NANOS) {
                     giveUp();
                 } else if (failure == Failure.THROTTLED && driver.isLagging()) {
-                    count(Counter.DROPPED);
+                    incrementCounter(Counter.DROPPED);
                     giveUp();
                 } else {
                     driver.runLater(delayMillis, () -> sendRequest(newToken));
@@ -94,12 +94,12 @@ abstract sealed class Call permits TransactionCall, ReadCall {
         return driver.getMeasurements(measured).getSeries(site, getKind());
     }
 
-    final void count(Counter counter) {
+    final void incrementCounter(Counter counter) {
         driver.getMeasurements(measured).counts()[counter.ordinal()]++;
     }
 
     private void recordError(Counter counter, Reply reply) {
-        count(counter);
+        incrementCounter(counter);
         driver.recordError(reply);
     }
 }

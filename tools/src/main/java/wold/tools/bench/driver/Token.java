@@ -123,13 +123,13 @@ final class Token {
             if (reported == Outcome.COMMITTED) {
                 audit.recordCommit(transaction);
             }
-        } else if (contradicts(outcome, reported) || contradicts(reported, outcome)) {
+        } else if (areContradictory(outcome, reported) || areContradictory(reported, outcome)) {
             audit.recordViolation("token %s was reported %s and then %s".formatted(id, outcome, reported));
         }
         return reported;
     }
 
-    private static boolean contradicts(Outcome first, Outcome second) {
+    private static boolean areContradictory(Outcome first, Outcome second) {
         return (first == Outcome.COMMITTED && second != Outcome.COMMITTED)
                 || (first == Outcome.DECLINED && second == Outcome.CONFLICT);
     }

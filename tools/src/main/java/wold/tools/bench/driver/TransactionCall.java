@@ -56,12 +56,12 @@ final class TransactionCall extends Call {
     }
 
     private void sendToken(int targetSite, Token sentToken, Consumer<Reply> callback) {
-        count(Counter.REQUESTS);
+        incrementCounter(Counter.REQUESTS);
         driver.send(targetSite, WRITE_TARGET, driver.writer.writeTransaction(transaction, sentToken.id), callback);
     }
 
     private void scheduleDuplicate(Token duplicated) {
-        count(Counter.DUPLICATES);
+        incrementCounter(Counter.DUPLICATES);
         duplicated.recordUnknownEffect();
         driver.runLater(
                 driver.random.nextInt(MAX_DUPLICATE_DELAY_MILLIS + 1),
@@ -71,17 +71,17 @@ final class TransactionCall extends Call {
     private void handleReply(Reply reply) {
         switch (token.acceptReply(reply)) {
             case null -> handleError(reply);
-            case COMMITTED -> finish(Outcome.COMMITTED);
-            case DECLINED -> finish(Outcome.DECLINED);
+            case COMMITTED -> finishCall(Outcome.COMMITTED);
+            case DECLINED -> finishCall(Outcome.DECLINED);
             case CANCELLED -> giveUp();
             case CONFLICT -> {
-                count(Counter.CONFLICTS);
-                retry(Failure.CONFLICT, reply);
+                incrementCounter(Counter.CONFLICTS);
+                retryCall(Failure.CONFLICT, reply);
             }
         }
     }
 
-    private void finish(Outcome outcome) {
+    private void finishCall(Outcome outcome) {
         long latencyNanos = recordEnd(true);
         long timeMillis = driver.toRunMillis(arrivalNanos + latencyNanos);
         Interval interval = driver.getInterval(timeMillis);
@@ -109,7 +109,7 @@ final class TransactionCall extends Call {
         interval.failureCount++;
         recordArrival(true);
         if (token.isUnsettled()) {
-            count(Counter.SETTLED);
+            incrementCounter(Counter.SETTLED);
             settleToken();
         }
         driver.releaseClient();

@@ -20,14 +20,14 @@ final class JsonBuffer {
     }
 
     JsonBuffer append(byte[] fragment) {
-        reserve(fragment.length);
+        reserveBytes(fragment.length);
         System.arraycopy(fragment, 0, bytes, length, fragment.length);
         length += fragment.length;
         return this;
     }
 
     JsonBuffer append(char character) {
-        reserve(1);
+        reserveBytes(1);
         bytes[length++] = (byte) character;
         return this;
     }
@@ -46,7 +46,7 @@ final class JsonBuffer {
 
     /** Appends a non-negative {@code value}, padded with zeros to {@code digitCount} digits. */
     JsonBuffer appendDigits(long value, int digitCount) {
-        reserve(digitCount);
+        reserveBytes(digitCount);
         long rest = value;
         for (int index = length + digitCount - 1; index >= length; index--, rest /= 10) {
             bytes[index] = (byte) ('0' + rest % 10);
@@ -79,14 +79,14 @@ final class JsonBuffer {
     }
 
     private JsonBuffer appendHex(long value, int digitCount) {
-        reserve(digitCount);
+        reserveBytes(digitCount);
         for (int shift = 4 * (digitCount - 1); shift >= 0; shift -= 4) {
             bytes[length++] = (byte) HEX.toLowHexDigit((int) (value >>> shift));
         }
         return this;
     }
 
-    private void reserve(int byteCount) {
+    private void reserveBytes(int byteCount) {
         if (length + byteCount > bytes.length) {
             bytes = Arrays.copyOf(bytes, 2 * (length + byteCount));
         }

@@ -3,7 +3,7 @@ package wold.history;
 import org.jspecify.annotations.Nullable;
 
 /** What the answers to all sends and lookups prove about one request. */
-final class RequestFate {
+final class RequestSummary {
     final WriteRequest request;
 
     /** The start of the first send that was not refused. */
@@ -16,7 +16,7 @@ final class RequestFate {
     @Nullable
     Outcome outcome;
 
-    RequestFate(WriteRequest request) {
+    RequestSummary(WriteRequest request) {
         this.request = request;
     }
 
