@@ -49,7 +49,7 @@ Seeds refer to the commit before each fix.
 | 1392, under two unrelated mutations | No leader after a reboot of all sites | A restored disk named only members that had since been removed. The replica waited for their terms, and the others for its vote. It now asks the candidate |
 | 2534, under an unrelated mutation | An isolated site answered a read, which could be stale | The leader did not know a just-added node of its own site, took it for a remote one and sent a notice. That node's site replica was the leader itself, which confirmed its own term. A watch that confirms a term now needs a follower |
 | 3974 | Shards waited for good for a node that was listed as removed | A leader with an older cluster map reversed a finished move; the node was switched off, and a reboot made its term necessary. A configuration now records the map version that led to it, and an older map changes no member |
-| 1403 | A request applied after it was refused | A duplicated frame arrived after the disk had space again. A refusal is not recorded, so it needs a transport without duplicates, like a write without a request id. TCP is one. Seeds with duplicates now treat a refusal as unknown; the others stay strict |
+| 1403 | A request applied after it was refused | A duplicated frame arrived after the disk had space again. A refusal is not recorded, so it needs a transport without duplicates, like a write without a request id. TCP is one. A refusal now counts as unknown if a frame was duplicated during the call |
 
 The first two were found at the same time by reading the code and by a test on real storage. Seeds 1392 and 2534 passed on
 the unchanged code: mutants failed there for reasons that had nothing to do with them. So the reason for each caught
@@ -64,6 +64,23 @@ mutation is worth reading.
 - An erased disk must catch up, but not if a copy with everything that it had acknowledged is restored next (16585, 17138).
 - Settings under which no correct system progresses: a vote timeout of 300 ms with votes that take 300 ms (810, 828),
   and 5 KB/s of snapshot bandwidth for a 23 KB row (1204, 1809).
+- A failed sync of the cached cluster map also dropped an unsynced log frame, whose own sync then succeeded (4826, in the
+  run with lower limits below). That is a disk that lies. Linux reports a lost page to the syncs of its own file, so the
+  fault now tears only that file.
+
+### Independent review of the changed limits
+
+Each change was undone or narrowed, and the seeds were run again.
+
+| change | verdict | action |
+| --- | --- | --- |
+| At most 100 unresolved requests, and bounded backoff | As strict as the promise, which has no throughput for a limit of 8 attempts. Every request still needs an outcome within 60 s, and `FailuresAtScaleTest` has the large backlog | Kept |
+| Vote timeout of at least 500 ms between distant sites | **It hid a product defect.** With a fixed timeout, slow votes void every attempt of a token, which later happened to a wide transaction on starved real nodes. Later attempts now wait four times as long. Votes slower than that, 2.8 s by default, still never commit | 300 ms restored |
+| Catch-up window of at least 8 KiB | "No correct system progresses" is too strong: with 1 KiB, 15 of 5,000 seeds stall, and the five that were traced wait for a snapshot. By the code, the sender's pause after a large chunk outlasts the receiver's timeout, so the transfer starts again indefinitely. That needs rate × timeout < chunk size. Production has 50 MB/s × 10 s against about 0.5 MB, and none of the three is configurable | Kept |
+| A refusal counts as unknown in seeds with duplicates | Sound, because a peer connection never resends a frame, and a gateway that has sent a request twice ignores a refusal. But it exempted every refusal in 60% of the seeds, and the manual still allowed duplicates | Exempt only if a frame was duplicated during that call; the manual states the condition |
+| A restored disk is exempt from the catch-up check | Right for a copy that holds all that was acknowledged, but it also exempted older copies | Each replica that is seen recovering after a restore must now catch up |
+
+With these actions, seeds 1 to 10,000 pass.
 
 ## Mutation testing
 
@@ -125,16 +142,20 @@ The first run, of 1,500 seeds each, missed 12 of 47 mutations, and two more fail
 | `INFERENCE_SAME_TERM` | 223 | a leader lacks a committed entry |
 | `INFERENCE_THREE_VOTERS` | 47 | a leader lacks a committed entry |
 
-41 of 47 are caught. These were not, so `testing/mutate` exits with 1 for them:
+Seeds catch 41 of 47. The other six survived 4,000 to 8,000 seeds, so `testing/mutate` runs a scripted test for each, which
+`testing/mutations.txt` names. All 47 are caught.
 
-| mutation | seeds run | remark |
-| --- | ---: | --- |
-| `FINALIZE_ALWAYS_APPENDS` | 8,000 | needs a deposed participant that never saw the vote and whose log has fully committed |
-| `NO_RELEASE_AFTER_COMMITTED_NOTICE` | 8,000 | caught at seed 1,703 on an earlier commit |
-| `SITE_READ_CONFIRMS_TERM` | 8,000 | needs a remote gateway that routes to a deposed leader after a newer write |
-| `ASK_EVERY_VOTER` | 4,000 | caught at seed 703 on an earlier commit |
-| `TERM_QUERY_NONCE` | 8,000 | needs a delayed term reply that outlives a second loss of the same disk |
-| `NO_INFERENCE_WHILE_RECOVERING` | 6,000 | needs a deposed leader to reach a replica that has forgotten its term; run on 927cdfc, after a false alarm at seed 990 |
+| mutation | what a seed would need | what the test observes |
+| --- | --- | --- |
+| `FINALIZE_ALWAYS_APPENDS` | a deposed participant that never saw the vote and whose log has fully committed | an acknowledgement from a leader that cannot commit |
+| `NO_RELEASE_AFTER_COMMITTED_NOTICE` | a tentative no that the noticed yes later overwrites; seed 1,703 on an earlier commit | marks released before the no is durable |
+| `SITE_READ_CONFIRMS_TERM` | a remote gateway that routes to a deposed leader after a newer write | that stale read |
+| `ASK_EVERY_VOTER` | a recovering replica that reaches only a deposed leader; seed 703 on an earlier commit | the replica stops waiting for the current leader |
+| `TERM_QUERY_NONCE` | a delayed term reply that outlives a second loss of the same disk | the replica accepts that reply |
+| `NO_INFERENCE_WHILE_RECOVERING` | a deposed leader that reaches a replica that has forgotten its term | a recovering replica commits an entry |
+
+Only the third test ends in a wrong answer to a client. The others check the rule itself; the protocol models have the
+schedules in which breaking such a rule does harm.
 
 ## Runs
 

@@ -1,10 +1,9 @@
 package wold.storage.file;
 
-import static wold.storage.file.FileDisk.performOperation;
-
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static wold.storage.file.FileDisk.performOperation;
 
 import java.io.EOFException;
 import java.io.IOException;

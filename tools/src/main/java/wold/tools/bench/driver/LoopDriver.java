@@ -143,7 +143,7 @@ final class LoopDriver {
         if (pendingStepCount < MAX_PENDING_STEPS && System.nanoTime() - call.arrivalNanos < MAX_LAG_NANOS) {
             call.sendRequest(true);
         } else {
-            call.count(Measurements.Counter.DROPPED);
+            call.incrementCounter(Measurements.Counter.DROPPED);
             call.giveUp();
         }
     }
