@@ -2,6 +2,7 @@ package wold.storage;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import wold.runtime.LoopStorage.Pressure;
 import wold.storage.EngineLayout.Checkpoint;
 
@@ -32,6 +33,10 @@ final class Checkpointer {
     private final PagePool pool;
     private final List<StorageLoop> loops = new ArrayList<>();
     private final List<WriteBuffer> frozenBuffers = new ArrayList<>();
+    private final SplittableRandom random;
+    /** Replicas log the same bytes. Varying the trigger keeps the sites from all checkpointing at once. */
+    private double triggerFraction = 1;
+
     private Phase phase = Phase.STARTING;
     private int reportedLoopCount;
     private long replaySequence;
@@ -44,7 +49,8 @@ final class Checkpointer {
     private long checkpointRowCount;
     private volatile Pressure pressure = Pressure.NONE;
 
-    Checkpointer(StorageContext context, RecoveredDisk disk, PagePool pool) {
+    Checkpointer(StorageContext context, RecoveredDisk disk, PagePool pool, long seed) {
+        random = new SplittableRandom(seed);
 
         this.context = context;
         this.disk = disk;
@@ -97,10 +103,12 @@ final class Checkpointer {
         if (phase == Phase.IDLE
                 && (bufferPercent >= TRIGGER_PERCENT
                         || logBytes
-                                >= settings.checkpointLogBytes()
-                                        >> Math.max(0, SMALL_CHECKPOINT_COUNT - checkpointCount)
+                                >= triggerFraction
+                                        * (settings.checkpointLogBytes()
+                                                >> Math.max(0, SMALL_CHECKPOINT_COUNT - checkpointCount))
                         || (isIntervalOver && (logBytes > 0 || hasBufferedWrites)))) {
             phase = Phase.FREEZING;
+            triggerFraction = random.nextDouble(0.7, 1);
             replaySequence = progress.sequence();
             loops.forEach(StorageLoop::requestFreeze);
         }

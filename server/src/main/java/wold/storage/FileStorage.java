@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import wold.storage.file.AnonymousMemory;
 import wold.storage.file.FileDisk;
+import wold.storage.file.Libc;
 import wold.storage.file.MappedMarker;
 
 /** Builds the production {@link StorageEnvironment}: files, RocksDB and threads. */
@@ -18,6 +19,7 @@ public final class FileStorage {
     /** A sync costs the same CPU whatever it carries, so a busy log waits this long between the starts of two. */
     private static final long MIN_SYNC_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1000);
 
+    private static final int CHECKPOINT_NICENESS = 12;
     private static final int READ_THREAD_COUNT = 8;
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 60;
 
@@ -43,9 +45,12 @@ public final class FileStorage {
             throw e;
         }
         ExecutorService log = createPool("wold-log", 1, onFailure);
-        ExecutorService checkpoint = createPool("wold-checkpoint", 1, onFailure);
+        ThreadPoolExecutor checkpoint = createPool("wold-checkpoint", 1, onFailure);
         ExecutorService maintenance = createPool("wold-maintenance", 1, onFailure);
         ExecutorService read = createPool("wold-read", READ_THREAD_COUNT, onFailure);
+        // A checkpoint keeps one core busy for seconds, and must not take that time from an event loop.
+        checkpoint.allowCoreThreadTimeOut(false);
+        checkpoint.execute(() -> Libc.lowerThreadPriority(CHECKPOINT_NICENESS));
         Runnable shutdown = () -> {
             List.of(log, checkpoint, maintenance, read).forEach(ExecutorService::close);
             arena.close();
@@ -61,7 +66,8 @@ public final class FileStorage {
                 shutdown);
     }
 
-    private static ExecutorService createPool(String name, int threadCount, Thread.UncaughtExceptionHandler onFailure) {
+    private static ThreadPoolExecutor createPool(
+            String name, int threadCount, Thread.UncaughtExceptionHandler onFailure) {
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,

@@ -28,7 +28,8 @@ public final class NodeStorage implements AutoCloseable {
                 context.environment().allocator(), context.settings().getWriteBufferBytes());
         KeyFilter filter = new KeyFilter(
                 context, disk.engine(), loopContexts.getFirst().random().nextLong());
-        this.checkpointer = new Checkpointer(context, disk, pool);
+        this.checkpointer = new Checkpointer(
+                context, disk, pool, loopContexts.getFirst().random().nextLong());
         this.committer = new InstallCommitter(context, disk);
         this.loops = loopContexts.stream()
                 .map(loop -> new StorageLoop(

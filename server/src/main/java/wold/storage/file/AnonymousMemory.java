@@ -3,11 +3,10 @@ package wold.storage.file;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static wold.storage.file.Libc.invokeFunction;
+import static wold.storage.file.Libc.linkFunction;
 
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
@@ -37,19 +36,5 @@ public final class AnonymousMemory {
         }
         invokeFunction(MADVISE, memory, byteCount, MADV_HUGEPAGE);
         return memory.reinterpret(byteCount, arena, address -> invokeFunction(MUNMAP, address, byteCount));
-    }
-
-    private static MethodHandle linkFunction(String name, MemoryLayout result, MemoryLayout... parameters) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(
-                linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, parameters));
-    }
-
-    private static Object invokeFunction(MethodHandle function, Object... arguments) {
-        try {
-            return function.invokeWithArguments(arguments);
-        } catch (Throwable e) {
-            throw new AssertionError("a native call cannot throw", e);
-        }
     }
 }

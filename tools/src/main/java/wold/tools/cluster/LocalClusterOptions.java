@@ -31,7 +31,7 @@ public record LocalClusterOptions(
             false);
 
     private static final int MIN_CORES_FOR_TWO_NODES = 8;
-    private static final int MAX_AUTOMATIC_LOOP_COUNT = 4;
+    private static final int MAX_AUTOMATIC_LOOP_COUNT = 6;
     private static final int MAX_AUTOMATIC_SITE_MEMORY_MIB = 16 << 10;
 
     public LocalClusterOptions withNodesPerSite(int newNodesPerSite) {
