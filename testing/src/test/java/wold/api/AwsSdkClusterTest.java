@@ -56,9 +56,7 @@ import tools.jackson.databind.json.JsonMapper;
 import wold.gateway.signature.RequestSigner;
 import wold.gateway.signature.SignatureHeaders;
 import wold.tools.cluster.ClusterFile;
-import wold.tools.cluster.FreePorts;
 import wold.tools.cluster.LocalCluster;
-import wold.tools.cluster.LocalClusterOptions;
 
 /** Drives three real nodes, one in each site, with the AWS SDK for Java. */
 @Timeout(120)
@@ -74,14 +72,7 @@ class AwsSdkClusterTest {
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) {
-        cluster = LocalCluster.start(
-                directory,
-                LocalClusterOptions.DEFAULT
-                        .withBasePort(FreePorts.findRange(6))
-                        .withNodesPerSite(1)
-                        .withShardCount(16)
-                        .withLoopCount(2)
-                        .withMemoryMib(1024));
+        cluster = LocalCluster.start(directory, SmallCluster.createOptions().withLoopCount(2));
         file = cluster.getClusterFile();
         siteA = createClient("a0", _ -> {});
         siteB = createClient("b0", _ -> {});

@@ -29,10 +29,9 @@ import software.amazon.awssdk.services.dynamodb.model.GetItemRequest;
 import software.amazon.awssdk.services.dynamodb.model.KeyType;
 import software.amazon.awssdk.services.dynamodb.model.TransactWriteItem;
 import software.amazon.awssdk.services.dynamodb.model.TransactWriteItemsRequest;
+import wold.api.SmallCluster;
 import wold.tools.cluster.ClusterFile;
-import wold.tools.cluster.FreePorts;
 import wold.tools.cluster.LocalCluster;
-import wold.tools.cluster.LocalClusterOptions;
 
 /** Runs the client library against three real nodes. */
 class WoldClientClusterTest {
@@ -43,14 +42,7 @@ class WoldClientClusterTest {
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) {
-        cluster = LocalCluster.start(
-                directory,
-                LocalClusterOptions.DEFAULT
-                        .withBasePort(FreePorts.findRange(6))
-                        .withNodesPerSite(1)
-                        .withShardCount(16)
-                        .withLoopCount(1)
-                        .withMemoryMib(1024));
+        cluster = LocalCluster.start(directory, SmallCluster.createOptions());
         sdk = createBuilder()
                 .endpointOverride(listEndpoints().getLast().getFirst())
                 .build();

@@ -68,7 +68,7 @@ class NodeConfigTest {
             name = "a0"    | # no name           | node.toml: name is missing
             127.0.0.1:8001 | 127.0.0.1           | node.toml:4: peer_address is invalid: expected host:port
             http:          | https:              | node.toml:5: endpoint must start with https:// if and only if
-            site = "a"     | site = "d"          | site=d is not one of
+            site = "a"     | site = "d"          | node.toml:3: site is "d", expected one of [a, b, c]
             cluster.toml   | absent.toml         | absent.toml: cannot read
             loops = 2      | listen_host = "0.0.0.0" | node.toml:8: listen_host has host "0.0.0.0", which is not loopback
             """)

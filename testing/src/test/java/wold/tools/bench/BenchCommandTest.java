@@ -21,10 +21,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import wold.api.SmallCluster;
 import wold.tools.bench.http.BlockingClient;
-import wold.tools.cluster.FreePorts;
 import wold.tools.cluster.LocalCluster;
-import wold.tools.cluster.LocalClusterOptions;
 import wold.tools.cluster.NetworkProfile;
 
 /** Runs short benchmarks against three real nodes with TLS. Asserts on the audit and on counts, never on speed. */
@@ -47,14 +46,7 @@ class BenchCommandTest {
     static void startCluster(@TempDir Path directory) {
         cluster = LocalCluster.start(
                 directory,
-                LocalClusterOptions.DEFAULT
-                        .withBasePort(FreePorts.findRange(6))
-                        .withNodesPerSite(1)
-                        .withShardCount(16)
-                        .withLoopCount(1)
-                        .withMemoryMib(1024)
-                        .withProfile(NetworkProfile.NONE)
-                        .withTls(true));
+                SmallCluster.createOptions().withProfile(NetworkProfile.NONE).withTls(true));
     }
 
     @AfterAll
