@@ -90,7 +90,7 @@ final class Audit {
                 chunk -> readUntilAnswered(
                         timeout,
                         () -> recorder.sendRead(
-                                clients.drawNode(),
+                                clients.drawResponsiveNode(),
                                 recorder.requests.createTransactGet(chunk),
                                 body -> Replies.decodeTransactGet(body, chunk))));
     }
@@ -103,7 +103,7 @@ final class Audit {
             JsonNode page = readUntilAnswered(
                     timeout,
                     () -> recorder.sendRead(
-                            clients.drawNode(),
+                            clients.drawResponsiveNode(),
                             recorder.requests.createScan(startKey, SCAN_LIMIT),
                             body -> Replies.decodePage(
                                     body, startKey == null ? keys.listKeys() : keys.getKeysAfter(startKey))));
@@ -119,7 +119,7 @@ final class Audit {
                 if (outcome[0].isFinal() || !write[0].isResendable()) {
                     write[0] = writes.createCredits(chunk);
                 }
-                outcome[0] = recorder.sendWrite(clients.drawNode(), write[0]);
+                outcome[0] = recorder.sendWrite(clients.drawResponsiveNode(), write[0]);
                 return outcome[0] == Outcome.Status.COMMITTED;
             });
         });

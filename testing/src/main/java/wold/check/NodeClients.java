@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +35,7 @@ final class NodeClients implements AutoCloseable {
     private static final int REQUEST_TIMEOUT_MILLIS = 3000;
 
     private static final int MAX_NODES_PER_SITE = 16;
+    private static final int MAX_DRAW_COUNT = 5;
 
     /** Member order and spacing must not change a payload's identity, so each send draws a format. */
     private static final List<ObjectWriter> WRITERS = List.of(
@@ -44,6 +46,7 @@ final class NodeClients implements AutoCloseable {
     private final EventLoopGroup group =
             new MultiThreadIoEventLoopGroup(2, new DefaultThreadFactory("check", true), EpollIoHandler.newFactory());
     private final Map<Route, BlockingClient> clientByRoute = new ConcurrentHashMap<>();
+    private final Set<Node> unresponsiveNodes = ConcurrentHashMap.newKeySet();
     private volatile List<Node> nodes = List.of();
 
     NodeClients(ClusterFile cluster) {
@@ -68,11 +71,29 @@ final class NodeClients implements AutoCloseable {
         return drawElement(nodes);
     }
 
+    /**
+     * Prefers a node whose last request got a reply, because each request to a dead host costs a timeout. The others
+     * are still drawn at a low rate, which detects their recovery.
+     */
+    Node drawResponsiveNode() {
+        Node node = drawNode();
+        for (int drawCount = 1; drawCount < MAX_DRAW_COUNT && unresponsiveNodes.contains(node); drawCount++) {
+            node = drawNode();
+        }
+        return node;
+    }
+
     Reply sendRequest(Node node, Requests.Request request, @Nullable String invocationId) {
         byte[] body = drawElement(WRITERS).writeValueAsBytes(request.members());
-        return invocationId == null
+        Reply reply = invocationId == null
                 ? getClient(node).send(request.operation(), body, false)
                 : getClient(node).sendInvocation(request.operation(), body, invocationId);
+        if (reply.status() == 0) {
+            unresponsiveNodes.add(node);
+        } else {
+            unresponsiveNodes.remove(node);
+        }
+        return reply;
     }
 
     BlockingClient getClient(Node node) {

@@ -7,6 +7,7 @@ import java.io.Writer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,21 @@ class CheckRunTest {
 
         assertThat(run.findings.listViolations().getFirst())
                 .startsWith("violation of \"an isolated site refuses writes\"");
+    }
+
+    @Test
+    void rarelyDrawsANodeThatDidNotReplyForTheAudit() {
+        var deadNode = cluster.getClusterFile().nodes().getLast();
+        new FaultInjector(cluster, run).killNodes(deadNode.site());
+        run.clients.sendRequest(deadNode, run.recorder.requests.createGet(run.keys.createFreshKey()), null);
+
+        long deadDrawCount = Stream.generate(run.clients::drawResponsiveNode)
+                .limit(100_000)
+                .filter(deadNode::equals)
+                .count();
+
+        // The expected count is 412, and a uniform draw gives 33,333.
+        assertThat(deadDrawCount).isBetween(1L, 2000L);
     }
 
     @Test

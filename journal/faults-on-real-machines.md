@@ -1,0 +1,74 @@
+# Faults on real machines
+
+## Problem
+
+Killing a local process loses no unsynced write, and the simulator runs neither TCP, TLS nor RocksDB. Neither shows that
+the [guarantees](../docs/guarantees.md) hold after a power loss, a one-way partition or a step of the system clock.
+
+## Setup
+
+Six virtual machines (2 AMD EPYC cores, 8 GiB), two per site, ran `wold deploy`'s defaults: TLS, 1,024 shards and three
+replicas. Round trips were 40 ms (a-b), 60 ms (a-c) and 80 ms (b-c), and site a led. The network was tunnelled on the same
+cores and the servers ran at 75 to 100% CPU, so the times describe small, busy machines. Each is a single observation.
+
+A seventh machine (4 cores, no added delay, clock unchanged) ran both of these during every fault:
+
+    ./wold check --cluster cluster.json --rate 400 --seconds N
+    ./wold bench --cluster cluster.json --rate 2000 --members 100000 --seconds N --timeline timeline.csv
+
+A power loss killed the processes and dropped unsynced writes. The marker was deleted before every restart.
+
+## Results
+
+There was no violation, every audit passed, and no node exited by itself.
+
+| run | commit | replies checked | commits | reads | benchmark commits audited |
+| --- | --- | --- | --- | --- | --- |
+| Power loss | 0dfb43d | 148,929 | 22,767 | 37,488 | 310,543 |
+| One-way partitions | 0dfb43d | 117,176 | 26,035 | 42,409 | 396,115 |
+| Clocks | 0dfb43d | 125,500 | 29,985 | 53,094 | 452,227 |
+| Token replay, alongside those three | 0dfb43d | 62,177 | 11,119 | 16,378 | |
+| Site destroyed | 0dfb43d | 24,518 | 6,161 | 10,166 | 78,856 |
+| Site rebuilt | 0dfb43d | 49,101 | 12,920 | 18,462 | 177,589 |
+| Combined, on a new cluster | 7264186 | 107,558 | 14,001 | 22,139 | 193,637 |
+
+Times come from the benchmark's timeline, in steps of 100 ms. A gap is a time without a commit on any shard.
+
+| run | fault | commits resumed |
+| --- | --- | --- |
+| Power loss | Site a, for 12 s | after 1.1 s |
+| | Sites a and b, for 10 s | 12 s after the restart; full rate after 22 s |
+| | All sites, for 8 s | 14 s after the restart; full rate after 19 s |
+| | All sites, with disks capped at 300 operations/s beforehand to delay syncs | 12 s after the restart; full rate after 18 s |
+| One-way partitions, 20 s each | Packets from a to b and c lost | after 0.5 s |
+| | Packets from b and c to a lost | after 0.8 s |
+| | From a to b; from b to a; from a to the client | no gap |
+| Clocks | Site a, then all sites: one hour ahead, one hour behind, correct | no gap; each step refused 10 to 40 signatures until the client adopted the node's time |
+| | Power loss on site a, with all clocks an hour ahead | after 0.5 s |
+| Site destroyed | Site a's machines cut off and deleted under load; b and c served the audit | after 0.5 s |
+| Site rebuilt | Two new machines joined site a, and `remove-node` removed the old ones | no gap; all 1,025 replicas rebuilt 54 s after the start, with about 2 million items |
+| Combined | Packets from a to b and c lost | after 0.9 s |
+| | Site c cut off for 10 s, power loss on a and b, b restarted, a restarted 21 s later | 8 s after a's restart. Until then b and c elected no leader, and `cluster status` named a's nodes as the cause |
+| | Site a destroyed | after 0.6 s |
+
+The replay run (`--rate 200 --seconds 200 --replay-age 570`) resent 1,503 tokens at 9.5 minutes, and each got its first
+outcome. The tokens were sent during the power losses and had been through two more failovers since. The resends spanned
+clock steps and a further failover. Restarts lengthen retention, so this run does not test the window's exact end.
+
+The only warnings in the logs were the missing marker and, on 7264186, event loop stalls of up to 674 ms and four slow
+log syncs at a restart. Site a's logs were last read shortly before each destruction, the second time only in part.
+
+## Findings
+
+- **Leadership returns too early to a restarted site.** Site a became the leader site again within 2 s of opening its
+  ports, before the JIT compiler had warmed up. Throughput fell to half for 8 to 10 s, and 7,400 and 3,300 purchases missed
+  their 5 s deadline. The two power losses themselves had cost 2,300 and 20. A delay before leadership returns would
+  probably avoid this; it was not tried.
+- **The audit was slow with a dead site.** It sent a third of its requests to hosts that never answer, at 3 s each, which
+  could also have exhausted the 30 s timeout for a pending item. It now prefers nodes that replied last time: 8,855 items
+  took 98 s before, and 22,535 took under 75 s afterwards.
+
+## Not covered
+
+With `--cluster` the checker does not know when a site is isolated, so an isolated node's answers were checked only
+against strict serializability. The power loss never tore a 4 KiB block. Five replicas were not tested.
