@@ -47,7 +47,7 @@ within that machine's noise. The three changes were not measured separately.
 
 ## Wrong guesses
 
-- `commits_per_s` first counted by arrival time, as goodput does. For the closed-loop `hammer` variant that also counts
+- `commits_per_s` first counted by arrival time, as goodput does. For the closed-loop `single-counter` variant that also counts
   commits after the arrivals have stopped, when few contenders remain. It now counts by completion time.
 - The node list was read once. After all founding nodes had been replaced, the generator had nothing left to talk to. It
   now rereads the cluster file.

@@ -24,7 +24,7 @@ three times at 10,000/s, which has 20 hot merchants. Only the last two ran the v
     data="--members 1000000 --merchants 300000 --rate 10000"
     scripts/benchmark-one-machine.sh data $data --warmup-seconds 20 --seconds 15 \
       -- $data --variant single-table --warmup-seconds 5 --seconds 10 \
-      -- $data --variant hammer --warmup-seconds 2 --seconds 6
+      -- $data --variant single-counter --warmup-seconds 2 --seconds 6
 
 ## Results
 
@@ -43,13 +43,13 @@ Latencies are in milliseconds, as medians of three runs; "a / b / c" are the sit
 | CPU µs per transaction | 387, 337, 357 | 326, 345, 332 | 384, 344, 332 | 335, 320, 365 |
 | `single-table`, hot within 1 s (%) | | | 97.9, 98.0, 98.6 | 99.95, 100, 98.9 |
 | `single-table`, hot p99 | | | 1411, 1373, 1341 | 500, 446, 1026 |
-| `hammer`, commits/s | | | 26.8, 25.5, 24.3 | 25.2, 25.5, 26.0 |
+| `single-counter`, commits/s | | | 26.8, 25.5, 24.3 | 25.2, 25.5, 26.0 |
 
 In the third run of the last column, the guest's vCPUs waited 258 s in total for the host, against 10 s in the other two.
 
 - **The parallel form** removes two round trips, 87 ms, at every site, and raises hot merchants from 57% to 98%.
 - **Site replies** remove 41 ms at sites b and c, for reads too. They do not help hot merchants measurably.
-- **Retry slots** cut the hot p99 from 1,456 to 516 ms. They do not change `hammer`, whose clients ignore hints.
+- **Retry slots** cut the hot p99 from 1,456 to 516 ms. They do not change `single-counter`, whose clients ignore hints.
 - The ranges of CPU per transaction overlap for all four commits.
 
 ## Targets that `0e9a250` misses

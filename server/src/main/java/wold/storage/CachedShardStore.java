@@ -67,7 +67,7 @@ final class CachedShardStore implements ShardStore {
     byte @Nullable [] findInMemory(byte[] key) {
         rows.updateCache();
         rows.prefetchAnnouncedReads();
-        LookupKey lookupKey = rows.lookupKey.assign(prefix, key, 0, key.length);
+        LookupKey lookupKey = rows.lookupKey.setKey(prefix, key, 0, key.length);
         if (rows.filter.excludesKey(lookupKey.getLongHash())) {
             return null;
         }
@@ -113,12 +113,12 @@ final class CachedShardStore implements ShardStore {
 
     @Override
     public void put(byte[] source, int keyOffset, int keyLength, int valueOffset, int valueLength) {
-        putRow(rows.lookupKey.assign(prefix, source, keyOffset, keyLength), source, valueOffset, valueLength);
+        putRow(rows.lookupKey.setKey(prefix, source, keyOffset, keyLength), source, valueOffset, valueLength);
     }
 
     @Override
     public void put(byte[] key, byte @Nullable [] value) {
-        LookupKey lookupKey = rows.lookupKey.assign(prefix, key, 0, key.length);
+        LookupKey lookupKey = rows.lookupKey.setKey(prefix, key, 0, key.length);
         putRow(lookupKey, value == null ? key : value, 0, value == null ? -1 : value.length);
     }
 

@@ -160,7 +160,7 @@ final class EngineLayout {
         for (long number : numbers) {
             writer.writeLong(number);
         }
-        return Envelope.seal(writer);
+        return Envelope.appendChecksum(writer);
     }
 
     private static ByteReader decodeNumbers(byte[] value) {

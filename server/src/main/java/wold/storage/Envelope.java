@@ -9,12 +9,12 @@ import wold.runtime.ByteWriter;
 final class Envelope {
     private Envelope() {}
 
-    /** Returns the writer to which the caller appends the body before {@link #seal}. */
+    /** Returns the writer to which the caller appends the body before {@link #appendChecksum}. */
     static ByteWriter begin(int version) {
         return new ByteWriter(64).writeByte(version);
     }
 
-    static byte[] seal(ByteWriter writer) {
+    static byte[] appendChecksum(ByteWriter writer) {
         return writer.writeInt(FrameHeader.computeChecksum(ByteBuffer.wrap(writer.getArray()), 0, writer.getLength()))
                 .toByteArray();
     }

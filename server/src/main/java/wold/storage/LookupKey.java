@@ -19,7 +19,7 @@ final class LookupKey {
         this.filter = filter;
     }
 
-    LookupKey assign(byte[] prefix, byte[] source, int offset, int keyLength) {
+    LookupKey setKey(byte[] prefix, byte[] source, int offset, int keyLength) {
         setLength(EngineLayout.PREFIX_BYTES + keyLength);
         System.arraycopy(prefix, 0, array, 0, EngineLayout.PREFIX_BYTES);
         System.arraycopy(source, offset, array, EngineLayout.PREFIX_BYTES, keyLength);
@@ -27,7 +27,7 @@ final class LookupKey {
         return this;
     }
 
-    LookupKey assign(BufferedRows rows, long reference, long rowHash) {
+    LookupKey setKey(BufferedRows rows, long reference, long rowHash) {
         setLength(rows.getKeyLength(reference));
         MemorySegment.copy(rows.getPage(reference), JAVA_BYTE, BufferedRows.getKeyOffset(reference), array, 0, length);
         hash = rowHash;

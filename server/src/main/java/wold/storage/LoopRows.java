@@ -93,7 +93,7 @@ final class LoopRows {
         for (int i = 0; i < deferredWriteCount; i++) {
             long reference = deferredReferences[i];
             long valueOffset = (long) BufferedRows.getKeyOffset(reference)
-                    + deferredKey.assign(rows, reference, deferredHashes[i]).getLength();
+                    + deferredKey.setKey(rows, reference, deferredHashes[i]).getLength();
             if (deferredKey.isInternal()
                     || !cache.writeValue(
                             deferredKey, rows.getPage(reference), valueOffset, rows.getValueLength(reference))) {

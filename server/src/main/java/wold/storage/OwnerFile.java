@@ -19,7 +19,7 @@ final class OwnerFile {
     private OwnerFile() {}
 
     static void write(Disk disk, String clusterId, int nodeId, long lineage) {
-        byte[] content = Envelope.seal(Envelope.begin(VERSION)
+        byte[] content = Envelope.appendChecksum(Envelope.begin(VERSION)
                 .writeBytes(clusterId.getBytes(UTF_8))
                 .writeInt(nodeId)
                 .writeLong(lineage));

@@ -89,7 +89,7 @@ final class ShardBuffer {
         int capturedRowCount = rowCount;
         SortedRun capturedRun = sortedRun;
         return () -> {
-            SortedRun run = capturedRun.extend(rows, capturedReferences, capturedRowCount);
+            SortedRun run = capturedRun.addWrites(rows, capturedReferences, capturedRowCount);
             // A race can keep a shorter run, which is as valid.
             if (run.writeCount() > sortedRun.writeCount()) {
                 sortedRun = run;

@@ -55,7 +55,7 @@ final class SnapshotSource implements ShardStore.SnapshotReader {
                         .writeBytes(row.value());
             }
         }
-        return chunk.getLength() == emptyLength ? new byte[0] : Envelope.seal(chunk);
+        return chunk.getLength() == emptyLength ? new byte[0] : Envelope.appendChecksum(chunk);
     }
 
     private void closeCursor() {

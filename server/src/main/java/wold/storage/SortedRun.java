@@ -8,7 +8,7 @@ record SortedRun(BufferedRows rows, long[] references, int writeCount) {
     static final SortedRun EMPTY = new SortedRun(new BufferedRows(new MemorySegment[0]), new long[0], 0);
 
     /** Returns the run of the first {@code newWriteCount} of {@code writes}, sorting only those that this one lacks. */
-    SortedRun extend(BufferedRows newRows, long[] writes, int newWriteCount) {
+    SortedRun addWrites(BufferedRows newRows, long[] writes, int newWriteCount) {
         if (newWriteCount == writeCount) {
             return this;
         }

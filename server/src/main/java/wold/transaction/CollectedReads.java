@@ -38,7 +38,7 @@ final class CollectedReads {
 
     void recordWrite(byte[] key) {
         if (!reads.isEmpty()) {
-            reads.removeIf(read -> read.selection.covers(key));
+            reads.removeIf(read -> read.selection.coversKey(key));
         }
     }
 

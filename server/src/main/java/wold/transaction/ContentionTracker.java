@@ -45,7 +45,7 @@ final class ContentionTracker {
         this.clock = clock;
         this.timers = timers;
         this.random = random;
-        timers.schedule(SWEEP_MILLIS, this::removeExpired);
+        timers.scheduleTask(SWEEP_MILLIS, this::removeExpired);
     }
 
     /** A committing attempt has held its marks from {@code markNanos} until now. */
@@ -116,6 +116,6 @@ final class ContentionTracker {
                 iterator.remove();
             }
         }
-        timers.schedule(SWEEP_MILLIS, this::removeExpired);
+        timers.scheduleTask(SWEEP_MILLIS, this::removeExpired);
     }
 }

@@ -86,16 +86,16 @@ final class Coordinator {
         // An outcome that durable votes fixed in this term is final at once; a recovered one, with its Decision.
         if ((attempt.hasCommittedDecision() || attempt.term == attempt.leader.term)
                 && attempt.outcome instanceof Outcome.Final(Result result)) {
-            attempt.leader.reply(caller, result);
+            attempt.leader.sendReply(caller, result);
             return;
         }
         if (attempt.otherCallers.isEmpty()) {
             attempt.otherCallers = new ArrayList<>();
         }
         attempt.otherCallers.add(caller);
-        services.timers.schedule(services.settings.markWaitMillis(), () -> {
+        services.timers.scheduleTask(services.settings.markWaitMillis(), () -> {
             if (!attempt.otherCallers.isEmpty() && attempt.otherCallers.remove(caller)) {
-                attempt.leader.reply(caller, new Result.InProgress());
+                attempt.leader.sendReply(caller, new Result.InProgress());
             }
         });
     }
@@ -129,7 +129,7 @@ final class Coordinator {
         var attempt = new Attempt(
                 leader, id, begin, attempts.hashToken(begin.token()), services.timers.getNowMillis(), check);
         attempts.addAttempt(attempt);
-        services.timers.schedule(FIRST_CHECK_MILLIS, attempt);
+        services.timers.scheduleTask(FIRST_CHECK_MILLIS, attempt);
         return attempt;
     }
 
@@ -328,7 +328,7 @@ final class Coordinator {
                 }
             }
         }
-        services.timers.schedule(attempt.outcome == null ? UNDECIDED_CHECK_MILLIS : DECIDED_CHECK_MILLIS, attempt);
+        services.timers.scheduleTask(attempt.outcome == null ? UNDECIDED_CHECK_MILLIS : DECIDED_CHECK_MILLIS, attempt);
     }
 
     /** A token's later attempts wait longer, or a wide transaction on slow nodes would be voided again and again. */
@@ -378,7 +378,7 @@ final class Coordinator {
     }
 
     private void replyToCallers(Attempt attempt, Result result) {
-        attempt.answerCallers(caller -> attempt.leader.reply(caller, attempt.addRetrySlot(result)));
+        attempt.answerCallers(caller -> attempt.leader.sendReply(caller, attempt.addRetrySlot(result)));
     }
 
     private void requestRetries(Attempt attempt) {

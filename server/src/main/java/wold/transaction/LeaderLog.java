@@ -137,7 +137,7 @@ abstract class LeaderLog {
         replyLater(caller, result, true);
     }
 
-    void reply(Caller caller, Result result) {
+    void sendReply(Caller caller, Result result) {
         services.sendMessage(caller.nodeId(), caller.loopIndex(), new Message.Reply(caller.requestId(), result));
     }
 
@@ -201,7 +201,7 @@ abstract class LeaderLog {
             sendNotice(caller, result, List.of(getPosition(index)), confirmsTerm);
         }
         addWaiter(new Waiter(
-                index, confirmsTerm ? replica.requestConfirmation() : 0, caller, () -> reply(caller, result)));
+                index, confirmsTerm ? replica.requestConfirmation() : 0, caller, () -> sendReply(caller, result)));
     }
 
     private void addWaiter(Waiter waiter) {

@@ -32,7 +32,7 @@ final class LeaderRoles {
         participant.recoverVotes(leader);
         coordinator.recoverAttempts(leader);
         // The random start spreads the sweeps of shards that were elected together.
-        services.timers.schedule(
+        services.timers.scheduleTask(
                 services.context.random().nextInt(SWEEP_MILLIS),
                 () -> services.timers.repeatUntil(SWEEP_MILLIS, () -> sweepShard(leader)));
     }
@@ -106,7 +106,7 @@ final class LeaderRoles {
                                 requests,
                                 keys,
                                 caller.deadlineMillis(),
-                                result -> leader.reply(caller, result))
+                                result -> leader.sendReply(caller, result))
                         .startRound();
             case Request.ReadShards(Request.Range range) ->
                 new MultiShardScan(
@@ -114,7 +114,7 @@ final class LeaderRoles {
                                 requests,
                                 range,
                                 caller.deadlineMillis(),
-                                result -> leader.reply(caller, result))
+                                result -> leader.sendReply(caller, result))
                         .startRound();
         }
     }

@@ -79,7 +79,7 @@ final class Participant {
                 vote.mark = items.addMark(leader, ItemChange.decodeAll(stored.vote.changes()));
             }
             votes.addEntry(vote);
-            services.timers.schedule(0, vote);
+            services.timers.scheduleTask(0, vote);
         }
     }
 
@@ -159,7 +159,7 @@ final class Participant {
         List<ItemChange> changes = new ArrayList<>(operations.size());
         List<Reason> reasons = new ArrayList<>(operations.size());
         for (int index = 0; index < operations.size(); index++) {
-            TailItems.Effect effect = items.evaluate(leader, operations.get(index));
+            TailItems.Effect effect = items.evaluateOperation(leader, operations.get(index));
             if (effect == null) {
                 return null;
             }
@@ -189,7 +189,7 @@ final class Participant {
             vote.slotDelayMillis = assignSlot(leader, prepare, reasons);
         }
         votes.addEntry(vote);
-        services.timers.schedule(LeaderLog.CLEANUP_MILLIS, vote);
+        services.timers.scheduleTask(LeaderLog.CLEANUP_MILLIS, vote);
         services.reach("participant.afterVoteAppended");
         return vote;
     }
@@ -287,7 +287,7 @@ final class Participant {
                     && services.timers.getNowMillis() - vote.createdMillis >= services.settings.resendMillis()) {
                 services.sendToShard(vote.attemptShard, new Message.OrphanQuery(vote.getAttempt(), vote.getId()));
             }
-            services.timers.schedule(CHECK_MILLIS, vote);
+            services.timers.scheduleTask(CHECK_MILLIS, vote);
         }
     }
 

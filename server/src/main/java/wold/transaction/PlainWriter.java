@@ -39,10 +39,10 @@ final class PlainWriter {
         // The metadata group is exempt, so that an operator can add nodes to an overloaded or full cluster.
         Result refusal = leader.shard == services.router.getShardCount() ? null : services.admission.findRefusal();
         if (refusal != null) {
-            leader.reply(caller, refusal);
+            leader.sendReply(caller, refusal);
             return;
         }
-        TailItems.Effect effect = items.evaluate(leader, operation);
+        TailItems.Effect effect = items.evaluateOperation(leader, operation);
         if (effect == null) {
             items.loadItems(leader, List.of(operation.key()), () -> handleWrite(leader, caller, write));
         } else {

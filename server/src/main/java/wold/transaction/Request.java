@@ -36,12 +36,12 @@ sealed interface Request {
 
     /** The items that a read covers. */
     sealed interface Selection {
-        boolean covers(byte[] key);
+        boolean coversKey(byte[] key);
     }
 
     record Keys(List<byte[]> keys, boolean allowSubset) implements Selection {
         @Override
-        public boolean covers(byte[] key) {
+        public boolean coversKey(byte[] key) {
             return keys.stream().anyMatch(candidate -> Arrays.equals(candidate, key));
         }
     }
@@ -50,7 +50,7 @@ sealed interface Request {
     record Range(KeyRange range, boolean descending, int maxRows, int maxBytes, boolean waitForMarks)
             implements Selection {
         @Override
-        public boolean covers(byte[] key) {
+        public boolean coversKey(byte[] key) {
             return range.contains(key);
         }
     }

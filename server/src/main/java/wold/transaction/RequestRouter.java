@@ -101,7 +101,7 @@ final class RequestRouter {
                 callback);
         requestsById.addEntry(pending);
         transmitRequest(pending);
-        services.timers.schedule(FIRST_CHECK_MILLIS, pending);
+        services.timers.scheduleTask(FIRST_CHECK_MILLIS, pending);
     }
 
     void handleReply(int senderId, long requestId, Result result, @Nullable Position position) {
@@ -132,7 +132,7 @@ final class RequestRouter {
         if (pending.sendCount <= IMMEDIATE_REDIRECT_COUNT && router.getTarget(pending.shard) != senderId) {
             resendIfDue(pending);
         } else {
-            services.timers.schedule(RETRY_DELAY_MILLIS, () -> resendIfDue(pending));
+            services.timers.scheduleTask(RETRY_DELAY_MILLIS, () -> resendIfDue(pending));
         }
     }
 
@@ -171,7 +171,7 @@ final class RequestRouter {
             return;
         }
         resendIfDue(pending);
-        services.timers.schedule(CHECK_MILLIS, pending);
+        services.timers.scheduleTask(CHECK_MILLIS, pending);
     }
 
     private void resendIfDue(PendingRequest pending) {

@@ -70,7 +70,7 @@ final class ShardReader {
             leader.awaitConfirmation(() -> collectedReads.removeRead(validate.readId()));
         } else {
             collectedReads.removeRead(validate.readId());
-            leader.reply(caller, new Result.Absent());
+            leader.sendReply(caller, new Result.Absent());
         }
     }
 
@@ -103,7 +103,7 @@ final class ShardReader {
         boolean hasColdItem = false;
         for (int index = 0; index < keys.size(); index++) {
             if (leader.isTableDropped(keys.get(index))) {
-                leader.reply(read.caller, new Result.Refused(Result.Cause.TABLE_DELETED));
+                leader.sendReply(read.caller, new Result.Refused(Result.Cause.TABLE_DELETED));
                 return;
             }
             Mark mark = items.findWriteMark(leader, keys.get(index));
@@ -129,7 +129,7 @@ final class ShardReader {
     private void evaluateRange(Read read, Request.Range selection) {
         ShardLeader leader = read.leader;
         if (leader.isTableDropped(selection.range().start())) {
-            leader.reply(read.caller, new Result.Refused(Result.Cause.TABLE_DELETED));
+            leader.sendReply(read.caller, new Result.Refused(Result.Cause.TABLE_DELETED));
             return;
         }
         List<TailItems.Difference> differences = items.listDifferences(leader, selection.range());
@@ -182,7 +182,7 @@ final class ShardReader {
             }
         } else if (page.isEmpty() && !exhausted) {
             // Unapplied deletes cover every row that was read.
-            services.timers.schedule(APPLY_POLL_MILLIS, () -> evaluateRead(read, selection));
+            services.timers.scheduleTask(APPLY_POLL_MILLIS, () -> evaluateRead(read, selection));
         } else {
             read.onResult.accept(new Result.Page(page, exhausted));
         }

@@ -128,7 +128,7 @@ final class ShardReplica implements StateMachine {
         services.heldMessageCount++;
         if (!holdCheckScheduled) {
             holdCheckScheduled = true;
-            services.timers.schedule(HOLD_CHECK_MILLIS, () -> {
+            services.timers.scheduleTask(HOLD_CHECK_MILLIS, () -> {
                 holdCheckScheduled = false;
                 releaseHeldMessages();
             });

@@ -86,7 +86,7 @@ final class TailItems {
 
     /** Evaluates an operation against the tail. Returns null if the item must be loaded first. */
     @Nullable
-    Effect evaluate(ShardLeader leader, Operation operation) {
+    Effect evaluateOperation(ShardLeader leader, Operation operation) {
         byte[] key = operation.key();
         if (leader.isTableDropped(key)) {
             return new Effect(null, Reason.TABLE_DELETED, null);

@@ -51,7 +51,7 @@ final class TailTokens {
         if (unapplied != null && !leader.isCommitted(unapplied.index)) {
             leader.replyAfterCommit(caller, result);
         } else {
-            leader.reply(caller, result);
+            leader.sendReply(caller, result);
         }
     }
 

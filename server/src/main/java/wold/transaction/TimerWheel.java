@@ -31,7 +31,7 @@ final class TimerWheel {
     }
 
     /** Runs {@code task} after about {@code delayMillis}, or after about one second if that is sooner. */
-    void schedule(long delayMillis, Runnable task) {
+    void scheduleTask(long delayMillis, Runnable task) {
         long slot = nowMillis / SLOT_MILLIS + Math.clamp(delayMillis / SLOT_MILLIS, 1, SLOT_COUNT - 1);
         int index = (int) (slot % SLOT_COUNT);
         List<Runnable> tasks = slots.get(index);
@@ -44,7 +44,7 @@ final class TimerWheel {
 
     /** Runs {@code task} every {@code intervalMillis} until it returns true. */
     void repeatUntil(long intervalMillis, BooleanSupplier task) {
-        schedule(intervalMillis, () -> {
+        scheduleTask(intervalMillis, () -> {
             if (!task.getAsBoolean()) {
                 repeatUntil(intervalMillis, task);
             }

@@ -89,7 +89,7 @@ final class TokenRequests {
         }
         Result refusal = services.admission.findRefusal();
         if (refusal != null) {
-            leader.reply(caller, refusal);
+            leader.sendReply(caller, refusal);
             return;
         }
         int[] operationShards = new int[submit.operations().size()];
@@ -107,7 +107,7 @@ final class TokenRequests {
 
     private void postponeSubmit(ShardLeader leader, Caller caller, Request.Submit submit) {
         services.admission.addUndecided(1);
-        services.timers.schedule(LEADERLESS_POLL_MILLIS, () -> {
+        services.timers.scheduleTask(LEADERLESS_POLL_MILLIS, () -> {
             services.admission.addUndecided(-1);
             if (!leader.isServing()) {
                 leader.requestRetry(caller, false);

@@ -64,14 +64,14 @@ final class FaultInjector {
 
     void isolateNodes(String target) {
         run.logStep("isolate " + target);
-        cluster.isolate(target);
+        cluster.isolateNodes(target);
         run.recorder.isolations.recordIsolation(target);
     }
 
     void healNetwork() {
         run.logStep("heal");
         run.recorder.isolations.clearIsolations();
-        cluster.heal();
+        cluster.endIsolation();
     }
 
     /** Ends every pause and isolation, and starts the nodes that were stopped. */

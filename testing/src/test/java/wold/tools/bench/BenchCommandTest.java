@@ -82,7 +82,7 @@ class BenchCommandTest {
         "--variant single-table --http 1.1",
         "--key-type number --items 25 --rate 20",
         "--key-type binary --item-bytes 2048",
-        "--variant hammer --clients 5"
+        "--variant single-counter --clients 5"
     })
     void passesTheAuditInEachShape(String options) {
         assertThat(runBench(options).requireReport().at("/audit/events").asLong())

@@ -9,7 +9,7 @@ enum Variant {
     NO_JITTER,
     SKEWED_HOT,
     BURST,
-    HAMMER,
+    SINGLE_COUNTER,
     OPERATIONS;
 
     /** The spelling on the command line and in the report. */

@@ -41,7 +41,7 @@ final class WorkloadOptions {
     @Option(names = "--burst-seconds", paramLabel = "N", description = "burst: its length.")
     int burstSeconds = 30;
 
-    @Option(names = "--clients", paramLabel = "N", description = "hammer, operations: closed-loop clients.")
+    @Option(names = "--clients", paramLabel = "N", description = "single-counter, operations: closed-loop clients.")
     int clientCount = 1000;
 
     @Option(names = "--operation-seconds", paramLabel = "N", description = "operations: measured time for each.")
@@ -69,18 +69,18 @@ final class WorkloadOptions {
     LoadPlan createPlan() {
         checkOptions();
         int hotMerchantCount =
-                variant == Variant.HAMMER ? 1 : Math.max(1, ratePerSecond / TRANSACTIONS_PER_HOT_MERCHANT);
+                variant == Variant.SINGLE_COUNTER ? 1 : Math.max(1, ratePerSecond / TRANSACTIONS_PER_HOT_MERCHANT);
         int merchants = merchantCount != null ? merchantCount : Math.min(memberCount, 1_000_000);
         checkRange(
                 "--merchants", merchants, TransactionFactory.getFirstOrdinaryMerchant(hotMerchantCount) + 1, 1 << 30);
-        boolean hammer = variant == Variant.HAMMER;
+        boolean isSingleCounter = variant == Variant.SINGLE_COUNTER;
         return new LoadPlan(
                 new Dataset(tablePrefix, memberCount, merchants, variant == Variant.SINGLE_TABLE, keyType, itemBytes),
                 new TransactionFactory.Mix(
                         hotMerchantCount,
                         variant == Variant.SKEWED_HOT,
-                        hammer && fixedItemCount == 0 ? 4 : fixedItemCount,
-                        hammer),
+                        isSingleCounter && fixedItemCount == 0 ? 4 : fixedItemCount,
+                        isSingleCounter),
                 new Schedule(
                         ratePerSecond,
                         1000L * warmupSeconds,
@@ -90,8 +90,8 @@ final class WorkloadOptions {
                 new RetryPolicy(
                         RetryPolicy.DEFAULT.requestTimeoutMillis(),
                         deadlineMillis,
-                        !hammer && variant != Variant.NO_JITTER),
-                hammer ? clientCount : 0,
+                        !isSingleCounter && variant != Variant.NO_JITTER),
+                isSingleCounter ? clientCount : 0,
                 tickMicros);
     }
 

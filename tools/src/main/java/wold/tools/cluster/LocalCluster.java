@@ -61,7 +61,7 @@ public final class LocalCluster implements AutoCloseable {
         for (ClusterFile.Node node : file.nodes()) {
             cluster.writeNodeFiles(node, options.computeResources(), List.of(), options.tls());
         }
-        cluster.heal();
+        cluster.endIsolation();
         file.write(directory.getClusterFilePath());
         return cluster;
     }
@@ -107,7 +107,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Heals the network, starts every node that is not running, and waits as {@link #start} does. */
     public void startNodes(boolean trustDisk) {
-        heal();
+        endIsolation();
         List<ClusterFile.Node> stoppedNodes = getClusterFile().nodes().stream()
                 .filter(node -> !getProcess(node).isRunning())
                 .toList();
@@ -184,14 +184,14 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Silently drops the peer traffic between a site or node and the rest, in addition to earlier isolations. */
-    public synchronized void isolate(String siteOrNode) {
+    public synchronized void isolateNodes(String siteOrNode) {
         if (!SITES.contains(siteOrNode)) {
             getClusterFile().getNode(siteOrNode);
         }
         writeIsolationFile(PrivateFiles.readText(directory.getPath().resolve(ISOLATION_FILE)) + siteOrNode + "\n");
     }
 
-    public synchronized void heal() {
+    public synchronized void endIsolation() {
         writeIsolationFile("");
     }
 

@@ -64,13 +64,13 @@ public final class ClusterCommand {
 
     @Command(name = "isolate", description = "Silently drop a site's or node's peer traffic. Clients still reach it.")
     void isolateSiteOrNode(@Mixin DirectoryOption directory, @Parameters(paramLabel = "SITE_OR_NODE") String name) {
-        directory.openCluster().isolate(name);
+        directory.openCluster().isolateNodes(name);
         System.out.println("Isolated " + name + ".");
     }
 
     @Command(name = "heal", description = "End every isolation.")
     void healNetwork(@Mixin DirectoryOption directory) {
-        directory.openCluster().heal();
+        directory.openCluster().endIsolation();
         System.out.println("Healed.");
     }
 

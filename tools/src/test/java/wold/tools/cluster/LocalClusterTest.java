@@ -34,10 +34,10 @@ class LocalClusterTest {
         try (LocalCluster cluster = LocalCluster.start(directory, OPTIONS.withBasePort(FreePorts.findRange(8)))) {
             assertThat(callCluster(cluster, "CancelTransaction")).isEqualTo("CANCELLED");
 
-            cluster.isolate("a");
+            cluster.isolateNodes("a");
             waitForStatus(
                     cluster, status -> status.isServing() && status.formatText().contains("cut off"));
-            cluster.heal();
+            cluster.endIsolation();
             cluster.waitUntilServing();
 
             cluster.stopNode("a0");
