@@ -58,7 +58,7 @@ public final class ReadPlan {
     }
 
     /** Returns the projected attributes of {@code item}, of which there may be none. */
-    public byte[] project(byte[] item) {
+    public byte[] projectItem(byte[] item) {
         return projection == null ? item : projection.projectItem(item, true);
     }
 }

@@ -51,7 +51,7 @@ final class Admission {
     }
 
     /** Must be followed by {@link #release}. */
-    void admit() {
+    void admitRequest() {
         limit.addActive(1);
     }
 

@@ -70,10 +70,10 @@ final class RequestDispatcher implements RequestHandler {
         Response refusal = admission.findRefusal(() -> isRetry(exchange));
         // Operators need their few requests answered most when the node is overloaded.
         if (refusal == null || api.isAdminExtension(exchange.getHeader(SignatureHeaders.TARGET))) {
-            admission.admit();
-            new AdmittedRequest(exchange).authenticate(true);
+            admission.admitRequest();
+            new AdmittedRequest(exchange).authenticateRequest(true);
         } else {
-            exchange.respond(countResponse(refusal));
+            exchange.sendResponse(countResponse(refusal));
         }
     }
 
@@ -114,15 +114,15 @@ final class RequestDispatcher implements RequestHandler {
         String method = exchange.getMethod().toString();
         GatewayExtensions.Page page = pages.get(exchange.getPath().toString().split("\\?", 2)[0]);
         if (page == null || !(method.equals("GET") || method.equals("HEAD"))) {
-            exchange.respond(ApiError.NOT_FOUND.toResponse(
+            exchange.sendResponse(ApiError.NOT_FOUND.toResponse(
                     "No resource matches " + method + " " + exchange.getPath() + "; API requests are POST /"));
         } else if (pageWaiterCount >= MAX_UNAUTHENTICATED_WAITERS) {
-            exchange.respond(TOO_MANY_WAITERS);
+            exchange.sendResponse(TOO_MANY_WAITERS);
         } else {
             pageWaiterCount++;
             page.render(response -> context.executor().execute(() -> {
                 pageWaiterCount--;
-                exchange.respond(exchange.canBuffer(response.body().length) ? response : Failures.OUT_OF_MEMORY);
+                exchange.sendResponse(exchange.canBuffer(response.body().length) ? response : Failures.OUT_OF_MEMORY);
             }));
         }
     }
@@ -147,16 +147,17 @@ final class RequestDispatcher implements RequestHandler {
             this.exchange = exchange;
         }
 
-        void authenticate(boolean mayRefresh) {
+        void authenticateRequest(boolean mayRefresh) {
             switch (verifier.verify(
                     exchange, getBody(), getBodyLength(), context.clock().getWallMillis())) {
                 case Verification.Verified(AccessKey accessKey) -> execute(accessKey);
                 case Verification.UnknownKey _ -> handleUnknownKey(mayRefresh);
                 case Verification.Unsigned _ ->
-                    respond(ApiError.MISSING_AUTHENTICATION.toResponse("Request is missing Authentication Token"));
+                    sendResponse(ApiError.MISSING_AUTHENTICATION.toResponse("Request is missing Authentication Token"));
                 case Verification.Incomplete(String message) ->
-                    respond(ApiError.INCOMPLETE_SIGNATURE.toResponse(message));
-                case Verification.Invalid(String message) -> respond(ApiError.INVALID_SIGNATURE.toResponse(message));
+                    sendResponse(ApiError.INCOMPLETE_SIGNATURE.toResponse(message));
+                case Verification.Invalid(String message) ->
+                    sendResponse(ApiError.INVALID_SIGNATURE.toResponse(message));
             }
         }
 
@@ -165,25 +166,25 @@ final class RequestDispatcher implements RequestHandler {
             if (failure == null) {
                 api.execute(Objects.requireNonNull(exchange.getHeader(SignatureHeaders.TARGET)), accessKey, this);
             } else {
-                respond(failure);
+                sendResponse(failure);
             }
         }
 
         /** The key may be newer than this node's cache. */
         private void handleUnknownKey(boolean mayRefresh) {
             if (!mayRefresh) {
-                respond(ApiError.UNRECOGNIZED_CLIENT.toResponse(
+                sendResponse(ApiError.UNRECOGNIZED_CLIENT.toResponse(
                         "The security token included in the request is invalid: the access key id is unknown"));
             } else if (keyWaiterCount >= MAX_UNAUTHENTICATED_WAITERS) {
-                respond(TOO_MANY_WAITERS);
+                sendResponse(TOO_MANY_WAITERS);
             } else {
                 keyWaiterCount++;
                 catalog.refresh(status -> {
                     keyWaiterCount--;
                     if (status == Catalog.Status.OK) {
-                        authenticate(false);
+                        authenticateRequest(false);
                     } else {
-                        respond(Failures.CATALOG_UNREADABLE);
+                        sendResponse(Failures.CATALOG_UNREADABLE);
                     }
                 });
             }
@@ -215,10 +216,10 @@ final class RequestDispatcher implements RequestHandler {
         }
 
         @Override
-        public void respond(Response response) {
+        public void sendResponse(Response response) {
             admission.release(response);
             latencyMicros.recordValue((context.clock().getNanos() - exchange.getStartNanos()) / 1000);
-            exchange.respond(countResponse(response));
+            exchange.sendResponse(countResponse(response));
         }
     }
 }

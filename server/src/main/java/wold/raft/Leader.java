@@ -296,7 +296,7 @@ final class Leader {
     void onPeerChanged(Peer peer, Peer.Change change) {
         Progress member = findMember(peer.nodeId);
         if (member != null && (change != Peer.Change.RETURNED || !member.isCaughtUp())) {
-            member.probe();
+            member.sendProbe();
         }
     }
 

@@ -45,7 +45,7 @@ final class LeaderTransfer {
         }
         boolean isPhaseOver = loop.nowNanos >= phaseDeadlineNanos;
         if (!member.canLead() || (isLogFrozen && isPhaseOver)) {
-            abort();
+            abortTransfer();
             return;
         }
         if (!isLogFrozen && (isPhaseOver || group.getCommitIndex() == group.getLastIndex())) {
@@ -61,7 +61,7 @@ final class LeaderTransfer {
         group.requestTicks();
     }
 
-    private void abort() {
+    private void abortTransfer() {
         target = null;
         leader.isTransferring = false;
         isLogFrozen = false;

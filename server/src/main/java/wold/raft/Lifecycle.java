@@ -46,7 +46,7 @@ final class Lifecycle {
     }
 
     /** Creates an empty, recovering replica in place of a removed one. */
-    void recreate() {
+    void recreateReplica() {
         if (isStoreErased) {
             isStoreErased = false;
             HardState hardState = group.storage.getHardState();

@@ -186,7 +186,7 @@ final class Progress {
         }
     }
 
-    void probe() {
+    void sendProbe() {
         probeAt(sentIndex);
     }
 
@@ -225,7 +225,7 @@ final class Progress {
             snapshotSender.resendIfDue();
         } else if (snapshotSender != null
                 || (mode != Mode.PROBING && loop.nowNanos - replyNanos > 2 * heartbeatNanos)) {
-            probe();
+            sendProbe();
         }
         boolean isAwaitingReply = mode == Mode.PROBING
                 || (mode != Mode.SNAPSHOT && matchIndex < sentIndex)

@@ -222,11 +222,11 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         } else if (removedGroup == null && (type == Message.APPEND || type == Message.VOTE_REQUEST)) {
             getOrCreateGroup(shard).lifecycle.start();
         } else if (removedGroup != null && type == Message.APPEND) {
-            removedGroup.lifecycle.recreate();
+            removedGroup.lifecycle.recreateReplica();
         } else if (removedGroup != null && type == Message.VOTE_REQUEST) {
             Message.Ballot request = Message.Ballot.readFrom(body);
             if (!removedGroup.storage.getHardState().isBeforeRemoval(request.lastTerm(), request.lastIndex())) {
-                removedGroup.lifecycle.recreate();
+                removedGroup.lifecycle.recreateReplica();
             }
         }
     }

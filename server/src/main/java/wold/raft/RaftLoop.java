@@ -111,7 +111,7 @@ final class RaftLoop {
     }
 
     void reachFaultPoint(String faultPoint) {
-        context.faults().reach(faultPoint);
+        context.faults().reachFaultPoint(faultPoint);
     }
 
     Configuration getInitialConfiguration(int shard) {

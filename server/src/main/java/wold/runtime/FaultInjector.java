@@ -1,8 +1,8 @@
 package wold.runtime;
 
-/** Named protocol steps at which the simulator can crash a node, by throwing from {@link #reach}. */
+/** Named protocol steps at which the simulator can crash a node, by throwing from {@link #reachFaultPoint}. */
 public interface FaultInjector {
     FaultInjector NONE = _ -> {};
 
-    void reach(String faultPoint);
+    void reachFaultPoint(String faultPoint);
 }

@@ -132,13 +132,13 @@ final class Checkpointer {
     }
 
     private void writeCheckpoint(List<WriteBuffer> buffers, Checkpoint checkpoint) {
-        context.faults().reach("storage.checkpointFrozen");
+        context.faults().reachFaultPoint("storage.checkpointFrozen");
         long rowCount = CheckpointWriter.writeCheckpoint(disk.engine(), buffers, checkpoint);
-        context.faults().reach("storage.checkpointCommitted");
+        context.faults().reachFaultPoint("storage.checkpointCommitted");
         disk.segments().recycleBefore(checkpoint.replaySequence());
         if (buffers.stream().anyMatch(buffer -> !buffer.getDeletions().isEmpty())) {
             buffers.forEach(buffer -> buffer.getDeletions().forEach(deletion -> deletion.accept(disk.engine())));
-            context.faults().reach("storage.rangesDeleted");
+            context.faults().reachFaultPoint("storage.rangesDeleted");
             disk.engine().sync();
         }
         synchronized (this) {

@@ -76,9 +76,9 @@ final class FrameWriter {
             }
         }
         file.write(frame.rewind(), offset);
-        faults.reach("storage.frameWritten");
+        faults.reachFaultPoint("storage.frameWritten");
         syncFile();
-        faults.reach("storage.frameSynced");
+        faults.reachFaultPoint("storage.frameSynced");
         offset += frameBytes;
         lastSequence = header.sequence();
         marker.write(diskIdentity, lastSequence);

@@ -49,9 +49,9 @@ final class InstallCommitter {
             EngineLayout.activateGeneration(engine, install.shard(), install.newGeneration());
         }
         EngineLayout.writeInstallCount(engine, newInstallCount);
-        context.faults().reach("storage.installWritten");
+        context.faults().reachFaultPoint("storage.installWritten");
         engine.sync();
-        context.faults().reach("storage.installSynced");
+        context.faults().reachFaultPoint("storage.installSynced");
         // Without this frame, a copy of the store from before the install would pass for current.
         log.recordInstalls(
                 newInstallCount,

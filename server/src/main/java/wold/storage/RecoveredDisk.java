@@ -43,7 +43,7 @@ record RecoveredDisk(
         disk.quarantineContents();
         long newLineage = createRandomId(loop.random());
         formatDisk(context, newLineage, createRandomId(loop.random()));
-        context.faults().reach("storage.diskFormatted");
+        context.faults().reachFaultPoint("storage.diskFormatted");
         OwnerFile.write(disk, clusterId, loop.nodeId(), newLineage);
         return recover(context, newLineage, loop.random(), true);
     }

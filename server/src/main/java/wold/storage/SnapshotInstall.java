@@ -53,7 +53,7 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
         }
         long[] hashes = hashBuilder.build().toArray();
         rows.filter.addKeys(hashes, hashes.length);
-        rows.context.faults().reach("storage.chunkWritten");
+        rows.context.faults().reachFaultPoint("storage.chunkWritten");
         return hashes.length;
     }
 

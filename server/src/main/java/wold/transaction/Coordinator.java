@@ -78,7 +78,7 @@ final class Coordinator {
         services.admission.addUndecided(1);
         deferHotParts(attempt);
         sendToUnanswered(attempt);
-        services.reach("coordinator.afterBeginAppended");
+        services.reachFaultPoint("coordinator.afterBeginAppended");
     }
 
     /** Answers a resent token with the attempt's outcome, or with "in progress" if that takes too long. */
@@ -210,7 +210,7 @@ final class Coordinator {
             List<Position> positions = attempt.listVoteIds();
             positions.add(attempt.getId());
             attempt.leader.sendNotice(caller, attempt.addRetrySlot(outcome.result()), positions, false);
-            services.reach("coordinator.afterNotice");
+            services.reachFaultPoint("coordinator.afterNotice");
         }
     }
 
@@ -221,12 +221,12 @@ final class Coordinator {
                 sendResolve(attempt, part, null);
             }
         }
-        services.reach("coordinator.afterRelease");
+        services.reachFaultPoint("coordinator.afterRelease");
     }
 
     /** Begin and every vote have committed, which fixes the outcome. */
     private void decideAttempt(Attempt attempt) {
-        services.reach("coordinator.afterVotesDurable");
+        services.reachFaultPoint("coordinator.afterVotesDurable");
         Outcome outcome = attempt.computeOutcome();
         appendDecision(attempt, outcome, false);
         if (outcome instanceof Outcome.Final(Result result)) {
@@ -249,7 +249,7 @@ final class Coordinator {
         part.reasons = answer.reasons();
         attempt.released |= answer.released();
         if (attempt.hasAllAnswers()) {
-            services.reach("coordinator.afterRecoveryAnswers");
+            services.reachFaultPoint("coordinator.afterRecoveryAnswers");
             appendDecision(attempt, attempt.computeOutcome(), true);
         }
     }
@@ -265,12 +265,12 @@ final class Coordinator {
         services.admission.addUndecided(-1);
         countOutcome(outcome);
         leader.awaitCommit(() -> finalizeAttempt(attempt));
-        services.reach("coordinator.afterDecisionAppended");
+        services.reachFaultPoint("coordinator.afterDecisionAppended");
     }
 
     /** Continues an attempt whose Decision has committed. */
     private void finalizeAttempt(Attempt attempt) {
-        services.reach("coordinator.afterDecisionCommitted");
+        services.reachFaultPoint("coordinator.afterDecisionCommitted");
         attempt.enterPhase(Phase.FINALIZING);
         sendToUnanswered(attempt);
         if (attempt.outcome instanceof Outcome.Final(Result result)) {
@@ -287,7 +287,7 @@ final class Coordinator {
     private void endAttempt(Attempt attempt) {
         attempt.phase = Phase.ENDED;
         attempt.endIndex = attempt.leader.appendCommand(new Command.End(attempt.index), false);
-        services.reach("coordinator.afterEndAppended");
+        services.reachFaultPoint("coordinator.afterEndAppended");
     }
 
     private void answerOrphanQuery(

@@ -79,7 +79,7 @@ final class LoopServices {
         return rejectionMillisByShard.get(shard);
     }
 
-    void reach(String faultPoint) {
-        context.faults().reach(faultPoint);
+    void reachFaultPoint(String faultPoint) {
+        context.faults().reachFaultPoint(faultPoint);
     }
 }

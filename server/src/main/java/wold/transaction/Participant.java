@@ -113,7 +113,7 @@ final class Participant {
     void handleOrphanRelease(ShardLeader leader, Message.OrphanRelease release) {
         Vote vote = findVote(leader, release.attempt());
         if (vote != null && vote.getId().equals(release.voteId())) {
-            services.reach("participant.beforeOrphanRelease");
+            services.reachFaultPoint("participant.beforeOrphanRelease");
             resolveVote(vote, Resolution.RELEASED, true);
         }
     }
@@ -180,7 +180,7 @@ final class Participant {
                 command.reasons(),
                 services.timers.getNowMillis());
         leader.awaitCommit(() -> {
-            services.reach("participant.afterVoteCommitted");
+            services.reachFaultPoint("participant.afterVoteCommitted");
             reportVote(vote, true);
         });
         if (yes) {
@@ -190,7 +190,7 @@ final class Participant {
         }
         votes.addEntry(vote);
         services.timers.scheduleTask(LeaderLog.CLEANUP_MILLIS, vote);
-        services.reach("participant.afterVoteAppended");
+        services.reachFaultPoint("participant.afterVoteAppended");
         return vote;
     }
 
@@ -224,7 +224,8 @@ final class Participant {
                     vote,
                     vote.getId().equals(resolve.voteId()) ? Resolution.INSTALLED : Resolution.RELEASED,
                     resolve.drop());
-            services.reach(resolve.drop() ? "participant.afterFinalizeAppended" : "participant.afterResolveAppended");
+            services.reachFaultPoint(
+                    resolve.drop() ? "participant.afterFinalizeAppended" : "participant.afterResolveAppended");
         }
         if (resolve.drop() && resolve.voteId() != null) {
             if (vote == null) {
@@ -261,7 +262,7 @@ final class Participant {
         // Appended for every query: its commit also proves that this leader was current when it looked for the vote.
         leader.appendCommand(new Command.Fence(attempt.shard(), query.senderTerm()), true);
         leader.addFence(attempt.shard(), query.senderTerm());
-        services.reach("participant.afterFenceAppended");
+        services.reachFaultPoint("participant.afterFenceAppended");
         Vote vote = findVote(leader, attempt);
         var answer = vote == null
                 ? new Message.QueryAnswer(attempt, leader.shard, query.senderTerm(), null, List.of(), false)

@@ -76,7 +76,7 @@ final class PlainWriter {
             services.timers.repeatUntil(LeaderLog.CLEANUP_MILLIS, () -> items.removeIfApplied(mark));
         }
         leader.replyAfterCommit(caller, result);
-        services.reach("writer.afterWriteAppended");
+        services.reachFaultPoint("writer.afterWriteAppended");
     }
 
     private Digest computePayload(Operation operation) {

@@ -102,6 +102,6 @@ class ReadPlanTest {
 
     private byte[] projectItem(String projection) {
         return compiler.compileRead(SCHEMA, new ReadExpressions(null, null, projection, null, null))
-                .project(ITEM);
+                .projectItem(ITEM);
     }
 }

@@ -134,7 +134,7 @@ final class GatewayFixture implements Clock {
             }
 
             @Override
-            public void respond(Response response) {
+            public void sendResponse(Response response) {
                 responses.add(response);
             }
         });

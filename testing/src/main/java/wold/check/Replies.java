@@ -53,7 +53,7 @@ final class Replies {
             return Status.REFUSED;
         }
         if (reply.status() == 0
-                || (reply.status() == 500 && reply.getText().contains("fate of this request is unknown"))
+                || (reply.status() == 500 && reply.getText().contains("outcome of this request is unknown"))
                 || reply.isError("TransactionInProgressException")) {
             return Status.UNKNOWN;
         }

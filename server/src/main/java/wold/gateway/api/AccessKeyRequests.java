@@ -32,7 +32,7 @@ final class AccessKeyRequests {
                 call.respondWithObject(
                         json -> writeKey(json, key).writeStringProperty("SecretAccessKey", key.secret()));
             } else {
-                call.respond(describeFailure(status, key.id()));
+                call.sendResponse(describeFailure(status, key.id()));
             }
         });
     }
@@ -56,7 +56,7 @@ final class AccessKeyRequests {
                 .catalog()
                 .revokeAccessKey(
                         id,
-                        status -> call.respond(
+                        status -> call.sendResponse(
                                 status == Catalog.Status.OK ? Response.EMPTY_JSON : describeFailure(status, id)));
     }
 

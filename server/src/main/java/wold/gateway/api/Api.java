@@ -32,7 +32,7 @@ public final class Api {
         addOperation(new ApiOperation(name, ApiOperation.Access.ADMINISTER, call -> {
             call.getJson().skipBody();
             return () -> handler.accept(
-                    call.copyBody(), response -> context.loop().executor().execute(() -> call.respond(response)));
+                    call.copyBody(), response -> context.loop().executor().execute(() -> call.sendResponse(response)));
         }));
     }
 
@@ -50,10 +50,10 @@ public final class Api {
         ApiOperation operation = operationsByTarget.get(AsciiString.of(target));
         if (operation == null) {
             boolean dynamoDbTarget = target.toString().startsWith(SignatureHeaders.TARGET_PREFIX);
-            request.respond((dynamoDbTarget ? ApiError.VALIDATION : ApiError.UNKNOWN_OPERATION)
+            request.sendResponse((dynamoDbTarget ? ApiError.VALIDATION : ApiError.UNKNOWN_OPERATION)
                     .toResponse("The operation " + target + " is not supported"));
         } else if (!operation.access().isGrantedTo(accessKey)) {
-            request.respond(ApiError.ACCESS_DENIED.toResponse(
+            request.sendResponse(ApiError.ACCESS_DENIED.toResponse(
                     "The access key %s is not authorized to perform %s, which needs %s rights"
                             .formatted(
                                     accessKey.id(),

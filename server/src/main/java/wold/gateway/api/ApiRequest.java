@@ -20,5 +20,5 @@ public interface ApiRequest {
     /** Declares that the body and the invocation id will not be read again. */
     void releaseInput();
 
-    void respond(Response response);
+    void sendResponse(Response response);
 }

@@ -88,7 +88,7 @@ final class BatchGetRequest implements Runnable {
             for (int index = read.firstIndex(); index < read.getEndIndex(); index++) {
                 byte[] storedItem = found.items().get(index);
                 if (storedItem != null) {
-                    byte[] item = read.plan().project(storedItem);
+                    byte[] item = read.plan().projectItem(storedItem);
                     itemBytes += item.length;
                     if (itemBytes > MAX_RESPONSE_ITEM_BYTES) {
                         unprocessed.set(index);

@@ -100,7 +100,7 @@ final class BatchWriteRequest implements Runnable {
             return;
         }
         if (failure != null) {
-            call.respond(Failures.describeResult(failure));
+            call.sendResponse(Failures.describeResult(failure));
         } else if (refusalCount == entries.size()) {
             call.handleFailure(result);
         } else {

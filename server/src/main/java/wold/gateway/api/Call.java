@@ -49,22 +49,22 @@ final class Call {
     void start() {
         Runnable task;
         try {
-            task = restartPreparer == null ? prepare() : restartPreparer.get();
+            task = restartPreparer == null ? prepareCall() : restartPreparer.get();
         } catch (ApiException e) {
             if (e.getError() == ApiError.RESOURCE_NOT_FOUND && !refreshed) {
                 restartAfterRefresh();
             } else {
-                respond(e.toResponse());
+                sendResponse(e.toResponse());
             }
             return;
         } catch (RuntimeException e) {
-            respond(describeException(e));
+            sendResponse(describeException(e));
             return;
         }
         task.run();
     }
 
-    private Runnable prepare() {
+    private Runnable prepareCall() {
         JsonReader json = context.json();
         try {
             json.open(request.getBody(), request.getBodyLength());
@@ -91,11 +91,11 @@ final class Call {
                 : context.digests().digestInvocation(accessKey.id(), invocationId, itemKey);
     }
 
-    void respond(Response response) {
+    void sendResponse(Response response) {
         // The size of a read's response is unknown at admission, and a read can be refused after the fact.
         boolean refused =
                 operation.access() == ApiOperation.Access.READ_ITEMS && !request.canBuffer(response.body().length);
-        request.respond(refused ? Failures.OUT_OF_MEMORY : response);
+        request.sendResponse(refused ? Failures.OUT_OF_MEMORY : response);
     }
 
     byte[] copyBody() {
@@ -110,7 +110,7 @@ final class Call {
         } catch (RuntimeException e) {
             response = describeException(e);
         }
-        respond(response);
+        sendResponse(response);
     }
 
     /** Ends a call whose result has no meaning that is specific to its operation. Nothing may have been applied. */
@@ -119,9 +119,9 @@ final class Call {
             metDeletedTable = true;
             restartAfterRefresh();
         } else if (isTableDeleted(result) || (metDeletedTable && result instanceof Result.Mismatch)) {
-            respond(Failures.TABLE_DELETED);
+            sendResponse(Failures.TABLE_DELETED);
         } else {
-            respond(Failures.describeResult(result));
+            sendResponse(Failures.describeResult(result));
         }
     }
 
@@ -142,7 +142,7 @@ final class Call {
             if (status == Catalog.Status.OK) {
                 onSuccess.run();
             } else {
-                respond(Failures.CATALOG_UNREADABLE);
+                sendResponse(Failures.CATALOG_UNREADABLE);
             }
         });
     }

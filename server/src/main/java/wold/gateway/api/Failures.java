@@ -17,7 +17,7 @@ public final class Failures {
     static final Response TABLE_DELETED = ApiError.RESOURCE_NOT_FOUND.toResponse(
             "Requested resource not found: a table was deleted during the request. A transaction needs a new token");
     static final Response UNKNOWN = ApiError.INTERNAL.toResponse(
-            "The fate of this request is unknown: no answer arrived before its deadline. It may or may not apply");
+            "The outcome of this request is unknown: no answer arrived before its deadline. It may or may not apply");
 
     private static final Response NO_MAJORITY =
             ApiError.UNAVAILABLE.toResponse(NOT_STARTED + "this node cannot reach a majority of the sites");

@@ -28,8 +28,8 @@ final class GetRequests {
             Parameter.RETURN_CAPACITY);
 
     private record ItemRead(ItemReference item, ReadPlan plan) {
-        byte @Nullable [] project(byte @Nullable [] storedItem) {
-            return storedItem == null ? null : plan.project(storedItem);
+        byte @Nullable [] projectItem(byte @Nullable [] storedItem) {
+            return storedItem == null ? null : plan.projectItem(storedItem);
         }
     }
 
@@ -40,7 +40,7 @@ final class GetRequests {
         return () -> call.getContext().database().readItems(List.of(read.item().key()), false, result -> {
             if (result instanceof Result.Items found) {
                 call.respondWithObject(json -> Json.writeItemMember(
-                        json, "Item", read.project(found.items().getFirst())));
+                        json, "Item", read.projectItem(found.items().getFirst())));
             } else {
                 call.handleFailure(result);
             }
@@ -56,7 +56,7 @@ final class GetRequests {
             } catch (KeySchemaException e) {
                 Response response = Cancellations.describeInvalidKey(
                         actions.size(), reads.size(), Tables.parseName(action.tableName), e.getMessage());
-                return () -> call.respond(response);
+                return () -> call.sendResponse(response);
             }
         }
         Parameters.requireDistinctKeys(reads, read -> read.item().key(), TransactWriteRequest.DUPLICATE_KEY);
@@ -65,7 +65,7 @@ final class GetRequests {
             if (result instanceof Result.Items found) {
                 call.respondWithObject(json -> writeResponses(json, reads, found));
             } else if (result instanceof Result.Cancelled cancelled && !Call.isTableDeleted(result)) {
-                call.respond(Cancellations.describeTransaction(
+                call.sendResponse(Cancellations.describeTransaction(
                         cancelled, reads.stream().map(ItemRead::item).toList()));
             } else {
                 call.handleFailure(result);
@@ -104,7 +104,7 @@ final class GetRequests {
     private static void writeResponses(JsonGenerator json, List<ItemRead> reads, Result.Items found) {
         json.writeArrayPropertyStart("Responses");
         for (int index = 0; index < reads.size(); index++) {
-            byte[] item = reads.get(index).project(found.items().get(index));
+            byte[] item = reads.get(index).projectItem(found.items().get(index));
             json.writeStartObject();
             Json.writeItemMember(json, "Item", item == null || Items.isEmpty(item) ? null : item);
             json.writeEndObject();

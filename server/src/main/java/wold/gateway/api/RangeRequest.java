@@ -122,7 +122,7 @@ final class RangeRequest {
         int scannedCount = filtered.scannedCount();
         if (parameters.select != Parameters.Select.COUNT) {
             json.writeArrayPropertyStart("Items");
-            matches.forEach(item -> Json.writeItem(json, plan.project(item)));
+            matches.forEach(item -> Json.writeItem(json, plan.projectItem(item)));
             json.writeEndArray();
         }
         json.writeNumberProperty("Count", matches.size()).writeNumberProperty("ScannedCount", scannedCount);

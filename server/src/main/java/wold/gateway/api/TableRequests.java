@@ -132,7 +132,7 @@ final class TableRequests {
     }
 
     static void respondWithFailure(Call call, Catalog.Status status, String name) {
-        call.respond(Failures.describeStatus(
+        call.sendResponse(Failures.describeStatus(
                 status, "Table: " + name, "it has deletion protection. Disable that with UpdateTable first"));
     }
 

@@ -74,7 +74,7 @@ final class TimeToLiveRequests {
 
     private static void respondToUpdate(Call call, TableDefinition table, Specification specification) {
         if (!specification.appliesTo(table)) {
-            call.respond(ApiError.VALIDATION.toResponse(
+            call.sendResponse(ApiError.VALIDATION.toResponse(
                     "TimeToLive is active on a different AttributeName: current AttributeName is "
                             + table.timeToLiveAttribute()));
             return;

@@ -125,7 +125,7 @@ final class TransactWriteRequest implements Runnable {
     @Override
     public void run() {
         if (invalidKeyResponse != null) {
-            call.respond(invalidKeyResponse);
+            call.sendResponse(invalidKeyResponse);
             return;
         }
         call.releaseInput(this::rebindTables);
@@ -144,11 +144,11 @@ final class TransactWriteRequest implements Runnable {
 
     private void handleResult(Result result) {
         if (result instanceof Result.Committed) {
-            call.respond(Response.EMPTY_JSON);
+            call.sendResponse(Response.EMPTY_JSON);
         } else if (result instanceof Result.Cancelled cancelled && !Call.isTableDeleted(result)) {
-            call.respond(Cancellations.describeTransaction(cancelled, listItems()));
+            call.sendResponse(Cancellations.describeTransaction(cancelled, listItems()));
         } else if (result instanceof Result.Revoked) {
-            call.respond(Cancellations.describeRevoked(schemas.length));
+            call.sendResponse(Cancellations.describeRevoked(schemas.length));
         } else {
             call.handleFailure(result);
         }

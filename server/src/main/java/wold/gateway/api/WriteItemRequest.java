@@ -37,7 +37,7 @@ final class WriteItemRequest implements Runnable {
         if (result instanceof Result.Written written) {
             respondWithAttributes(written);
         } else if (result instanceof Result.Cancelled cancelled && !Call.isTableDeleted(result)) {
-            call.respond(Cancellations.describeWrite(cancelled));
+            call.sendResponse(Cancellations.describeWrite(cancelled));
         } else {
             call.handleFailure(result);
         }
@@ -50,7 +50,7 @@ final class WriteItemRequest implements Runnable {
             case ALL_NEW, UPDATED_NEW -> written.newItem();
         };
         if (item == null) {
-            call.respond(Response.EMPTY_JSON);
+            call.sendResponse(Response.EMPTY_JSON);
             return;
         }
         call.respondWithObject(json -> {

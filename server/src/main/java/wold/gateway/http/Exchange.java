@@ -98,11 +98,11 @@ public abstract class Exchange implements SignatureVerifier.Headers {
         releaseHeaders();
     }
 
-    public final void respond(Response response) {
+    public final void sendResponse(Response response) {
         if (state == State.FINISHED) {
             throw Invariants.createViolation("second response with status=%d to one request", response.status());
         }
-        finish();
+        finishExchange();
         writeResponse(response);
     }
 
@@ -118,7 +118,7 @@ public abstract class Exchange implements SignatureVerifier.Headers {
     }
 
     /**
-     * Grows with the bytes received, not with the announced length, which costs a client nothing to send. If {@code isLast}, the caller must call {@link #dispatch} next: a body that arrives whole borrows the loop's shared buffer until then.
+     * Grows with the bytes received, not with the announced length, which costs a client nothing to send. If {@code isLast}, the caller must call {@link #dispatchRequest} next: a body that arrives whole borrows the loop's shared buffer until then.
      */
     final void appendBody(ByteBuf content, boolean isLast) {
         int count = content.readableBytes();
@@ -141,7 +141,7 @@ public abstract class Exchange implements SignatureVerifier.Headers {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    final void dispatch() {
+    final void dispatchRequest() {
         if (isReceiving()) {
             state = State.HANDLING;
             try {
@@ -157,7 +157,7 @@ public abstract class Exchange implements SignatureVerifier.Headers {
 
     final void fail(Failure failure, String detail) {
         if (isReceiving()) {
-            respond(server.getHandler().describeFailure(failure, detail));
+            sendResponse(server.getHandler().describeFailure(failure, detail));
         }
     }
 
@@ -168,13 +168,13 @@ public abstract class Exchange implements SignatureVerifier.Headers {
     }
 
     /** Drops a request that the client gave up before its end. */
-    final void abandon() {
+    final void abandonRequest() {
         if (isReceiving()) {
-            finish();
+            finishExchange();
         }
     }
 
-    private void finish() {
+    private void finishExchange() {
         state = State.FINISHED;
         setBody(NO_BYTES, 0);
         bodyLength = 0;

@@ -53,7 +53,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
         heads = new HeadCache(server.getResponseHeaders(), this::encodeHead);
     }
 
-    static Protocol install(Connection connection, ChannelHandlerContext predecessor) {
+    static Protocol installHandlers(Connection connection, ChannelHandlerContext predecessor) {
         var protocol = new Http1Protocol(connection);
         predecessor.pipeline().addAfter(predecessor.name(), null, protocol);
         predecessor.pipeline().addAfter(predecessor.name(), null, protocol.new Decoder());
@@ -100,7 +100,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
                     || !exchange.request.protocolVersion().isKeepAliveDefault()) {
                 stopReceiving(exchange);
             }
-            exchange.dispatch();
+            exchange.dispatchRequest();
         }
     }
 
@@ -203,7 +203,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     @Override
     public void release() {
         for (Http1Exchange exchange; (exchange = exchanges.poll()) != null; ) {
-            exchange.abandon();
+            exchange.abandonRequest();
             if (exchange.response != null) {
                 server.addBufferedBytes(-exchange.response.body().length);
             }

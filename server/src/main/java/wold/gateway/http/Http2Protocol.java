@@ -44,7 +44,7 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
         streams = new Http2Streams(connection, output);
     }
 
-    static Protocol install(Connection connection, ChannelHandlerContext predecessor) {
+    static Protocol installHandlers(Connection connection, ChannelHandlerContext predecessor) {
         var protocol = new Http2Protocol(connection);
         predecessor.pipeline().addAfter(predecessor.name(), null, protocol);
         protocol.output.writeSettings(new Http2Settings()

@@ -114,7 +114,7 @@ final class Http2Streams {
             return;
         }
         stream.closed = true;
-        stream.abandon();
+        stream.abandonRequest();
         if (stream.blockedBody != null) {
             server.addBufferedBytes(-stream.blockedBody.length);
             blockedStreams.remove(stream);
@@ -183,7 +183,7 @@ final class Http2Streams {
 
         void endRequest() {
             requestEnded = true;
-            dispatch();
+            dispatchRequest();
         }
 
         @Override

@@ -24,8 +24,8 @@ final class ProtocolDetector extends ByteToMessageDecoder {
         }
         connection.setProtocol(
                 input.getInt(input.readerIndex()) == HTTP2_PREFACE_START
-                        ? Http2Protocol.install(connection, context)
-                        : Http1Protocol.install(connection, context));
+                        ? Http2Protocol.installHandlers(connection, context)
+                        : Http1Protocol.installHandlers(connection, context));
         context.pipeline().remove(this);
     }
 }

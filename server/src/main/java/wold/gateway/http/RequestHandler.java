@@ -2,7 +2,7 @@ package wold.gateway.http;
 
 /** The application behind an {@link HttpServer}. */
 public interface RequestHandler {
-    /** Takes a complete request, and calls {@link Exchange#respond} exactly once, now or later, on the loop. */
+    /** Takes a complete request, and calls {@link Exchange#sendResponse} exactly once, now or later, on the loop. */
     void handleRequest(Exchange exchange);
 
     /** Returns the response to a request that the server could not receive. */
