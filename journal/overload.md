@@ -1,0 +1,55 @@
+# Overload control and retry slots
+
+## Problem
+
+The first cluster did not degrade at saturation; it stopped. With 50,000/s offered to three 4-loop nodes that could
+serve about 30,000/s, goodput was 0 for the whole run, while the servers used 10.7 cores and committed 2,400/s too late
+to count. The baseline does the same at 35,000/s ([baseline](baseline.md)). A profile of that state showed four causes
+that fed each other:
+
+1. Admission refused only above 100 ms of loop lag. A request passes through about seven loop iterations, so by then
+   every admitted request missed its second.
+2. After 400 ms without an answer, a sender tried another replica. The leader was only slow, so each such try produced a
+   redirect, and each redirect made the coordinator walk all its attempts (8.6% of the leader's CPU).
+3. G1's pause goal shrank the young generation to 100 MB, less than the transactions in flight, so that pauses of 30 to
+   77 ms came every 150 to 350 ms.
+4. Retries competed equally with first attempts, although only first attempts could still finish in time.
+
+## Options
+
+| option | result |
+| --- | --- |
+| A fixed lag threshold | The collapse above. A low threshold would refuse everything after each garbage collection |
+| A limit from latency over a learned minimum | Not built: the minimum changes from 40 to 60 or 80 ms at a failover, which is when a wrong limit hurts most |
+| **A limit on work in progress that falls while the lag stays above 10 ms for 200 ms** | With causes 2 and 3 removed at the same time: 19,000/s of goodput with 60,000/s offered, where there had been 0. The gains were not measured apart. HTTP handling, mostly of refusals, then took about 30% of the leader's CPU; the gateway's own HTTP/2 streams cut that ([gateway](gateway.md)) |
+| Shed a client's retries at 70% of the limit (`amz-sdk-request`) | Kept. Not measured by itself |
+
+Gateways and leaders use the same limit. A gateway also lowers its limit when over 10% of its answers are refusals, so
+that remote sites refuse before they parse. Nothing that has started is refused, so replication, resolution and
+recovery need no priority queue: they are the only work left when admission closes.
+
+## Retry slots
+
+The first design spaced slots by one hold time, up to 700 ms ahead, as in the
+[hot-counter simulation](experiments/hot-counter/README.md). On a loaded cluster only 58% of hot purchases then finished
+within 1 s, with a median of 727 ms and only 2.3 attempts each: clients waited while the item was idle. That simulation
+had assumed holds without jitter and clients that leave after 1 s. The first guess, the 5 ms granularity of the timers,
+was wrong or not enough; precise times did not cure it.
+
+`simulate_retry_slots.py` adds jitter and clients that retry for 5 s. Share within 1 s, and p99:
+
+| schedule | hold 42 ± 2 ms | 48 ± 6 | 55 ± 12 | 82 ± 2 |
+| --- | --- | --- | --- | --- |
+| 700 ms ahead | 100%, 381 ms | 99.1%, 951 | 83.2% | 58.0% |
+| 300 ms ahead | 100%, 381 | 99.2%, 938 | 89.4% | 67.5% |
+| 150 ms ahead | 100%, 365 | 99.4%, 851 | 92.7% | 73.5% |
+| 80 ms ahead | 100%, 373 | 99.6%, 789 | 94.6% | 77.4% |
+| none: return when the mark ends | 99.98%, 447 | 99.7%, 762 | 96.0% | 80.2% |
+
+A slot reserves nothing, so each fresh arrival that takes the item shifts the whole schedule. Slots help only a few
+places deep. The schedule now ends at 120 ms; later retries are spread 6 ms apart, which bounds the cancellations of an
+oversubscribed item at about 170/s. On a cluster at 25,000/s the hot p99 was 350 ms with slots and 457 ms for clients
+that ignore them (one run each).
+
+No policy in this table reaches a p99 of 300 ms, or 98% at an 82 ms hold. Both would need a reservation, that is,
+rejecting a writer of a free item, or a queue. The brief rules those out, so they were not built.
