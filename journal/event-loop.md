@@ -83,10 +83,20 @@ namespaces, TLS on and 1,024 shards, one host was cut off for 5, 12 and 20 s. It
 
 ## JVM
 
-G1 with a 25 ms pause goal is a choice by reasoning, not yet by measurement. The serial and parallel collectors have
-cheaper barriers, but their full collections could outlast the 300 ms failure timeout. ZGC's concurrent work would
-compete with the loops on one- and two-core machines. Items and tokens are off the heap, so the heap is a fifth of the
-node's memory. To compare: `WOLD_JAVA_OPTIONS='-XX:-UseG1GC -XX:+UseParallelGC' ./wold cluster start ...`.
+The first choice, by reasoning, was G1 with a 25 ms pause goal. It was wrong. These are single runs on three 8-core
+machines with four loops each:
+
+| collector | young pause on the leader | leader's CPU per transaction | remark |
+| --- | --- | --- | --- |
+| G1, 25 ms goal | 30 to 77 ms, several per second | no goodput | The young generation shrank to 100 MB, so most of it survived |
+| G1, fixed young generation | 34 to 40 ms every 4 s at 20,000/s | not comparable (earlier code) | |
+| Parallel, fixed young generation | 56 to 75 ms every 2.2 s at 45,000/s | 83 µs | A full collection could outlast the 300 ms failure timeout |
+| ZGC | none | 104 µs at 35,000/s, same code as Parallel | Its concurrent phases pushed the loops into overload |
+
+A young pause copies the transactions in flight, whatever the generation's size. So the default is G1 with half of the
+heap as a fixed young generation, and the lifetimes were shortened instead (batches are applied every 100 ms, not 200).
+On one machine the leader's pauses are then 10 to 30 ms. Larger allocation prefetch distances gained nothing. Items and
+tokens are off the heap, so the heap is a fifth of the node's memory.
 
 `wold demo` runs four JVMs for half a minute. On two shared cores, with the optimizing compiler and 500 transactions/s,
 44% finished within a second. With the first compiler tier alone and 200/s, 99.85% did. The two changes were not measured

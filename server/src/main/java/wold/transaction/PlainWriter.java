@@ -7,12 +7,16 @@ import wold.ledger.LedgerEntry;
 
 /** Writes one item in one log entry, without a mark. */
 final class PlainWriter {
+    private static final int ADMITTED_MILLIS = 50;
+
+    private final Runnable releaseAdmission;
     private final LoopServices services;
     private final TailItems items;
     private final TailTokens tokens;
 
     PlainWriter(LoopServices services, TailItems items, TailTokens tokens) {
         this.services = services;
+        releaseAdmission = () -> services.admission.addUndecided(-1);
         this.items = items;
         this.tokens = tokens;
     }
@@ -75,6 +79,9 @@ final class PlainWriter {
             items.resolveMark(mark, Command.Resolution.INSTALLED, index);
             services.timers.repeatUntil(LeaderLog.CLEANUP_MILLIS, () -> items.removeIfApplied(mark));
         }
+        // Counted for about a round trip, so that admission control also bounds a flood of plain writes.
+        services.admission.addUndecided(1);
+        services.timers.scheduleTask(ADMITTED_MILLIS, releaseAdmission);
         leader.replyAfterCommit(caller, result);
         services.reachFaultPoint("writer.afterWriteAppended");
     }
