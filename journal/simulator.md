@@ -85,7 +85,7 @@ With these actions, seeds 1 to 10,000 pass.
 ## Mutation testing
 
 `testing/mutate` breaks one rule at a time (`testing/mutations.txt`) and reports the lowest failing seed, counting from 1.
-The figures are from one run on commit 3126502, and change with every commit.
+The figures are from one run on commit c48f325, and change with every commit.
 
 The first run, of 1,500 seeds each, missed 12 of 47 mutations, and two more failed for an unrelated reason. What helped:
 
@@ -100,50 +100,50 @@ The first run, of 1,500 seeds each, missed 12 of 47 mutations, and two more fail
 
 | mutation | seeds needed | caught by |
 | --- | ---: | --- |
-| `FENCE` | 500 | `NOT_APPLIED` |
-| `KEEP_VOTE_UNTIL_FINALIZE` | 9 | `SAME_OUTCOME` |
-| `COMMIT_VOTE_ID` | 499 | `AT_MOST_ONCE` |
-| `RESOLVE_ONCE` | 2 | `STRICT_SERIALIZABILITY` |
-| `ORPHAN_RELEASE` | 2 | liveness: votes remain |
-| `DURABLE_VOTE` | 12 | `NO_LOST_WRITE` |
-| `OUTCOME_AFTER_BEGIN_COMMITS` | 36 | `SAME_OUTCOME` |
-| `FINALIZE_AFTER_DECISION_COMMITS` | 2 | `SAME_OUTCOME` |
-| `ORPHAN_DECISION_COMMITTED` | 211 | `SAME_OUTCOME` |
-| `ORPHAN_TERM_CHECK` | 3,317 | `NO_LOST_WRITE` |
-| `ONLY_BEGIN_TERM_RELEASES` | 14 | `NO_LOST_WRITE` |
-| `NO_ABANDON_AFTER_NOTICE` | 31 | `NO_LOST_WRITE` |
-| `NOTICE_BEGIN_POSITION` | 17 | `NO_LOST_WRITE` |
-| `NO_COMMIT_AFTER_RELEASE` | 284 | `CONDITION` |
-| `RELEASED_VOTE_IS_VOID` | 43 | `NO_LOST_WRITE` |
-| `END_AFTER_ACKNOWLEDGEMENTS` | 1 | `NO_LOST_WRITE` |
-| `EXPIRY_AFTER_END` | 2,137 | `NO_LOST_WRITE` |
-| `TOKEN_WINDOW` | 65 | `TOKEN_WINDOW` |
+| `FENCE` | 3,203 | `NOT_APPLIED` |
+| `KEEP_VOTE_UNTIL_FINALIZE` | 4 | `SAME_OUTCOME` |
+| `COMMIT_VOTE_ID` | 2,304 | `AT_MOST_ONCE` |
+| `RESOLVE_ONCE` | 3 | `STRICT_SERIALIZABILITY` |
+| `ORPHAN_RELEASE` | 1 | liveness: votes remain |
+| `DURABLE_VOTE` | 15 | `STRICT_SERIALIZABILITY` |
+| `OUTCOME_AFTER_BEGIN_COMMITS` | 112 | `AT_MOST_ONCE` |
+| `FINALIZE_AFTER_DECISION_COMMITS` | 11 | `SAME_OUTCOME` |
+| `ORPHAN_DECISION_COMMITTED` | 14 | `SAME_OUTCOME` |
+| `ORPHAN_TERM_CHECK` | 5,577 | `NO_LOST_WRITE` |
+| `ONLY_BEGIN_TERM_RELEASES` | 31 | `SAME_OUTCOME` |
+| `NO_ABANDON_AFTER_NOTICE` | 2 | `NO_LOST_WRITE` |
+| `NOTICE_BEGIN_POSITION` | 17 | `SAME_OUTCOME` |
+| `NO_COMMIT_AFTER_RELEASE` | 953 | `SAME_OUTCOME` |
+| `RELEASED_VOTE_IS_VOID` | 114 | `NO_LOST_WRITE` |
+| `END_AFTER_ACKNOWLEDGEMENTS` | 7 | `CONDITION` |
+| `TOKEN_WINDOW` | 33 | `TOKEN_WINDOW` |
 | `PAYLOAD_MISMATCH` | 2 | `REASONS` |
 | `EXCLUSIVE_MARKS` | 1 | two marks on one item |
-| `READ_WAITS_FOR_MARK` | 4 | `STRICT_SERIALIZABILITY` |
-| `READ_CONFIRMS_TERM` | 254 | an isolated site answered |
-| `READ_WAITS_FOR_COMMIT` | 4,019 | liveness: a removal never ends, probably because nodes cached an uncommitted map; on an earlier commit `STRICT_SERIALIZABILITY` at 1,144 |
-| `SECOND_PASS_COMPARISON` | 12 | `STRICT_SERIALIZABILITY` |
-| `SECOND_PASS_MARK_CHECK` | 1,614 | `STRICT_SERIALIZABILITY` |
-| `NOTICE_EXACT_POSITION` | 29 | `NOT_APPLIED` |
-| `SYNC_BEFORE_ACKNOWLEDGEMENT` | 2 | an undamaged disk was discarded |
-| `FOLLOWER_WAITS_FOR_SYNC` | 819 | a leader lacks a committed entry |
-| `LEADER_WAITS_FOR_SYNC` | 353 | a leader lacks a committed entry |
-| `COMMIT_IN_OWN_TERM` | 1,990 | a leader lacks a committed entry |
-| `VOTE_COMPARES_LOGS` | 5 | an erased replica counted too early |
-| `ONE_VOTE_PER_TERM` | 10 | two leaders in a term |
-| `NO_SITE_MAJORITY` | 100 | one site holds a majority |
-| `MARKER_CHECK` | 396 | a leader lacks a committed entry |
-| `CATCH_UP` | 2 | an erased replica counted too early |
-| `PERSIST_RECOVERING` | 5 | an erased replica counted too early |
-| `NO_ACKNOWLEDGEMENT_WHILE_RECOVERING` | 179 | liveness: a removal never ends |
-| `RECOVERING_VOTE_NEEDS_UNANIMITY` | 31 | an erased replica counted too early |
+| `READ_WAITS_FOR_MARK` | 3 | `STRICT_SERIALIZABILITY` |
+| `READ_CONFIRMS_TERM` | 23 | an isolated site answered |
+| `READ_WAITS_FOR_COMMIT` | 436 | `STRICT_SERIALIZABILITY` |
+| `SECOND_PASS_COMPARISON` | 5 | `STRICT_SERIALIZABILITY` |
+| `SECOND_PASS_MARK_CHECK` | 1,301 | `STRICT_SERIALIZABILITY` |
+| `NOTICE_EXACT_POSITION` | 2 | `NO_LOST_WRITE` |
+| `SYNC_BEFORE_ACKNOWLEDGEMENT` | 4 | an undamaged disk was discarded |
+| `FOLLOWER_WAITS_FOR_SYNC` | 368 | a node threw an index exception |
+| `LEADER_WAITS_FOR_SYNC` | 891 | a leader lacks a committed entry |
+| `COMMIT_IN_OWN_TERM` | 282 | a leader lacks a committed entry |
+| `VOTE_COMPARES_LOGS` | 1 | a leader lacks a committed entry |
+| `ONE_VOTE_PER_TERM` | 5 | two leaders in a term |
+| `NO_SITE_MAJORITY` | 83 | one site holds a majority |
+| `MARKER_CHECK` | 776 | a leader lacks a committed entry |
+| `CATCH_UP` | 1 | a replica left recovery too early |
+| `PERSIST_RECOVERING` | 1 | a replica left recovery too early |
+| `NO_ACKNOWLEDGEMENT_WHILE_RECOVERING` | 120 | liveness: a removal never ends |
+| `RECOVERING_VOTE_NEEDS_UNANIMITY` | 42 | `NO_LOST_WRITE` |
 | `RECOVERING_CAMPAIGNS` | 4 | liveness: a request has no outcome |
-| `INFERENCE_SAME_TERM` | 223 | a leader lacks a committed entry |
-| `INFERENCE_THREE_VOTERS` | 47 | a leader lacks a committed entry |
+| `INFERENCE_SAME_TERM` | 352 | a leader lacks a committed entry |
+| `INFERENCE_WAITS_FOR_REPORT` | 238 | a leader lacks a committed entry |
+| `INFERENCE_THREE_VOTERS` | 36 | a leader lacks a committed entry |
 
-Seeds catch 41 of 47. The other six survived 4,000 to 8,000 seeds, so `testing/mutate` runs a scripted test for each, which
-`testing/mutations.txt` names. All 47 are caught.
+Seeds catch 41 of 48. The other seven survived 4,000 to 8,000 seeds, so `testing/mutate` runs a scripted test for each, which
+`testing/mutations.txt` names. All 48 are caught.
 
 | mutation | what a seed would need | what the test observes |
 | --- | --- | --- |
@@ -153,8 +153,9 @@ Seeds catch 41 of 47. The other six survived 4,000 to 8,000 seeds, so `testing/m
 | `ASK_EVERY_VOTER` | a recovering replica that reaches only a deposed leader; seed 703 on an earlier commit | the replica stops waiting for the current leader |
 | `TERM_QUERY_NONCE` | a delayed term reply that outlives a second loss of the same disk | the replica accepts that reply |
 | `NO_INFERENCE_WHILE_RECOVERING` | a deposed leader that reaches a replica that has forgotten its term | a recovering replica commits an entry |
+| `EXPIRY_AFTER_END` | lost messages for a whole token window; seed 2,137 on an earlier commit | an entry that stays unfinished for eleven minutes, then fails over |
 
-Only the third test ends in a wrong answer to a client. The others check the rule itself; the protocol models have the
+The third test ends in a wrong answer to a client. Most others check the rule itself; the protocol models have the
 schedules in which breaking such a rule does harm.
 
 ## Runs
