@@ -166,6 +166,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     /** Hands off all leadership and campaigns no more. Poll {@link #getLeaderCount} for 0, with a deadline. */
     public void beginShutdown() {
         loop.isShuttingDown = true;
+        loop.shutdownStartNanos = loop.nowNanos;
     }
 
     public int getLeaderCount() {

@@ -47,6 +47,7 @@ final class RaftLoop {
     RaftHost.LeaderListener leaderListener = (_, _) -> {};
     ByteWriter entryWriter = new ByteWriter(INITIAL_ENTRY_BYTES);
     long laggingUntilNanos;
+    long shutdownStartNanos;
     int groupCount;
     long remainingApplyCount;
     boolean isDiskTrusted;

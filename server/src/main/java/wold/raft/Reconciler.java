@@ -151,8 +151,8 @@ final class Reconciler {
                 }
             }
         }
-        if (best != null
-                && (isRequired || leader.isIdle() || best.peer.transferPacer.tryAcquireTransfer(best.isLagging()))) {
+        boolean isPaced = !leader.isIdle() && (loop.isShuttingDown || !isRequired);
+        if (best != null && (!isPaced || best.peer.transferPacer.tryAcquireTransfer(best.isLagging()))) {
             leader.transfer.start(best);
         }
         return best != null;

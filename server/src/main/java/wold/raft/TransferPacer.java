@@ -1,7 +1,7 @@
 package wold.raft;
 
 /**
- * Spaces one loop's optional leadership transfers to one peer. Each transfer stalls its shard for a few round trips, and
+ * Spaces one loop's planned leadership transfers to one peer. Each transfer stalls its shard for a few round trips, and
  * a node that has not led since it started runs the leader's code uncompiled, so all shards at once would overload it
  * (journal/failover.md).
  */
@@ -10,6 +10,9 @@ final class TransferPacer {
     private static final int HEARTBEATS_PER_HANDOVER = 3;
     /** A peer that lags for this many heartbeat intervals gets its leaders anyway, because split leaders cost latency. */
     private static final int MAX_LAGGING_HEARTBEATS = 30;
+
+    /** A shutdown waits for a lagging peer only during this many heartbeat intervals. */
+    private static final int MAX_SHUTDOWN_HEARTBEATS = 10;
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -29,7 +32,8 @@ final class TransferPacer {
             laggingSinceNanos = NEVER;
         }
         lastRequestNanos = loop.nowNanos;
-        if (isPeerLagging) {
+        boolean isShutdownOverdue = loop.isShuttingDown && loop.nowNanos - loop.shutdownStartNanos > MAX_SHUTDOWN_HEARTBEATS * heartbeatNanos;
+        if (isPeerLagging && !isShutdownOverdue) {
             laggingSinceNanos = Math.min(laggingSinceNanos, loop.nowNanos);
             if (loop.nowNanos - laggingSinceNanos < MAX_LAGGING_HEARTBEATS * heartbeatNanos) {
                 return false;

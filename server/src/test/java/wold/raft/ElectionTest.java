@@ -140,12 +140,12 @@ class ElectionTest {
     }
 
     @Test
-    void handsOffBusyShardsForShutdownAtOnceToALaggingNode() {
+    void handsOffBusyShardsToALaggingNodeBeforeTheShutdownTimeout() {
         Runnable reportLag = () -> cluster.getNode(2).host.recordMeanLoopLag(MILLISECONDS.toNanos(20));
         runUnderLoad(1_000, reportLag);
         cluster.getNode(1).host.beginShutdown();
 
-        runUnderLoad(700, reportLag);
+        runUnderLoad(14_000, reportLag);
         assertThat(cluster.isEveryShardServedBy(2)).isTrue();
     }
 

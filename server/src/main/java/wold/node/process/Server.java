@@ -56,7 +56,8 @@ public final class Server {
     private static final long CATCH_UP_SETTLE_NANOS = MILLISECONDS.toNanos(700);
 
     private static final long CATCH_UP_TIMEOUT_NANOS = SECONDS.toNanos(30);
-    private static final long DRAIN_STEP_TIMEOUT_NANOS = SECONDS.toNanos(5);
+    private static final long HANDOVER_TIMEOUT_NANOS = SECONDS.toNanos(16);
+    private static final long REQUEST_TIMEOUT_NANOS = SECONDS.toNanos(5);
     /** Serves the requests that clients sent before they learned of the shutdown. */
     private static final long CLIENT_GRACE_NANOS = MILLISECONDS.toNanos(500);
     /** Lets the last responses and redirects leave, and peers learn the new leaders. */
@@ -179,19 +180,19 @@ public final class Server {
         LOG.info("draining");
         draining = true;
         loops.forEach(loop -> loop.thread.execute(loop.components.getRaft()::beginShutdown));
-        waitUntilZero("leaders", loop -> loop.components.getRaft().getLeaderCount());
+        waitUntilZero("leaders", HANDOVER_TIMEOUT_NANOS, loop -> loop.components.getRaft().getLeaderCount());
         clientListener.close().awaitUninterruptibly();
         loops.forEach(loop -> loop.thread.execute(loop.gateway::announceShutdown));
         LockSupport.parkNanos(CLIENT_GRACE_NANOS);
         loops.forEach(loop -> loop.thread.execute(loop.gateway::startDraining));
-        waitUntilZero("requests", loop -> loop.gateway.getStatistics().inFlightCount());
+        waitUntilZero("requests", REQUEST_TIMEOUT_NANOS, loop -> loop.gateway.getStatistics().inFlightCount());
         LockSupport.parkNanos(DRAIN_SETTLE_NANOS);
         LOG.info("stopped");
         Runtime.getRuntime().halt(0);
     }
 
-    private void waitUntilZero(String description, ToIntFunction<ServerLoop> getCount) {
-        long deadlineNanos = System.nanoTime() + DRAIN_STEP_TIMEOUT_NANOS;
+    private void waitUntilZero(String description, long timeoutNanos, ToIntFunction<ServerLoop> getCount) {
+        long deadlineNanos = System.nanoTime() + timeoutNanos;
         while (true) {
             int count = sumOverLoops(getCount);
             if (count == 0) {
