@@ -15,14 +15,6 @@ public final class ConcurrencyLimit {
     /** What a tick adds to the duration of congestion is bounded, so that a single pause is not overload. */
     private static final long MAX_TICK_NANOS = 40_000_000;
 
-    /**
-     * Requests still finish in time at this lag, which a failover's backlog and uncompiled code cause for a few seconds.
-     * Until the bound has fallen, such congestion must last {@link #TOLERANCE_FACTOR} times as long to be overload.
-     */
-    private static final long TOLERATED_LAG_NANOS = 40_000_000;
-
-    private static final int TOLERANCE_FACTOR = 10;
-
     private static final long TICK_NANOS = 5_000_000;
 
     private final int maxLimit;
@@ -57,8 +49,7 @@ public final class ConcurrencyLimit {
     public void recordTick(long lagNanos, boolean isRefusedDownstream) {
         if (lagNanos > CONGESTED_LAG_NANOS || isRefusedDownstream) {
             long elapsedNanos = Math.min(TICK_NANOS + lagNanos, MAX_TICK_NANOS);
-            boolean isTolerated = limit == maxLimit && lagNanos < TOLERATED_LAG_NANOS && !isRefusedDownstream;
-            congestionNanos = Math.min(congestionNanos + elapsedNanos / (isTolerated ? TOLERANCE_FACTOR : 1), 2 * OVERLOAD_NANOS);
+            congestionNanos = Math.min(congestionNanos + elapsedNanos, 2 * OVERLOAD_NANOS);
             if (congestionNanos > OVERLOAD_NANOS) {
                 double factor = 1 - 0.006 * elapsedNanos / TICK_NANOS;
                 limit = Math.min(maxLimit, Math.max(MIN_LIMIT, Math.min(limit, activeCount) * factor));
