@@ -35,6 +35,11 @@ public final class ConcurrencyLimit {
         activeCount += count;
     }
 
+    /** Lowers the bound to its minimum, from which it rises again unless the loop is congested. */
+    public void resetToMinimum() {
+        limit = Math.min(maxLimit, MIN_LIMIT);
+    }
+
     /** Returns whether the work in progress has reached {@code percent} of the bound. */
     public boolean isReached(int percent) {
         return activeCount * 100L >= limit * percent;

@@ -7,12 +7,14 @@ import wold.runtime.LoopStorage;
 
 /** Decides whether one loop's leaders start a new write. Work that has started is never refused. */
 final class Admission {
+    private static final int COLD_FINISHED_COUNT = 500;
 
     private final LoopStorage storage;
     private final PagePool ledgerPages;
     private final TransactionSettings settings;
     private final ConcurrencyLimit limit;
     private long refusedCount;
+    private long finishedCount;
 
     Admission(LoopStorage storage, PagePool ledgerPages, TransactionSettings settings) {
         this.storage = storage;
@@ -28,6 +30,17 @@ final class Admission {
     /** Counts writes whose callers are waiting for an outcome. */
     void addUndecided(int count) {
         limit.addActive(count);
+        finishedCount += Math.max(0, -count);
+    }
+
+    /**
+     * Call it when a leader inherits work in progress. A loop that has not led yet runs that code uncompiled, and a
+     * failover's whole backlog would stall it for seconds before any lag could be reported (journal/failover.md).
+     */
+    void recordTakeover() {
+        if (finishedCount < COLD_FINISHED_COUNT) {
+            limit.resetToMinimum();
+        }
     }
 
     long getRefusedCount() {

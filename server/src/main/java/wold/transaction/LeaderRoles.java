@@ -29,6 +29,9 @@ final class LeaderRoles {
 
     /** Takes over the work that earlier leaders of the shard left unfinished. */
     void startServing(ShardLeader leader) {
+        if (!leader.state.getVotes().isEmpty()) {
+            services.admission.recordTakeover();
+        }
         participant.recoverVotes(leader);
         coordinator.recoverAttempts(leader);
         // The random start spreads the sweeps of shards that were elected together.
