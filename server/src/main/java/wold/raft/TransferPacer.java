@@ -32,7 +32,8 @@ final class TransferPacer {
             laggingSinceNanos = NEVER;
         }
         lastRequestNanos = loop.nowNanos;
-        boolean isShutdownOverdue = loop.isShuttingDown && loop.nowNanos - loop.shutdownStartNanos > MAX_SHUTDOWN_HEARTBEATS * heartbeatNanos;
+        boolean isShutdownOverdue = loop.isShuttingDown
+                && loop.nowNanos - loop.shutdownStartNanos > MAX_SHUTDOWN_HEARTBEATS * heartbeatNanos;
         if (isPeerLagging && !isShutdownOverdue) {
             laggingSinceNanos = Math.min(laggingSinceNanos, loop.nowNanos);
             if (loop.nowNanos - laggingSinceNanos < MAX_LAGGING_HEARTBEATS * heartbeatNanos) {

@@ -180,12 +180,18 @@ public final class Server {
         LOG.info("draining");
         draining = true;
         loops.forEach(loop -> loop.thread.execute(loop.components.getRaft()::beginShutdown));
-        waitUntilZero("leaders", HANDOVER_TIMEOUT_NANOS, loop -> loop.components.getRaft().getLeaderCount());
+        waitUntilZero(
+                "leaders",
+                HANDOVER_TIMEOUT_NANOS,
+                loop -> loop.components.getRaft().getLeaderCount());
         clientListener.close().awaitUninterruptibly();
         loops.forEach(loop -> loop.thread.execute(loop.gateway::announceShutdown));
         LockSupport.parkNanos(CLIENT_GRACE_NANOS);
         loops.forEach(loop -> loop.thread.execute(loop.gateway::startDraining));
-        waitUntilZero("requests", REQUEST_TIMEOUT_NANOS, loop -> loop.gateway.getStatistics().inFlightCount());
+        waitUntilZero(
+                "requests",
+                REQUEST_TIMEOUT_NANOS,
+                loop -> loop.gateway.getStatistics().inFlightCount());
         LockSupport.parkNanos(DRAIN_SETTLE_NANOS);
         LOG.info("stopped");
         Runtime.getRuntime().halt(0);
