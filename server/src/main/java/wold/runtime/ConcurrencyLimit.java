@@ -49,10 +49,10 @@ public final class ConcurrencyLimit {
      * Adapts the bound. Call it on every tick.
      *
      * @param lagNanos how late the tick ran
-     * @param isRefusedDownstream whether other loops are refusing this loop's work
+     * @param isCongestedDownstream whether other loops refuse this loop's work, or the disk delays it
      */
-    public void recordTick(long lagNanos, boolean isRefusedDownstream) {
-        if (lagNanos > CONGESTED_LAG_NANOS || isRefusedDownstream) {
+    public void recordTick(long lagNanos, boolean isCongestedDownstream) {
+        if (lagNanos > CONGESTED_LAG_NANOS || isCongestedDownstream) {
             long elapsedNanos = Math.min(TICK_NANOS + lagNanos, MAX_TICK_NANOS);
             congestionNanos = Math.min(congestionNanos + elapsedNanos, 2 * OVERLOAD_NANOS);
             if (congestionNanos > OVERLOAD_NANOS) {

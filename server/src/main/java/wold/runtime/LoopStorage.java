@@ -29,6 +29,9 @@ public interface LoopStorage {
     /** Returns whether the node should admit new writes. Records and applied rows are accepted regardless. */
     Pressure getPressure();
 
+    /** Returns how long the oldest unfinished {@link ShardStore#load} of this loop has waited, or 0 without one. */
+    long getLoadDelayNanos();
+
     /** Why new writes should be refused. */
     enum Pressure {
         NONE,

@@ -1,8 +1,10 @@
 package wold.storage;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wold.runtime.Clock;
 import wold.runtime.ShardStore;
 
 /** Reads the cold rows of one loop in batches, so that one wake-up serves the loads of a whole loop iteration. */
@@ -12,7 +14,10 @@ final class RowLoader {
     private static final int TARGET_BATCH_KEY_COUNT = 32;
 
     private final LoopRows rows;
+    private final Clock clock;
     private final List<Load> pendingLoads = new ArrayList<>();
+    /** When each unfinished batch was submitted. Batches finish almost in order, so each removes the oldest time. */
+    private final ArrayDeque<Long> batchStartNanos = new ArrayDeque<>();
 
     /** One call of {@link ShardStore#load}, in the generation that {@code prefix} names. */
     record Load(CachedShardStore store, byte[] prefix, List<LoadedRow> rows, Runnable onLoaded) {}
@@ -27,8 +32,13 @@ final class RowLoader {
         }
     }
 
-    RowLoader(LoopRows rows) {
+    RowLoader(LoopRows rows, Clock clock) {
         this.rows = rows;
+        this.clock = clock;
+    }
+
+    long getDelayNanos() {
+        return batchStartNanos.isEmpty() ? 0 : clock.getNanos() - batchStartNanos.getFirst();
     }
 
     void addLoad(Load load) {
@@ -64,7 +74,9 @@ final class RowLoader {
     }
 
     private void submitBatch(List<Load> batch) {
+        batchStartNanos.addLast(clock.getNanos());
         rows.submitTask(rows.context.environment().readExecutor(), () -> readBatch(batch), loads -> {
+            batchStartNanos.removeFirst();
             for (Load load : loads) {
                 load.store().completeLoad(load);
             }

@@ -43,7 +43,7 @@ final class StorageLoop implements LoopStorage {
         this.checkpointer = checkpointer;
         this.committer = committer;
         this.rows = rows;
-        this.loader = new RowLoader(rows);
+        this.loader = new RowLoader(rows, loop.clock());
     }
 
     LoopRows getRows() {
@@ -120,6 +120,11 @@ final class StorageLoop implements LoopStorage {
     @Override
     public Pressure getPressure() {
         return checkpointer.getPressure();
+    }
+
+    @Override
+    public long getLoadDelayNanos() {
+        return loader.getDelayNanos();
     }
 
     /** Any thread may call it. */

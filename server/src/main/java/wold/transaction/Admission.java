@@ -8,6 +8,8 @@ import wold.runtime.LoopStorage;
 /** Decides whether one loop's leaders start a new write. Work that has started is never refused. */
 final class Admission {
     private static final int COLD_FINISHED_COUNT = 500;
+    /** A longer wait for cold items means that the disk or the read threads are saturated, even if the loop is not. */
+    private static final long CONGESTED_LOAD_NANOS = 50_000_000;
 
     private final LoopStorage storage;
     private final PagePool ledgerPages;
@@ -24,7 +26,15 @@ final class Admission {
     }
 
     void recordLoopLag(long nanos) {
-        limit.recordTick(nanos, false);
+        limit.recordTick(nanos, storage.getLoadDelayNanos() > CONGESTED_LOAD_NANOS);
+    }
+
+    /**
+     * Returns whether a load would finish before its request is sent again. This bounds the queue of loads, which reads
+     * and other loops' transactions also fill.
+     */
+    boolean acceptsLoad() {
+        return storage.getLoadDelayNanos() < settings.resendMillis() * 1_000_000L;
     }
 
     /** Counts writes whose callers are waiting for an outcome. */

@@ -18,6 +18,8 @@ import wold.runtime.ShardStore;
  */
 final class ShardReader {
     private static final int APPLY_POLL_MILLIS = 50;
+    /** A range is first read up to this size. One that holds more is read again through the {@link LargeScanQueue}. */
+    private static final int SMALL_SCAN_BYTES = 32 << 10;
 
     /** {@code onEvaluation} runs at each moment that the read may turn out to be evaluated at. */
     private record Read(
@@ -25,10 +27,12 @@ final class ShardReader {
 
     private final LoopServices services;
     private final TailItems items;
+    private final LargeScanQueue largeScans;
 
     ShardReader(LoopServices services, TailItems items) {
         this.services = services;
         this.items = items;
+        largeScans = new LargeScanQueue(services.timers);
     }
 
     void handleRead(ShardLeader leader, Caller caller, Request.Selection selection) {
@@ -84,12 +88,13 @@ final class ShardReader {
     }
 
     private void evaluateRead(Read read, Request.Selection selection) {
-        if (!read.leader.isServing() || services.timers.getNowMillis() > read.caller.deadlineMillis()) {
+        if (isAbandoned(read)) {
             return;
         }
         switch (selection) {
             case Request.Keys keys -> evaluateKeys(read, keys);
-            case Request.Range range -> evaluateRange(read, range);
+            case Request.Range range ->
+                evaluateRange(read, range, Math.min(range.maxBytes(), SMALL_SCAN_BYTES), () -> {});
         }
     }
 
@@ -126,26 +131,41 @@ final class ShardReader {
         }
     }
 
-    private void evaluateRange(Read read, Request.Range selection) {
+    /** Reads at most {@code scanBytes} from the store, and runs {@code onScanEnd} when that has ended or is skipped. */
+    private void evaluateRange(Read read, Request.Range selection, int scanBytes, Runnable onScanEnd) {
         ShardLeader leader = read.leader;
         if (leader.isTableDropped(selection.range().start())) {
             leader.sendReply(read.caller, new Result.Refused(Result.Cause.TABLE_DELETED));
+            onScanEnd.run();
             return;
         }
         List<TailItems.Difference> differences = items.listDifferences(leader, selection.range());
         read.onEvaluation.run();
         // Each difference can delete one stored row.
         int maxRows = (int) Math.min(Integer.MAX_VALUE, (long) selection.maxRows() + differences.size());
-        leader.store.scan(selection.range(), selection.descending(), maxRows, selection.maxBytes(), rows -> {
+        leader.store.scan(selection.range(), selection.descending(), maxRows, scanBytes, rows -> {
+            onScanEnd.run();
             if (!leader.isServing()) {
                 return;
             }
+            long byteCount = rows.stream().mapToLong(row -> row.value().length).sum();
+            boolean belowLimits = rows.size() < maxRows && byteCount < selection.maxBytes();
             if (leader.isTableDropped(selection.range().start())) {
                 evaluateRead(read, selection);
+            } else if (belowLimits && byteCount >= scanBytes) {
+                submitLargeScan(read, selection);
             } else {
-                boolean exhausted = rows.size() < maxRows
-                        && rows.stream().mapToLong(row -> row.value().length).sum() < selection.maxBytes();
-                completePage(read, selection, rows, exhausted, differences);
+                completePage(read, selection, rows, belowLimits, differences);
+            }
+        });
+    }
+
+    private void submitLargeScan(Read read, Request.Range selection) {
+        largeScans.submitScan(read.caller, freeSlot -> {
+            if (isAbandoned(read)) {
+                freeSlot.run();
+            } else {
+                evaluateRange(read, selection, selection.maxBytes(), freeSlot);
             }
         });
     }
@@ -204,6 +224,10 @@ final class ShardReader {
             }
         }
         return List.copyOf(rowsByKey.values());
+    }
+
+    private boolean isAbandoned(Read read) {
+        return !read.leader.isServing() || services.timers.getNowMillis() > read.caller.deadlineMillis();
     }
 
     private boolean hasWaited(Read read) {

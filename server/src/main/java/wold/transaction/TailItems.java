@@ -54,12 +54,14 @@ final class TailItems {
     }
 
     private final Clock clock;
+    private final Admission admission;
     private final Hasher64 hasher;
     private final WriteEvaluator evaluator = new WriteEvaluator();
     private final ChainedTable<Item> table = new ChainedTable<>();
 
     TailItems(LoopServices services) {
         clock = services.context.clock();
+        admission = services.admission;
         hasher = Hashing.xxh3_64(services.context.random().nextLong());
     }
 
@@ -108,8 +110,14 @@ final class TailItems {
         };
     }
 
-    /** Runs {@code action} when {@code keys} are cached, unless the term has ended by then. */
+    /**
+     * Runs {@code action} when {@code keys} are cached, unless the term has ended by then. Under overload it does
+     * nothing, which the sender of the request handles like a lost message.
+     */
     void loadItems(ShardLeader leader, List<byte[]> keys, Runnable action) {
+        if (!admission.acceptsLoad()) {
+            return;
+        }
         leader.store.load(keys, () -> {
             if (leader.isServing()) {
                 action.run();

@@ -104,6 +104,11 @@ final class FakeStorage implements LoopStorage {
     }
 
     @Override
+    public long getLoadDelayNanos() {
+        return 0;
+    }
+
+    @Override
     public Pressure getPressure() {
         return Pressure.NONE;
     }

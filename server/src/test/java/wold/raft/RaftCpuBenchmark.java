@@ -228,6 +228,11 @@ final class RaftCpuBenchmark {
         }
 
         @Override
+        public long getLoadDelayNanos() {
+            return 0;
+        }
+
+        @Override
         public Pressure getPressure() {
             return Pressure.NONE;
         }

@@ -207,6 +207,29 @@ class AwsSdkClusterTest {
     }
 
     @Test
+    void fillsTheLargePagesOfParallelQueries() {
+        createTable("large-pages");
+        List<Map<String, AttributeValue>> items = IntStream.range(10, 25)
+                .mapToObj(index -> Map.of(
+                        "pk", AttributeValue.fromS("p"),
+                        "sk", AttributeValue.fromS("s" + index),
+                        "payload", AttributeValue.fromS("x".repeat(20_000))))
+                .toList();
+        items.forEach(item -> siteA.putItem(put -> put.tableName("large-pages").item(item)));
+
+        assertThat(IntStream.range(0, 8)
+                        .parallel()
+                        .mapToObj(_ -> siteB.query(query -> query.tableName("large-pages")
+                                .keyConditionExpression("pk = :p")
+                                .expressionAttributeValues(Map.of(":p", AttributeValue.fromS("p")))))
+                        .toList())
+                .allSatisfy(page -> {
+                    assertThat(page.items()).isEqualTo(items);
+                    assertThat(page.hasLastEvaluatedKey()).isFalse();
+                });
+    }
+
+    @Test
     void readsBatchBackThroughPagesAndSegments() {
         createTable("pages");
         List<Map<String, AttributeValue>> items = IntStream.range(0, 25)
