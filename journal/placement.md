@@ -47,6 +47,19 @@ Wrong guess: a hold of 82 ms allows 12 commits/s, so gathering was expected to r
 Only five replicas do. Three stay the default, because five lose the reply from the client's site, which doubles the
 median at all times, and do five thirds of the replication and storage work (derived, not measured).
 
+On real processes: 15,000 purchases/s, six nodes on 12 cores, two clusters side by side on an otherwise idle 32-vCPU KVM
+guest, one run each. One node of site a is isolated, and the figures cover 10 to 19 s after that. Percentiles include the
+hot merchants, and are medians over 100 ms intervals.
+
+| design | healthy p50 / p99 ms | one node down: p50 / p99 ms | within 1 s: all, hot | healthy CPU µs per transaction |
+| --- | --- | --- | --- | --- |
+| 3 replicas | 50 / 101 | 87 / 651 | 99.44%, 72.1% | 474 |
+| 3 replicas, `--deadline-ms 1000` | 48 / 97 | 87 / 314 | 99.82%, 90.9% | |
+| 5 replicas | 88 / 174 | 87 / 176 | 100%, 100% | 478 |
+
+The CPU figures come from 10 s after a 20 s warm-up. At this rate they are twice those at 36,000/s, so fixed costs hide
+the cost of the two further replicas.
+
 ## Bugs that shaped it
 
 - **A state that only a reply could end.** A shard counted as leaderless while its presumed leader was suspected, and a
