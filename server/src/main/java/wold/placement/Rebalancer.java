@@ -20,6 +20,12 @@ final class Rebalancer {
     /** Bounds the size of the map. */
     private static final int MAX_MOVES = 4096;
 
+    /**
+     * Divides {@code maxMovesPerNode} for a move whose source is live. Such a move restores no redundancy, but its
+     * snapshot and its leadership transfer delay transactions (journal/scaling.md).
+     */
+    private static final int LIVE_SOURCE_DIVISOR = 16;
+
     private record Reassignment(int shard, int slot, int targetId, boolean isRepair) {}
 
     private final Topology topology;
@@ -145,8 +151,11 @@ final class Rebalancer {
         List<Move> moves = new ArrayList<>(topology.getMoves());
         reassignments.sort(Comparator.comparing(reassignment -> !reassignment.isRepair()));
         for (Reassignment next : reassignments) {
+            int maxMoveCount = isLive.test(replicas[next.shard()][next.slot()])
+                    ? Math.ceilDiv(maxMovesPerNode, LIVE_SOURCE_DIVISOR)
+                    : maxMovesPerNode;
             if (isLive.test(next.targetId())
-                    && moveCountByTargetId.get(next.targetId()) < maxMovesPerNode
+                    && moveCountByTargetId.get(next.targetId()) < maxMoveCount
                     && (movingShards.contains(next.shard()) ? next.isRepair() : moves.size() < MAX_MOVES)) {
                 if (!movingShards.add(next.shard())) {
                     retargetMoves(moves, next, mapVersion);

@@ -47,7 +47,7 @@ class ControllerTest {
         cluster.runFor(10_000);
         assertThat(countReplicas(1)).isEqualTo(256);
         cluster.startNode(createMember("a", 1));
-        cluster.runFor(10_000);
+        cluster.runFor(20_000);
         assertThat(countReplicas(4)).isEqualTo(128);
         assertThat(getTopology().getMoves()).isEmpty();
     }
@@ -92,12 +92,12 @@ class ControllerTest {
         for (Member founder : Topologies.createMembers(1)) {
             cluster.awaitStatus(callback -> cluster.getHost(4).removeNode(founder.name(), callback));
             cluster.runUntil(
-                    10_000,
+                    40_000,
                     () -> cluster.getHost(founder.id()).getMap().topology().hasState(founder.id(), State.REMOVED));
             cluster.stopNode(founder.id());
         }
         cluster.startNode(createMember("b", 2), new Seed(6, "127.0.0.1:1"));
-        cluster.runFor(10_000);
+        cluster.runFor(20_000);
         assertThat(countReplicas(8)).isEqualTo(128);
     }
 

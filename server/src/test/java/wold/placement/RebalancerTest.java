@@ -58,6 +58,15 @@ class RebalancerTest {
     }
 
     @Test
+    void startsFewerMovesFromLiveSourceThanFromSilentSource() {
+        Topology topology = setState(createTopology(2, 1024, 3), 1, State.DRAINING);
+        assertThat(startMoves(topology).getMoves()).hasSize(4);
+        assertThat(Rebalancer.startMoves(topology, id -> id != 1, MAX_MOVES_PER_NODE, 1)
+                        .getMoves())
+                .hasSize(MAX_MOVES_PER_NODE);
+    }
+
+    @Test
     void startsNoMoveTowardSilentNodeOrAnotherSite() {
         Topology topology = addNode(setState(createTopology(1, 16, 3), 2, State.DEAD), "a", 1);
         assertThat(Rebalancer.startMoves(topology, id -> id != 4, MAX_MOVES_PER_NODE, 1))
@@ -103,7 +112,8 @@ class RebalancerTest {
     }
 
     private Topology startMoves(Topology topology) {
-        Topology result = Rebalancer.startMoves(topology, _ -> true, MAX_MOVES_PER_NODE, ++mapVersion);
+        Topology result = Rebalancer.startMoves(
+                topology, id -> !topology.hasState(id, State.DEAD), MAX_MOVES_PER_NODE, ++mapVersion);
         for (int shard = 0; shard <= result.getShardCount(); shard++) {
             int[] replicas = result.getReplicas(shard);
             assertThat(replicas).doesNotHaveDuplicates();
@@ -119,7 +129,7 @@ class RebalancerTest {
 
     private Topology finishAllMoves(Topology initial) {
         Topology topology = initial.withMoves(List.of());
-        for (int stepCount = 0; stepCount < 50; stepCount++) {
+        for (int stepCount = 0; stepCount < 200; stepCount++) {
             Topology next = startMoves(topology);
             if (next.equals(topology)) {
                 return topology;
@@ -127,7 +137,7 @@ class RebalancerTest {
             finishedMoveCount += next.getMoves().size();
             topology = next.withMoves(List.of());
         }
-        throw new AssertionError("the assignment still changes after 50 steps");
+        throw new AssertionError("the assignment still changes after 200 steps");
     }
 
     private static Topology addNode(Topology topology, String site, int index) {
