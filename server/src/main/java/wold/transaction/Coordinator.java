@@ -323,7 +323,10 @@ final class Coordinator {
         }
         if (attempt.phase != Phase.DECIDED && attempt.phase != Phase.ENDED) {
             for (Part part : attempt.parts) {
-                if (!part.answered && !part.deferred && isResendDue(part, nowMillis)) {
+                if (!part.answered
+                        && !part.deferred
+                        && services.isResendDue(
+                                part.shard, part.lastTargetId, attempt.startMillis, part.lastSendMillis)) {
                     sendToPart(attempt, part);
                 }
             }
@@ -334,12 +337,6 @@ final class Coordinator {
     /** A token's later attempts wait longer, or a wide transaction on slow nodes would be voided again and again. */
     private long getVoteTimeoutMillis(Attempt attempt) {
         return (attempt.voidAttempt == null ? 1L : 4L) * services.settings.voteTimeoutMillis();
-    }
-
-    private boolean isResendDue(Part part, long nowMillis) {
-        return services.router.getTarget(part.shard) != part.lastTargetId
-                || services.getRejectionMillis(part.shard) >= part.lastSendMillis
-                || nowMillis - part.lastSendMillis >= services.settings.resendMillis();
     }
 
     private void sendToUnanswered(Attempt attempt) {

@@ -75,8 +75,16 @@ final class LoopServices {
         rejectionMillisByShard.put(shard, timers.getNowMillis());
     }
 
-    long getRejectionMillis(int shard) {
-        return rejectionMillisByShard.get(shard);
+    /**
+     * Returns whether a message to {@code shard}, unanswered since {@code firstMillis}, should be sent again. That is
+     * at once if it went to the wrong node. Otherwise the interval doubles, because on a congested link copies at a
+     * fixed interval keep the link congested (journal/peak-on-real-machines.md).
+     */
+    boolean isResendDue(int shard, int lastTargetId, long firstMillis, long lastSendMillis) {
+        return router.getTarget(shard) != lastTargetId
+                || rejectionMillisByShard.get(shard) >= lastSendMillis
+                || timers.getNowMillis() - lastSendMillis
+                        >= settings.getResendIntervalMillis(lastSendMillis - firstMillis);
     }
 
     void reachFaultPoint(String faultPoint) {

@@ -32,6 +32,8 @@ final class Participant {
         boolean dropped;
         int coordinatorId = PeerStatus.NO_NODE;
         int slotDelayMillis;
+        int queryTargetId = PeerStatus.NO_NODE;
+        long queryMillis;
 
         Vote(ShardLeader leader, Position attempt, long term, long index, List<Reason> reasons, long createdMillis) {
             super(hashVote(leader, attempt));
@@ -284,9 +286,14 @@ final class Participant {
         if (!vote.leader.isServing()) {
             votes.removeEntry(vote);
         } else if (!vote.dropped || vote.mark != null) {
+            long nowMillis = services.timers.getNowMillis();
             if (!vote.dropped
-                    && services.timers.getNowMillis() - vote.createdMillis >= services.settings.resendMillis()) {
-                services.sendToShard(vote.attemptShard, new Message.OrphanQuery(vote.getAttempt(), vote.getId()));
+                    && nowMillis - vote.createdMillis >= services.settings.resendMillis()
+                    && services.isResendDue(
+                            vote.attemptShard, vote.queryTargetId, vote.createdMillis, vote.queryMillis)) {
+                var query = new Message.OrphanQuery(vote.getAttempt(), vote.getId());
+                vote.queryTargetId = services.sendToShard(vote.attemptShard, query);
+                vote.queryMillis = nowMillis;
             }
             services.timers.scheduleTask(CHECK_MILLIS, vote);
         }

@@ -24,6 +24,11 @@ public record TransactionSettings(
     public static final TransactionSettings DEFAULT =
             new TransactionSettings(605_000, 2_000, 400, 700, 200, 30_000, 1L << 30);
 
+    /** Returns the time until the next copy of a message whose last copy followed the first by {@code ageMillis}. */
+    long getResendIntervalMillis(long ageMillis) {
+        return Math.clamp(ageMillis, resendMillis, 8L * resendMillis);
+    }
+
     public TransactionSettings withMaxLedgerBytes(long bytes) {
         return new TransactionSettings(
                 tokenRetentionMillis,
