@@ -16,6 +16,8 @@ final class Admission {
     private static final int RETRY_LIMIT_PERCENT = 70;
     /** With fewer refusals among a tick's answers, one shard or node is overloaded and not the cluster. */
     private static final int DOWNSTREAM_REFUSAL_PERCENT = 10;
+    /** When most answers take this long, work is queued where no loop lags, as on a saturated link between sites. */
+    private static final long SLOW_ANSWER_NANOS = 500_000_000;
 
     private static final Response OVERLOADED =
             ApiError.THROTTLING.toResponse(Failures.NOT_STARTED + "the node is overloaded");
@@ -29,6 +31,7 @@ final class Admission {
     private boolean starting;
     private int answerCount;
     private int refusalCount;
+    private int slowAnswerCount;
     private boolean draining;
 
     Admission(GatewaySettings settings) {
@@ -55,7 +58,10 @@ final class Admission {
         limit.addActive(1);
     }
 
-    void release(Response response) {
+    void release(Response response, long latencyNanos) {
+        if (latencyNanos > SLOW_ANSWER_NANOS) {
+            slowAnswerCount++;
+        }
         limit.addActive(-1);
         answerCount++;
         if (ApiError.THROTTLING.isTypeOf(response)) {
@@ -64,7 +70,10 @@ final class Admission {
     }
 
     void recordLoopLag(long nanos) {
-        limit.recordTick(nanos, refusalCount * 100 > answerCount * DOWNSTREAM_REFUSAL_PERCENT);
+        limit.recordTick(
+                nanos,
+                refusalCount * 100 > answerCount * DOWNSTREAM_REFUSAL_PERCENT || slowAnswerCount * 2 > answerCount);
+        slowAnswerCount = 0;
         answerCount = 0;
         refusalCount = 0;
     }

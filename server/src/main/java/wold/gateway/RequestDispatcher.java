@@ -217,8 +217,9 @@ final class RequestDispatcher implements RequestHandler {
 
         @Override
         public void sendResponse(Response response) {
-            admission.release(response);
-            latencyMicros.recordValue((context.clock().getNanos() - exchange.getStartNanos()) / 1000);
+            long latencyNanos = context.clock().getNanos() - exchange.getStartNanos();
+            admission.release(response, latencyNanos);
+            latencyMicros.recordValue(latencyNanos / 1000);
             exchange.sendResponse(countResponse(response));
         }
     }

@@ -49,7 +49,7 @@ public final class ConcurrencyLimit {
      * Adapts the bound. Call it on every tick.
      *
      * @param lagNanos how late the tick ran
-     * @param isCongestedDownstream whether other loops refuse this loop's work, or the disk delays it
+     * @param isCongestedDownstream whether this loop's work is refused or delayed elsewhere
      */
     public void recordTick(long lagNanos, boolean isCongestedDownstream) {
         if (lagNanos > CONGESTED_LAG_NANOS || isCongestedDownstream) {

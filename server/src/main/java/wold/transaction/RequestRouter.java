@@ -179,7 +179,8 @@ final class RequestRouter {
             return;
         }
         if (pending.outstanding && router.getTarget(pending.shard) == pending.targetId) {
-            if (getElapsedMillis(pending) < getResendMillis(pending.request)) {
+            // A later resend waits twice as long, since it adds to whatever queue is delaying the answer.
+            if (getElapsedMillis(pending) < getResendMillis(pending.request) * Math.min(pending.sendCount, 2)) {
                 return;
             }
             // A slow leader is the usual cause of the first timeout, and another replica would only redirect.
