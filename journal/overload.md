@@ -53,3 +53,10 @@ that ignore them (one run each).
 
 No policy in this table reaches a p99 of 300 ms, or 98% at an 82 ms hold. Both would need a reservation, that is,
 rejecting a writer of a free item, or a queue. The brief rules those out, so they were not built.
+
+## Congestion that no loop sees
+
+On real machines at 80% of the sustained rate, commits resumed 0.7 s after a kill of the leader node, and then goodput
+fell to zero and stayed there. The loops lagged by only 3 to 7 ms. The queue was in the saturated link between the two
+remaining sites, and resends every 400 ms kept it full. A gateway now also counts a tick as congested when most of its
+answers took over 500 ms, and later resends wait twice as long.

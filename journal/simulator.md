@@ -50,6 +50,7 @@ Seeds refer to the commit before each fix.
 | 2534, under an unrelated mutation | An isolated site answered a read, which could be stale | The leader did not know a just-added node of its own site, took it for a remote one and sent a notice. That node's site replica was the leader itself, which confirmed its own term. A watch that confirms a term now needs a follower |
 | 3974 | Shards waited for good for a node that was listed as removed | A leader with an older cluster map reversed a finished move; the node was switched off, and a reboot made its term necessary. A configuration now records the map version that led to it, and an older map changes no member |
 | 1403 | A request applied after it was refused | A duplicated frame arrived after the disk had space again. A refusal is not recorded, so it needs a transport without duplicates, like a write without a request id. TCP is one. A refusal now counts as unknown if a frame was duplicated during the call |
+| 22948 | A node stopped with an index out of bounds | A leader that was deposed in the same iteration still prefetched its last written entry, which the successor had truncated |
 
 The first two were found at the same time by reading the code and by a test on real storage. Seeds 1392 and 2534 passed on
 the unchanged code: mutants failed there for reasons that had nothing to do with them. So the reason for each caught

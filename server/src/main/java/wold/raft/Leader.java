@@ -140,7 +140,8 @@ final class Leader {
     }
 
     long prefetchFlush() {
-        return prefetchMembers() + log.prefetchEntries(writtenIndex);
+        // A successor may have truncated the log below writtenIndex in this same iteration.
+        return isClosed ? 0 : prefetchMembers() + log.prefetchEntries(writtenIndex);
     }
 
     boolean isServingCatchUp() {
