@@ -88,5 +88,5 @@ sequential commit, one run:
 That run has no audit, because the generator did not yet follow new nodes. Two more at 1,000/s, with load averages of 97
 and 146, passed the audit through the doubling and the loss of a node; the second replaced the node 31 s after the kill.
 In both, goodput fell to almost nothing for 25 s or more once the first new node took over leaders. The suspected cause is
-code that is not yet compiled on a starved CPU, with client retries on top; that is not confirmed. Whether p99 stays
-within twice its usual value on an idle machine is not measured.
+code that is not yet compiled on a starved CPU, with client retries on top; that is not confirmed. [scaling.md](scaling.md)
+measures these steps on separate machines.
