@@ -1,0 +1,79 @@
+# The peak on real machines
+
+## Problem
+
+The target is 150,000 transactions/s for 20 minutes with 60 million accounts, 99.9% within 1 s, on 48 server cores. The
+result is a miss: 95.0% on 164 cores, of which Wold's processes used 35 to 40. [The manual](../docs/scale.md) has the long
+run's table; `experiments/peak/` has its samples and plot script.
+
+The machines are KVM guests (AMD EPYC, 4 GiB per core, 24 GB of free disk) on a tunnelled network with round trips of 40,
+60 and 80 ms. TLS was on. Every figure is one run, and every audit passed. Fewer cores were not tried, because no
+configuration met the latency target.
+
+## Runs at 150,000/s
+
+| nodes in a, b, c | loops, period | seconds | goodput/s | within 1 s: all, hot | p50 ms | Wold's cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6, 6, 6 | 6, 400 µs | 50 | 19,873 | 13.2%, 1% | 5,001 | 61.5 |
+| 6, 6, 6, caches empty after a restart | 5, 3,500 µs | 30 | 145,197 | 96.7%, 51% | 160 | 39.9 |
+| 8, 8, 6, one slow machine with packet loss | 4, 3,500 µs | 50 | 142,404 | 95.0%, 31% | 134 | 43.5 |
+| 8, 8, 6, that machine replaced | 4, 4,500 µs | 1,280, with the site loss | 139,644 | 93.1%, 48% | 132 | 39.9 |
+
+The first two rows ran `d68e6e3`, the others `176273b`.
+
+**The wrong guess was to size by CPU.** One node per site had cost 85 µs per transaction on the leader, so six nodes seemed
+ample. But each loop sends a frame to nearly every peer in each iteration. With 18 nodes a leader machine handled 94,000
+packets/s at only 25,000 transactions/s, the tunnel's one thread saturated, and the cluster collapsed near 70,000/s. The
+first run also overlapped with other machines joining the same network. With a period of 4.5 ms it was 42,000 packets/s,
+and the tunnel's thread was still 80% busy. Outside Wold, each machine spent 1.6 to 1.9 cores.
+
+That period costs the hot merchants. By Little's law, 57,800 marks at about 730,000 marked items per second is a hold of
+79 ms. At 10 purchases per second, [the retry simulation](overload.md) predicts 70 to 80% within 1 s; we measured 68%. Ordinary
+transactions reached 99.9994% from second 90 to 380. The hot ones fill everything above p98, so this run cannot show
+whether checkpoints, compaction or expiry affect p99.9. Not built: a short period toward followers and other leaders,
+and a long one toward remote gateways, which are two thirds of the peers and do not affect the hold.
+
+## Three defects
+
+**A retransmission storm.** At second 383 the link between two leader nodes stalled for about a second; we do not know
+why. It never recovered. Those two nodes sent about 30 MB/s and more to each other with full send queues, against a few
+MB/s between other pairs. Each voided 7,000 attempts per second, marks reached an age of 24 s, and goodput fell by 13%.
+A `Prepare` was repeated every 400 ms and an `OrphanQuery` every 100 ms, so the backlog produced the traffic that kept it.
+That reading comes from the code and the byte counts; messages were not counted by type. The two nodes' suspicions of each
+other also moved all leaders to the second site and back several times, which is not fixed.
+
+`559c30b` doubles both intervals, up to 3.2 s. The two nodes were restarted with it at second 630, which would have ended
+the storm in any case. Their link was cut for 3 s at second 908, and voids had stopped within 8 s of the repair. The old code
+was not given the same test.
+
+**Collapse when the disk is the limit.** With 100 million items in 4 GiB, admission control saw no loop lag while the queue
+of cache misses grew. The leader read 50,000 rows per second for requests that had expired. `8a4bf00` treats a wait of
+50 ms as congestion, and drops loads at 400 ms.
+
+| offered, clients' gateways | goodput/s | within 1 s | note |
+| --- | --- | --- | --- |
+| 4,000/s, all sites | 3,993 | 99.995% | just after loading |
+| 8,000/s, all sites, before the fix | 2 | 0.02% | 2 minutes after a restart; 17 full collections |
+| 8,000/s, all sites, with the fix | 4,205 | 52.6% | the same, with a compaction running; no full collection |
+| 7,000/s, leader site | 6,771 | 96.6% | |
+| 5,500/s, leader site | 5,496 | 100.000% | |
+
+The memory limit was a process that held all but 4 GiB of the machine, so it covers the page cache too.
+
+**Parallel scans filled the heap.** Eight read threads produced 1 MB pages faster than the loops consumed them, and a slow
+page was requested again after 400 ms. With 96 scans and a heap of 560 MiB, the leader had 92 full collections and 5,500
+shard elections in an audit of 152 s. With at most two large scans per loop (also `8a4bf00`) it had 3 and none, in 128 s.
+The long run lacked this fix, and its audit stood still for about a minute. The audit also scans neighboring segments
+together, which puts all scans on one or two nodes; that is not fixed.
+
+## The site loss
+
+Commits stopped for 0.5 s. Seven nodes of the second site took over all their shards. The eighth was losing 3.6 of its 8
+cores to the hypervisor; it led only 86 of its 128 shards and committed 83 transactions/s. About 40 shards had no leader for
+the whole 20 s, since two sites must agree and that node was one of them. A third of the other nodes' attempts were
+voided. After the repair that node needed 20 snapshots, and some shards still had not committed for over 50 s when the
+run ended. The audit read every shard 3 minutes later. So this measures a lost site plus a starved machine; the site
+loss alone was not measured at this rate.
+
+One slow machine was also enough in the healthy cluster. While a leader lost 2.4 to 3.6 cores, goodput fell by 9%.
+Nothing moves leaders away from a node that is slow but answers pings.
