@@ -36,6 +36,9 @@ failures were visible only through such reads. A test checks 600,000 overlapping
 **Cost.** A seed simulates about 9 s. 10,000 seeds took 51 s on 10 threads, 0.05 s of a thread each, before the longer
 safety phase of the short-window seeds was added. The profile is flat: no method has more than 3.5%.
 
+**The long run.** Seeds 1 to 100,000 pass on commit 28a7e2f, at about 235 seeds per second on 12 threads. The run
+before it found seed 22948 below.
+
 ## Bugs found
 
 Seeds refer to the commit before each fix.
