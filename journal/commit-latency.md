@@ -60,3 +60,36 @@ In the third run of the last column, the guest's vCPUs waited 258 s in total for
 | hot p99 of at most 300 ms | 416 ms at best; the simulation predicted 256 ms |
 | 99.9% of hot transactions within 1 s | met in one run of three |
 | 99% of them with `single-table` | met in two runs of three |
+
+## On real machines
+
+Commit `176273b`. Each site had one server (virtual machine with 8 AMD EPYC vCPUs, `loops = 5`, `memory_mib = 12288`, TLS)
+and one generator machine (4 vCPUs). Round trips were 40 ms (a-b), 60 ms (a-c) and 80 ms (b-c), and site a led. After a
+30 s ramp to warm the JIT compiler, each generator ran this, with a warm-up of 4 to 6 s and 10 to 15 s of measurement:
+
+    ./wold bench --cluster cluster.json --members 1000000 --merchants 300000 --tick-micros 250 \
+      --site a --generator 0/3 --run-id NAME --rate RATE --variant VARIANT
+
+Two conditions add to every figure. The network was tunnelled on the same cores: a round trip inside a site took 1.4 to
+2.1 ms at 5,000/s and 1.9 to 2.3 ms at 20,000/s (medians of TCP connects). The hosts were shared, and took between 0 and
+40% of a server's CPU time (steal), changing from minute to minute. Each row is one run, and every audit passed.
+
+| rate | variant | within 1 s (%) | p50, a / b / c | read p50, a / b / c | p99 | ordinary p99 | hot within 1 s (%) | hot p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 15,000 | standard | 100.000 | 50.4 / 48.2 / 66.3 | 48.3 / 46.6 / 65.1 | 133 | 112 | 99.98 | 452 |
+| 15,000 | standard | 99.997 | 53.0 / 54.8 / 65.5 | 50.2 / 52.5 / 64.4 | 134 | 116 | 99.85 | 653 |
+| 15,000 | `no-jitter` | 100.000 | 52.9 / 53.2 / 67.0 | 50.6 / 51.2 / 65.7 | 135 | 116 | 99.98 | 579 |
+| 15,000 | `single-table` | 99.997 | 48.0 / 47.9 / 72.0 | 45.9 / 46.3 / 69.9 | 151 | 130 | 99.85 | 644 |
+| 15,000 | `skewed-hot` | 99.180 | 53.3 / 54.5 / 66.1 | 50.4 / 52.0 / 64.9 | 301 | 117 | 59.5 | 5005 |
+| **20,000** | standard | 99.999 | 49.1 / 48.8 / 66.6 | 47.2 / 47.2 / 65.4 | 139 | 116 | 99.95 | 535 |
+| 30,000 | standard, first run | 99.859 | 80.6 / 68.6 / 83.3 | 70.2 / 60.4 / 76.0 | 258 | 183 | 93.0 | 1959 |
+| 30,000 | standard | 99.992 | 55.6 / 55.0 / 82.6 | 52.6 / 52.8 / 79.6 | 179 | 158 | 99.6 | 783 |
+| 40,000 | standard | 99.979 | 63.4 / 62.8 / 69.6 | 58.8 / 58.9 / 67.2 | 193 | 155 | 98.9 | 1026 |
+
+The sustained rate was about 40,000/s. At 45,000/s, 88.8% finished within 1 s, and at 55,000/s, 96.8%; the leader's steal
+was 20% just after the first of these runs and 1% during the second. The variants ran at 15,000/s, before that rate was known.
+
+- **Met:** `no-jitter` and `single-table` keep over 99% of hot transactions within 1 s, and `skewed-hot` moves the ordinary
+  p99 by 1 to 5%. `single-counter` committed 22.4/s. The 99.9% for hot transactions held in two standard runs of three.
+- **Missed, at half the sustained rate:** p50 by 4.1 / 3.8 / 1.6 ms, of which the round trip inside the site explains
+  about 2 ms; the overall p99 by 9 ms; the hot p99 by 235 ms.
