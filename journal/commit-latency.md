@@ -93,3 +93,35 @@ was 20% just after the first of these runs and 1% during the second. The variant
   p99 by 1 to 5%. `single-counter` committed 22.4/s. The 99.9% for hot transactions held in two standard runs of three.
 - **Missed, at half the sustained rate:** p50 by 4.1 / 3.8 / 1.6 ms, of which the round trip inside the site explains
   about 2 ms; the overall p99 by 9 ms; the hot p99 by 235 ms.
+
+### Bursts and failover
+
+The same machines, one run per row; every audit passed. A burst lasted 10 s on top of 40,000/s, and 32,000/s followed.
+The generators dropped arrivals in every burst, so these rows understate the cluster.
+
+| commit | burst | goodput in the burst | afterwards |
+| --- | --- | --- | --- |
+| `176273b` | 1.3 times | 46,900/s | Normal latency after 6.0 s |
+| `176273b` | 3 times | 32,600/s | Site a's generator completed nothing until the run ended 10 s later. All generator threads were saturated |
+| `41e018a`, `--threads 4` | 3 times | 47,400/s | Normal p50 after 8 s, but goodput was still 28,000/s after 13 s. The cause was not found |
+
+At 32,000/s (80% of the sustained rate), the leader node was killed (`kill -9`) or paused (`SIGSTOP`) for 5 or 6 s. A gap
+is a time without any commit; the shard gap is the longest of any one shard within 5 s of the fault.
+
+| commit | fault | gap | shard gap | goodput |
+| --- | --- | --- | --- | --- |
+| `176273b` | pause | 5.4 s | 5.2 s | 0 until the node continued; recovered 9 s after that |
+| `176273b` | second pause | 0.6 s | 3.2 s | Fell from 10,000/s to 0; recovered 5 s after the node continued |
+| `176273b` | kill | 0.7 s | 3.9 s | Fell to 0 within 4 s, and stayed there until the run ended |
+| `8a4bf00` | kill | 0.5 s | 4.2 s | 0 to 11,000/s for the remaining 20 s |
+| `41e018a` | kill | 0.7 s | 3.1 s | 0 for 2 s, 25,000/s after 5 s, then 21,000 to 33,000/s |
+| `41e018a` | pause, 13 s after a burst | 0.4 s | 1.4 s | 30,000/s after 4 s |
+
+The collapse was a queue that admission control did not observe. On `8a4bf00`, 5 to 7 s after the kill, loop lag was 2 to
+7 ms, below the 10 ms that lowers the limit. But the TCP send queues between b and c held up to 3.3 MB, their round trip
+was up to 137 ms instead of 80, site c had 23,000 requests in flight, and the oldest mark was 3.5 s old. `559c30b` and
+`41e018a` back off retransmissions and treat answers slower than 500 ms as congestion. They were not measured apart, and
+other load on the shared hosts may have fallen before the `41e018a` runs.
+
+The targets are still missed: 1 s for every shard, 2 s of recovery after a burst, and 99.9% of all and 98% of hot
+transactions within 1 s while a site is down. From 12 to 17 s after the last kill, those shares were 90% and 39%.

@@ -72,3 +72,30 @@ log syncs at a restart. Site a's logs were last read shortly before each destruc
 
 With `--cluster` the checker does not know when a site is isolated, so an isolated node's answers were checked only
 against strict serializability. The power loss never tore a 4 KiB block. Five replicas were not tested.
+
+## After the syncs were overlapped
+
+Since f62e647 a leader replicates an entry while it syncs it, so the power losses were repeated. Each site had one server
+(8 AMD EPYC vCPUs, `loops = 5`, `memory_mib = 12288`, TLS) and one client machine, with the same round trips. Each run
+had a new cluster. The clients in sites a and c each ran the first command, and the one in site b the second:
+
+    ./wold check --cluster cluster.json --rate 500 --seconds N
+    ./wold bench --cluster cluster.json --rate 5000 --members 100000 --seconds N --timeline timeline.csv
+
+A sync on these disks takes about 1 ms, far less than a round trip, so a reply would rarely overtake one. For several
+seconds before each fault, a preloaded library therefore delayed every `fsync` and `fdatasync` by a random 0 to 200 ms: on
+the leader before a and a + b lost power, on all nodes before the
+last power loss of a run, and on both followers before site a was destroyed. The marker was deleted before every restart.
+
+There was no violation, every audit passed, and no log that was searched had an error.
+
+| commit | faults, in order, with the gap that each caused | replies checked | commits | reads | benchmark commits audited |
+| --- | --- | --- | --- | --- | --- |
+| 176273b | Power loss on a (0.4 s), a + b (9.8 s), all (8.9 s), all (8.6 s) | 360,086 | 57,172 | 98,230 | 873,953 |
+| 559c30b | Power loss on a (1.0 s), a + b (9.1 s), all (10.9 s) | 239,108 | 38,114 | 66,286 | 578,228 |
+| 28a7e2f | Power loss on a (0.5 s), a + b (10.5 s), all (8.5 s); site a destroyed while it led all shards under load (0.6 s) | 234,605 | 38,933 | 64,663 | 600,945 |
+
+The longer gaps include the 1 to 4 s until the restart. Sites a and b lost power about half a second apart. In the last
+run, b and c alone served the audits. No run used a deliberately broken build, so these runs do not show how likely they
+were to detect an early acknowledgement. [commit-latency.md](commit-latency.md#bursts-and-failover) has failovers at 80%
+of the sustained rate on the same machines.
