@@ -21,6 +21,11 @@ configuration met the latency target.
 
 The first two rows ran `d68e6e3`, the others `176273b`.
 
+A final minute at 75,000/s on the same cluster was worse, not better: 91.8% within 1 s, and 39% of the hot purchases. Its
+p50 was 129, 130 and 140 ms at sites a, b and c, and 98, 92 and 107 ms for reads, with p99 at the 5 s deadline. After about
+20 s one leader fell behind and was repeatedly suspected, and the leader site changed twice. Its machine lost 1.3 cores
+on average to the hypervisor; we did not establish that as the cause. So there is no clean figure at half the rate.
+
 **The wrong guess was to size by CPU.** One node per site had cost 85 µs per transaction on the leader, so six nodes seemed
 ample. But each loop sends a frame to nearly every peer in each iteration. With 18 nodes a leader machine handled 94,000
 packets/s at only 25,000 transactions/s, the tunnel's one thread saturated, and the cluster collapsed near 70,000/s. The
