@@ -75,3 +75,16 @@ does on a quiet host, so the figures show neither commit's capacity. Cells list 
 
 With too little CPU, the baseline's goodput fell to about 0 in four of six measurements. That of `8bb4532` stayed above
 20,000/s in all twelve.
+
+## Against the baseline on a loaded machine
+
+`baseline` at 30,000/s and 28a7e2f at 70,000/s ran alternately on cores 0-11, three times each (1,000,000 members, a 26 s
+ramp, 10 s measured), while test suites and fault runs loaded cores 16-31. Every audit passed.
+
+| commit | within 1 s (%) | CPU µs per transaction |
+| --- | --- | --- |
+| `baseline` | 0.1, 0.001, 0.000 | no goodput |
+| 28a7e2f | 85.5, 79.5, 80.0 | 162, 165, 171 |
+
+This shows the overload control, not the speed: the baseline collapses where the later commit still finishes 56,000/s in
+time. The two have not yet run alternately on an idle machine.
