@@ -33,7 +33,7 @@ public record NodeIdentity(
         for (Member founder : founders) {
             if (founder.id() == self.id() && !founder.hasSameIdentity(self)) {
                 throw new IllegalArgumentException("node id=" + self.id() + " belongs to the founder with name="
-                        + founder.name() + ", site=" + founder.site());
+                        + founder.name() + ", site=" + founder.site() + ", gatewayOnly=" + founder.gatewayOnly());
             }
         }
     }

@@ -28,7 +28,8 @@ public record ClusterMap(
 
     public static ClusterMap createFounding(Topology topology, AccessKey initialKey) {
         byte[] description = topology.getNodes().stream()
-                .map(node -> node.getId() + " " + node.member().name() + " " + node.getSite())
+                .map(node -> node.getId() + " " + node.member().name() + " " + node.getSite()
+                        + (node.member().gatewayOnly() ? " gateway" : ""))
                 .collect(Collectors.joining(",", topology.getShardCount() + "x" + topology.getSlotCount() + ":", ""))
                 .getBytes(StandardCharsets.UTF_8);
         long clusterId = Digest.compute(description, 0, description.length).high();

@@ -103,11 +103,17 @@ final class ClusterMapCodec {
         for (String text : List.of(member.name(), member.site(), member.peerAddress(), member.endpoint())) {
             writeString(writer, text);
         }
+        writer.writeBoolean(member.gatewayOnly());
     }
 
     static Member readMember(ByteReader reader) {
         return new Member(
-                reader.readVarint(), readString(reader), readString(reader), readString(reader), readString(reader));
+                reader.readVarint(),
+                readString(reader),
+                readString(reader),
+                readString(reader),
+                readString(reader),
+                reader.readBoolean());
     }
 
     static void writeMove(ByteWriter writer, Move move) {

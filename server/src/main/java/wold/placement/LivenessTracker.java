@@ -84,7 +84,7 @@ final class LivenessTracker {
         lastAdvanceNanos = nowNanos;
         for (String site : topology.getSites()) {
             int[] nodeIds = topology.getActiveNodeIds(site);
-            if (Arrays.stream(nodeIds).anyMatch(this::isLive)) {
+            if (Arrays.stream(topology.getHolderIds(site)).anyMatch(this::isLive)) {
                 Arrays.stream(nodeIds)
                         .filter(nodeId -> !isLive(nodeId))
                         .forEach(nodeId -> replaceableNanosByNodeId.merge(nodeId, elapsedNanos, Long::sum));

@@ -70,7 +70,7 @@ final class MembershipChanges {
         long slotCount = IntStream.range(0, topology.getSlotCount())
                 .filter(slot -> topology.getSlotSite(slot).equals(node.getSite()))
                 .count();
-        long otherCount = Arrays.stream(topology.getActiveNodeIds(node.getSite()))
+        long otherCount = Arrays.stream(topology.getHolderIds(node.getSite()))
                 .filter(id -> id != node.getId())
                 .count();
         return otherCount >= slotCount;

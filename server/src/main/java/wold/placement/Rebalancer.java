@@ -63,8 +63,7 @@ final class Rebalancer {
     private Topology swapSlots() {
         boolean swapped = false;
         for (int slot = 0; slot + Topology.SITE_COUNT < topology.getSlotCount(); slot++) {
-            Int2IntCounterMap excessByNodeId =
-                    computeExcess(slot, topology.getActiveNodeIds(topology.getSlotSite(slot)));
+            Int2IntCounterMap excessByNodeId = computeExcess(slot, topology.getHolderIds(topology.getSlotSite(slot)));
             for (int[] replicas : plannedReplicas) {
                 int firstId = replicas[slot];
                 int secondId = replicas[slot + Topology.SITE_COUNT];
@@ -81,7 +80,7 @@ final class Rebalancer {
     }
 
     private void planSlot(int slot) {
-        int[] nodeIds = topology.getActiveNodeIds(topology.getSlotSite(slot));
+        int[] nodeIds = topology.getHolderIds(topology.getSlotSite(slot));
         Int2IntCounterMap excessByNodeId = computeExcess(slot, nodeIds);
         int[] receiverIds =
                 Arrays.stream(nodeIds).filter(id -> excessByNodeId.get(id) < 0).toArray();

@@ -8,8 +8,9 @@ import java.util.regex.Pattern;
  * @param id positive, unique in the cluster and never reused
  * @param peerAddress the {@code host:port} that other nodes connect to
  * @param endpoint the URL of the client API
+ * @param gatewayOnly whether the node holds no shards, and only serves clients and relays messages
  */
-public record Member(int id, String name, String site, String peerAddress, String endpoint) {
+public record Member(int id, String name, String site, String peerAddress, String endpoint, boolean gatewayOnly) {
     private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,62}");
     private static final Pattern ADDRESS_PATTERN = Pattern.compile("\\p{Graph}{1,255}");
 
@@ -23,9 +24,14 @@ public record Member(int id, String name, String site, String peerAddress, Strin
         checkFormat("endpoint", endpoint, ADDRESS_PATTERN);
     }
 
+    /** Creates a node that holds shards. */
+    public Member(int id, String name, String site, String peerAddress, String endpoint) {
+        this(id, name, site, peerAddress, endpoint, false);
+    }
+
     /** Returns whether {@code other} is the same node, possibly at other addresses. */
     public boolean hasSameIdentity(Member other) {
-        return id == other.id && name.equals(other.name) && site.equals(other.site);
+        return id == other.id && name.equals(other.name) && site.equals(other.site) && gatewayOnly == other.gatewayOnly;
     }
 
     private static void checkFormat(String field, String value, Pattern pattern) {

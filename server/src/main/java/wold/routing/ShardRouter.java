@@ -19,6 +19,7 @@ public final class ShardRouter implements Router {
     private static final long REDIRECT_VALIDITY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final int PROBES_PER_SITE = 3;
+    private static final long PROBE_REFRESH_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Member self;
     private final Clock clock;
@@ -38,6 +39,7 @@ public final class ShardRouter implements Router {
     private Topology topology;
     private int[] probeIds = {};
     private boolean majorityReachable = true;
+    private long nextProbeRefreshNanos = Long.MIN_VALUE;
 
     public ShardRouter(Member self, Topology topology, Clock clock, PeerStatus peers, LocalReplicas localReplicas) {
         this.self = self;
@@ -81,7 +83,7 @@ public final class ShardRouter implements Router {
                 siteReplicaByShard[move.shard()] = move.sourceId();
             }
         }
-        probeIds = topology.getSites().stream()
+        probeIds = topology.getLeaderSites().stream()
                 .filter(site -> !site.equals(self.site()))
                 .flatMapToInt(site -> Arrays.stream(topology.selectCounterparts(self, site, PROBES_PER_SITE)))
                 .toArray();
@@ -92,11 +94,17 @@ public final class ShardRouter implements Router {
         return probeIds;
     }
 
-    /** Asks about every probe, because a node that is not monitored is never suspected. */
+    /** Each query costs a ping, so the probes after the first reachable one are only kept monitored. */
     public void tick() {
         boolean reachable = probeIds.length == 0;
+        boolean refreshesProbes = clock.getNanos() >= nextProbeRefreshNanos;
+        if (refreshesProbes) {
+            nextProbeRefreshNanos = clock.getNanos() + PROBE_REFRESH_NANOS;
+        }
         for (int nodeId : probeIds) {
-            reachable |= !peers.isSuspected(nodeId);
+            if (!reachable || refreshesProbes) {
+                reachable |= !peers.isSuspected(nodeId);
+            }
         }
         majorityReachable = reachable;
         suspectedSinceNanosByNodeId

@@ -6,7 +6,10 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
@@ -26,6 +29,8 @@ public final class Topology {
     /** The metadata group's number, {@code shardCount}, must fit a message address. */
     public static final int MAX_SHARD_COUNT = 65_535;
 
+    private static final int[] NO_IDS = {};
+
     private final List<NodeEntry> nodes;
     private final int[][] replicasByShard;
     private final List<Move> moves;
@@ -33,6 +38,9 @@ public final class Topology {
     private final List<String> sites;
     private final Int2ObjectHashMap<NodeEntry> nodeById = new Int2ObjectHashMap<>();
     private final int[][] candidatesByShard;
+    private final Map<String, int[]> activeIdsBySite;
+    private final Map<String, int[]> holderIdsBySite;
+    private final Map<String, int[]> gatewayIdsBySite;
 
     /**
      * Creates a topology that takes ownership of {@code replicasByShard}.
@@ -49,9 +57,15 @@ public final class Topology {
         this.sites = leaderSites.stream().sorted().toList();
         nodes.forEach(node -> nodeById.put(node.getId(), node));
         this.candidatesByShard = computeCandidates();
+        activeIdsBySite = groupActiveIds(_ -> true);
+        holderIdsBySite = groupActiveIds(member -> !member.gatewayOnly());
+        gatewayIdsBySite = groupActiveIds(Member::gatewayOnly);
     }
 
-    /** Assigns each founder of a site one contiguous range of shards. The result ignores the order of the founders. */
+    /**
+     * Assigns each founder that holds shards one contiguous range, in id order. Machines with equally many consecutive
+     * ids therefore differ by at most one shard. The result ignores the order of {@code founders}.
+     */
     public static Topology createFounding(List<Member> founders, int shardCount, int replicaCount) {
         if (shardCount < 1 || shardCount > MAX_SHARD_COUNT) {
             throw new IllegalArgumentException("shardCount=" + shardCount + " must be from 1 to " + MAX_SHARD_COUNT);
@@ -76,13 +90,15 @@ public final class Topology {
         for (int slot = 0; slot < replicaCount; slot++) {
             String site = sites.get(slot % SITE_COUNT);
             int[] siteIds = founders.stream()
-                    .filter(founder -> founder.site().equals(site))
+                    .filter(founder -> founder.site().equals(site) && !founder.gatewayOnly())
                     .mapToInt(Member::id)
                     .sorted()
                     .toArray();
             int rotation = slot / SITE_COUNT;
             if (siteIds.length <= rotation) {
-                throw new IllegalArgumentException("replicaCount=5 needs at least 2 founders in site=" + site);
+                throw new IllegalArgumentException(
+                        "replicaCount=%d needs at least %d founders that hold shards in site=%s"
+                                .formatted(replicaCount, rotation + 1, site));
             }
             for (int shard = 0; shard <= shardCount; shard++) {
                 int rangeIndex = (int) ((long) shard * siteIds.length / (shardCount + 1));
@@ -139,20 +155,28 @@ public final class Topology {
 
     /** Returns the ids of the ACTIVE nodes of {@code site} in ascending order. */
     public int[] getActiveNodeIds(String site) {
-        return nodes.stream()
-                .filter(node ->
-                        node.state() == NodeEntry.State.ACTIVE && node.getSite().equals(site))
-                .mapToInt(NodeEntry::getId)
-                .toArray();
+        return activeIdsBySite.getOrDefault(site, NO_IDS);
+    }
+
+    /** Returns those of {@link #getActiveNodeIds} that may hold shards. */
+    public int[] getHolderIds(String site) {
+        return holderIdsBySite.getOrDefault(site, NO_IDS);
+    }
+
+    /** Returns those of {@link #getActiveNodeIds} that are {@link Member#gatewayOnly}. */
+    public int[] getGatewayIds(String site) {
+        return gatewayIdsBySite.getOrDefault(site, NO_IDS);
     }
 
     /**
      * Returns up to {@code count} ACTIVE nodes of {@code site}, from the position that corresponds to that of
-     * {@code member} in its own site. In the founding layout the first one is a replica peer of {@code member}.
+     * {@code member} in its own site. They have the role of {@code member} if {@code site} has that role. In the founding
+     * layout the first one is a replica peer of {@code member}.
      */
     public int[] selectCounterparts(Member member, String site, int count) {
-        int[] ownIds = getActiveNodeIds(member.site());
-        int[] siteIds = getActiveNodeIds(site);
+        Map<String, int[]> idsBySite = member.gatewayOnly() ? gatewayIdsBySite : holderIdsBySite;
+        int[] ownIds = idsBySite.getOrDefault(member.site(), NO_IDS);
+        int[] siteIds = idsBySite.getOrDefault(site, getActiveNodeIds(site));
         int rank = Math.max(0, Arrays.binarySearch(ownIds, member.id()));
         int firstIndex = rank * siteIds.length / Math.max(1, ownIds.length);
         return IntStream.range(0, Math.min(count, siteIds.length))
@@ -219,6 +243,18 @@ public final class Topology {
 
     public Topology withLeaderSites(List<String> newLeaderSites) {
         return new Topology(nodes, replicasByShard, moves, newLeaderSites);
+    }
+
+    private Map<String, int[]> groupActiveIds(Predicate<Member> isIncluded) {
+        return nodes.stream()
+                .filter(node -> node.state() == NodeEntry.State.ACTIVE && isIncluded.test(node.member()))
+                .collect(Collectors.groupingBy(
+                        NodeEntry::getSite,
+                        Collectors.collectingAndThen(
+                                Collectors.toList(),
+                                group -> group.stream()
+                                        .mapToInt(NodeEntry::getId)
+                                        .toArray())));
     }
 
     private int[][] computeCandidates() {

@@ -59,7 +59,7 @@ class TopologyTest {
                 .withMessageContaining("exactly 3 sites");
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> Topology.createFounding(members, 8, 5))
-                .withMessageContaining("2 founders in site=a");
+                .withMessageContaining("2 founders that hold shards in site=a");
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> Topology.createFounding(members, 65_536, 3))
                 .withMessageContaining("shardCount=65536");

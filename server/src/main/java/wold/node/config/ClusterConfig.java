@@ -38,6 +38,7 @@ public record ClusterConfig(
             "access_key_id",
             "secret_access_key",
             "founders",
+            "founders_file",
             "replacement_delay_seconds",
             "injected_delays",
             "isolation_file");
@@ -49,7 +50,12 @@ public record ClusterConfig(
     /** Throws {@code StartupException} if the file is wrong. */
     public static ClusterConfig readFile(Path file) {
         ConfigTable table = ConfigTable.readFile(file, KEYS);
-        List<Member> founders = MemberConfig.readMembers(table, "founders");
+        if (table.hasKey("founders") && table.hasKey("founders_file")) {
+            throw table.createError("founders_file", "cannot be combined with founders");
+        }
+        List<Member> founders = table.hasKey("founders_file")
+                ? FoundersFile.readFile(table.getPath("founders_file"))
+                : MemberConfig.readMembers(table, "founders");
         int shardCount = table.getInt("shards", 1, Topology.MAX_SHARD_COUNT, NodeIdentity.DEFAULT_SHARD_COUNT);
         int replicaCount = table.getInt("replicas", 3, 5, NodeIdentity.DEFAULT_REPLICA_COUNT);
         List<String> sites = table.runConstructor(() -> Topology.createFounding(founders, shardCount, replicaCount))

@@ -34,12 +34,7 @@ final class ConfigTable {
     }
 
     static ConfigTable readFile(Path file, List<String> knownKeys) {
-        String text;
-        try {
-            text = Files.readString(file).replaceFirst("^\uFEFF", "");
-        } catch (IOException exception) {
-            throw new StartupException(file + ": cannot read the file as UTF-8 text: " + exception, exception);
-        }
+        String text = readText(file);
         TomlParseResult result = Toml.parse(text);
         if (result.hasErrors()) {
             TomlParseError error = result.errors().getFirst();
@@ -50,6 +45,14 @@ final class ConfigTable {
                     file + ":" + line + ": " + (holdsSecret ? "expected key = \"value\"" : error.getMessage()));
         }
         return new ConfigTable(file, result, null, knownKeys);
+    }
+
+    static String readText(Path file) {
+        try {
+            return Files.readString(file).replaceFirst("^\uFEFF", "");
+        } catch (IOException exception) {
+            throw new StartupException(file + ": cannot read the file as UTF-8 text: " + exception, exception);
+        }
     }
 
     boolean hasKey(String key) {

@@ -6,7 +6,7 @@ import wold.transport.netty.HostAndPort;
 
 /** The keys that describe a node, in its own file and in the lists of founders and seeds. */
 final class MemberConfig {
-    static final List<String> KEYS = List.of("id", "name", "site", "peer_address", "endpoint");
+    static final List<String> KEYS = List.of("id", "name", "site", "peer_address", "endpoint", "gateway_only");
 
     private MemberConfig() {}
 
@@ -17,7 +17,8 @@ final class MemberConfig {
                 table.getString("name"),
                 table.getString("site"),
                 table.parseString("peer_address", HostAndPort::parse).toString(),
-                table.getString("endpoint")));
+                table.getString("endpoint"),
+                table.getBoolean("gateway_only")));
     }
 
     static List<Member> readMembers(ConfigTable table, String key) {
@@ -25,9 +26,9 @@ final class MemberConfig {
     }
 
     static HostAndPort parseEndpoint(String url) {
-        if (!url.matches("https?://.*")) {
+        if (!url.startsWith("http://") && !url.startsWith("https://")) {
             throw new IllegalArgumentException("expected http://host:port or https://host:port, got \"" + url + "\"");
         }
-        return HostAndPort.parse(url.replaceFirst("https?://", ""));
+        return HostAndPort.parse(url.substring(url.indexOf("//") + 2));
     }
 }

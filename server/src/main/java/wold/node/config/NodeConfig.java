@@ -72,7 +72,8 @@ public record NodeConfig(
                 new Resources(
                         table.getInt("loops", 1, Transport.MAX_LOOP_COUNT, share.loopCount()),
                         table.getInt(
-                                "memory_mib", Resources.MIN_MEMORY_MIB, Resources.MAX_MEMORY_MIB, share.memoryMib())),
+                                "memory_mib", Resources.MIN_MEMORY_MIB, Resources.MAX_MEMORY_MIB, share.memoryMib()),
+                        share.sharesCore()),
                 table.getInt("loop_period_micros", 0, 5000, DEFAULT_LOOP_PERIOD_MICROS),
                 tls);
     }

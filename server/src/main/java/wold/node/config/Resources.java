@@ -6,8 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import wold.transport.Transport;
 
-/** The loops and the memory of one node, and how the memory is divided. */
-public record Resources(int loopCount, int memoryMib) {
+/**
+ * The loops and the memory of one node, and how the memory is divided.
+ *
+ * @param sharesCore whether the machine has more nodes than cores
+ */
+public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
     public static final int MIN_MEMORY_MIB = 512;
     public static final int MAX_MEMORY_MIB = 1 << 24;
     /** What every JVM that runs Wold's classes needs. */
@@ -19,11 +23,20 @@ public record Resources(int loopCount, int memoryMib) {
     private static final int MIN_HEAP_MIB = 192;
     private static final int MAX_HEAP_MIB = 16 << 10;
 
+    /** A second loop doubles the connections and halves the batches, which two cores do not repay (journal/scaling.md). */
+    private static final int MAX_CORES_FOR_ONE_LOOP = 2;
+
+    public Resources(int loopCount, int memoryMib) {
+        this(loopCount, memoryMib, false);
+    }
+
     /** Returns an equal part of the usable cores and of 70% of the memory; the rest is for the page cache. */
     public static Resources computeShare(int nodesPerMachine) {
+        int coreCount = Runtime.getRuntime().availableProcessors() / nodesPerMachine;
         return new Resources(
-                Math.clamp(Runtime.getRuntime().availableProcessors() / nodesPerMachine, 1, Transport.MAX_LOOP_COUNT),
-                Math.clamp(getMachineMemoryMib() * 7 / 10 / nodesPerMachine, MIN_MEMORY_MIB, MAX_MEMORY_MIB));
+                coreCount <= MAX_CORES_FOR_ONE_LOOP ? 1 : Math.min(coreCount, Transport.MAX_LOOP_COUNT),
+                Math.clamp(getMachineMemoryMib() * 7 / 10 / nodesPerMachine, MIN_MEMORY_MIB, MAX_MEMORY_MIB),
+                coreCount == 0);
     }
 
     /** Honours the limit of a container. */
@@ -56,7 +69,7 @@ public record Resources(int loopCount, int memoryMib) {
                 "-Xms" + heapMib + "m",
                 "-Xmx" + heapMib + "m",
                 "-XX:MaxDirectMemorySize=" + memoryMib + "m",
-                "-XX:+UseG1GC",
+                sharesCore ? "-XX:+UseSerialGC" : "-XX:+UseG1GC",
                 // A pause copies the transactions in flight, however large the young generation is. With a pause
                 // goal, G1 shrinks that generation until nearly everything survives.
                 "-Xmn" + heapMib / 2 + "m",
@@ -73,6 +86,10 @@ public record Resources(int loopCount, int memoryMib) {
                 "-XX:+PerfDisableSharedMem",
                 "-Dio.netty.leakDetection.level=disabled",
                 "-Dio.netty.allocator.type=pooled"));
+        if (sharesCore) {
+            // On a part of a core the optimizing compiler runs for minutes (journal/thousand-machines.md).
+            options.add("-XX:TieredStopAtLevel=1");
+        }
         return options;
     }
 }

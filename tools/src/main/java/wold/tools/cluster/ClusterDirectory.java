@@ -13,6 +13,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.signature.AccessKeys;
 import wold.node.config.ClusterConfig;
+import wold.node.config.FoundersFile;
 import wold.placement.AccessKey;
 import wold.routing.Member;
 import wold.routing.Topology;
@@ -21,6 +22,7 @@ import wold.transport.netty.HostAndPort;
 /** The directory that holds a local or deployed cluster's {@code cluster.json}, {@code cluster.toml} and authority. */
 public final class ClusterDirectory {
     static final String CONFIG_FILE = "cluster.toml";
+    static final String FOUNDERS_FILE = "founders.txt";
     private static final String REGION = "us-east-1";
     private static final int MAX_SEED_COUNT = 9;
 
@@ -55,7 +57,7 @@ public final class ClusterDirectory {
         return new ClusterFile(key.id(), key.secret(), REGION, caFile, profile, List.of(), List.of());
     }
 
-    /** Writes {@code cluster.toml} and, for TLS, the authority. The nodes of {@code file} become the founders. */
+    /** Writes {@code cluster.toml}, the nodes of {@code file} as the founders and, for TLS, the authority. */
     void createConfig(
             ClusterFile file, int shardCount, int replicaCount, NetworkProfile profile, @Nullable Path isolationFile) {
         List<Member> founders =
@@ -68,6 +70,7 @@ public final class ClusterDirectory {
         if (Files.exists(path.resolve(CONFIG_FILE))) {
             throw new CommandException(path + " has a cluster.toml but no cluster.json; use an empty directory");
         }
+        PrivateFiles.writeText(path.resolve(FOUNDERS_FILE), FoundersFile.formatText(founders));
         String clusterId = UUID.randomUUID().toString();
         AccessKey key = new AccessKey(file.accessKeyId(), file.secretAccessKey(), true, true);
         PrivateFiles.writeText(
@@ -116,7 +119,7 @@ public final class ClusterDirectory {
         HostAndPort client = getClientAddress(node);
         String peerAddress = new HostAndPort(client.host(), client.port() + 1).toString();
         try {
-            return new Member(node.id(), node.name(), node.site(), peerAddress, node.endpoint());
+            return new Member(node.id(), node.name(), node.site(), peerAddress, node.endpoint(), node.gatewayOnly());
         } catch (IllegalArgumentException exception) {
             throw new CommandException("invalid " + exception.getMessage(), exception);
         }

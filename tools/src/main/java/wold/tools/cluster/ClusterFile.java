@@ -40,7 +40,8 @@ public record ClusterFile(
             String site,
             String endpoint,
             @Nullable Long pid,
-            @Nullable String dataDirectory) {
+            @Nullable String dataDirectory,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean gatewayOnly) {
         public Node {
             checkPresent(name, "name");
             checkPresent(site, "site");
@@ -48,7 +49,7 @@ public record ClusterFile(
         }
 
         Node withPid(long newPid) {
-            return new Node(id, name, site, endpoint, newPid, dataDirectory);
+            return new Node(id, name, site, endpoint, newPid, dataDirectory, gatewayOnly);
         }
     }
 

@@ -19,6 +19,7 @@ final class ConfigFiles {
         appendEntry(text, "region", config.region());
         appendEntry(text, "shards", config.shardCount());
         appendEntry(text, "replicas", config.replicaCount());
+        appendEntry(text, "founders_file", ClusterDirectory.FOUNDERS_FILE);
         appendEntry(text, "replacement_delay_seconds", config.replacementDelaySeconds());
         appendEntry(text, "access_key_id", config.initialKey().id());
         appendEntry(text, "secret_access_key", config.initialKey().secret());
@@ -35,18 +36,20 @@ final class ConfigFiles {
                                         quoteString(delay.secondSite()),
                                         delay.roundTripMillis()))
                         .toList());
-        appendTables(
-                text,
-                "founders",
-                config.founders().stream()
-                        .map(member -> formatMember(member, ", "))
-                        .toList());
         return text.toString();
     }
 
     /** Takes further keys and their values, which are strings or numbers, in {@code settings}. */
     static String formatNode(Member self, Map<String, ?> settings, List<Member> seeds, boolean tls) {
-        StringBuilder text = new StringBuilder(formatMember(self, "\n")).append('\n');
+        StringBuilder text = new StringBuilder();
+        appendEntry(text, "id", self.id());
+        appendEntry(text, "name", self.name());
+        appendEntry(text, "site", self.site());
+        appendEntry(text, "peer_address", self.peerAddress());
+        appendEntry(text, "endpoint", self.endpoint());
+        if (self.gatewayOnly()) {
+            appendEntry(text, "gateway_only", true);
+        }
         new TreeMap<>(settings).forEach((key, value) -> appendEntry(text, key, value));
         appendTables(
                 text,
@@ -67,16 +70,6 @@ final class ConfigFiles {
         if (!tables.isEmpty()) {
             text.append(tables.stream().collect(Collectors.joining(" },\n  { ", key + " = [\n  { ", " },\n]\n")));
         }
-    }
-
-    private static String formatMember(Member member, String separator) {
-        return String.join(
-                separator,
-                "id = " + member.id(),
-                "name = " + quoteString(member.name()),
-                "site = " + quoteString(member.site()),
-                "peer_address = " + quoteString(member.peerAddress()),
-                "endpoint = " + quoteString(member.endpoint()));
     }
 
     private static void appendEntry(StringBuilder text, String key, Object value) {

@@ -3,6 +3,7 @@ package wold.tools.cluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,8 @@ public record Deployment(
         ClusterDirectory directory, int basePort, int shardCount, int replicaCount, String dataDirectory) {
     private static final int MAX_NODES_PER_HOST = 64;
 
-    private record Host(String name, String site, int nodeCount) {}
+    /** The last {@code gatewayCount} of the nodes hold no shards. */
+    private record Host(String name, String site, int nodeCount, int gatewayCount) {}
 
     /** Returns the nodes that were added. */
     public List<ClusterFile.Node> generateFiles(Path hostsFile) {
@@ -44,7 +46,13 @@ public record Deployment(
                 String name = after.computeNextNodeName(host.site());
                 String endpoint = ClusterDirectory.formatEndpoint(after, host.name(), basePort + 2 * i);
                 after = after.withNode(new ClusterFile.Node(
-                        after.computeNextNodeId(), name, host.site(), endpoint, null, dataDirectory + "/" + name));
+                        after.computeNextNodeId(),
+                        name,
+                        host.site(),
+                        endpoint,
+                        null,
+                        dataDirectory + "/" + name,
+                        i >= host.nodeCount() - host.gatewayCount()));
             }
         }
         List<ClusterFile.Node> added =
@@ -53,12 +61,15 @@ public record Deployment(
         if (!directory.exists()) {
             directory.createConfig(after, shardCount, replicaCount, NetworkProfile.NONE, null);
         }
+        Map<Host, List<ClusterFile.Node>> nodesByHost = new HashMap<>();
         int nodeIndex = 0;
         for (Host host : newHosts) {
-            writeHostFiles(
-                    host, added.subList(nodeIndex, nodeIndex + host.nodeCount()), ClusterDirectory.selectSeeds(before));
+            nodesByHost.put(host, added.subList(nodeIndex, nodeIndex + host.nodeCount()));
             nodeIndex += host.nodeCount();
         }
+        List<Member> seeds = ClusterDirectory.selectSeeds(before);
+        nodesByHost.entrySet().parallelStream()
+                .forEach(entry -> writeHostFiles(entry.getKey(), entry.getValue(), seeds));
         after.write(directory.getClusterFilePath());
         return added;
     }
@@ -66,9 +77,11 @@ public record Deployment(
     private void writeHostFiles(Host host, List<ClusterFile.Node> nodes, List<Member> seeds) {
         Path hostDirectory = getHostDirectory(host);
         CertificateAuthority.issueCertificate(directory.getPath(), host.name(), hostDirectory);
-        PrivateFiles.writeText(
-                hostDirectory.resolve(ClusterDirectory.CONFIG_FILE),
-                PrivateFiles.readText(directory.getPath().resolve(ClusterDirectory.CONFIG_FILE)));
+        for (String name : List.of(ClusterDirectory.CONFIG_FILE, ClusterDirectory.FOUNDERS_FILE)) {
+            // Copies of the founders would make the output grow with the square of the cluster.
+            PrivateFiles.createLink(
+                    hostDirectory.resolve(name), directory.getPath().resolve(name));
+        }
         for (ClusterFile.Node node : nodes) {
             Map<String, Object> settings = Map.of(
                     "cluster_file",
@@ -111,16 +124,23 @@ public record Deployment(
 
     private static Host parseHost(String line) {
         String[] fields = line.split("\\h+", -1);
-        if (fields.length < 2 || fields.length > 3 || (fields.length == 3 && !fields[2].matches("[0-9]{1,4}"))) {
-            throw new IllegalArgumentException("expected HOST SITE [NODES], got \"" + line + "\"");
+        if (!line.matches("\\H+\\h+\\H+(\\h+[0-9]{1,4}){0,2}")) {
+            throw new IllegalArgumentException("expected HOST SITE [NODES [GATEWAYS]], got \"" + line + "\"");
         }
-        int nodeCount = fields.length == 3 ? Integer.parseInt(fields[2]) : 1;
+        int nodeCount = fields.length >= 3 ? Integer.parseInt(fields[2]) : 1;
         if (nodeCount < 1 || nodeCount > MAX_NODES_PER_HOST) {
             throw new IllegalArgumentException("node count is " + nodeCount + ", expected 1 to " + MAX_NODES_PER_HOST);
         }
+        int gatewayCount = fields.length == 4 ? Integer.parseInt(fields[3]) : 0;
+        if (gatewayCount > nodeCount) {
+            throw new IllegalArgumentException("gateway count is " + gatewayCount + ", expected 0 to " + nodeCount);
+        }
         try {
             return new Host(
-                    HostAndPort.parse(new HostAndPort(fields[0], 1).toString()).host(), fields[1], nodeCount);
+                    HostAndPort.parse(new HostAndPort(fields[0], 1).toString()).host(),
+                    fields[1],
+                    nodeCount,
+                    gatewayCount);
         } catch (IllegalArgumentException exception) {
             throw new IllegalArgumentException("\"" + fields[0] + "\" is not a host name or IP address", exception);
         }

@@ -258,7 +258,8 @@ public final class LocalCluster implements AutoCloseable {
                 site,
                 endpoint,
                 null,
-                getConfigFile(name).resolveSibling("data").toString());
+                getConfigFile(name).resolveSibling("data").toString(),
+                false);
     }
 
     private void writeNodeFiles(ClusterFile.Node node, Resources resources, List<Member> seeds, boolean tls) {

@@ -27,6 +27,15 @@ final class PrivateFiles {
         }
     }
 
+    /** Creates a hard link, which any way of copying turns into a file. */
+    static void createLink(Path link, Path file) {
+        try {
+            Files.createLink(link, file);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot link " + link + " to " + file, exception);
+        }
+    }
+
     static String readText(Path file) {
         try {
             return Files.readString(file);

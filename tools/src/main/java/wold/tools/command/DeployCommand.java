@@ -15,7 +15,11 @@ public final class DeployCommand implements Runnable {
     @Mixin
     ClusterCommand.DirectoryOption directory = new ClusterCommand.DirectoryOption();
 
-    @Option(names = "--hosts", required = true, paramLabel = "FILE", description = "Lines of HOST SITE [NODES].")
+    @Option(
+            names = "--hosts",
+            required = true,
+            paramLabel = "FILE",
+            description = "Lines of HOST SITE [NODES [GATEWAYS]].")
     Path hostsFile = Path.of("");
 
     @Option(

@@ -4,16 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import wold.node.config.NodeConfig;
+import wold.routing.Topology;
 
 class DeploymentTest {
     private static final String HOSTS =
@@ -52,10 +58,34 @@ class DeploymentTest {
         assertThat(config.identity().seeds()).hasSize(4);
     }
 
+    @Test
+    void givesMachinesEqualSharesAndGatewaysNone() throws IOException {
+        generateFiles("127.0.0.1 a 3\n127.0.0.2 a 4 1\n127.0.0.3 a 3\n127.0.0.4 a 3 3\n127.0.0.5 b\n127.0.0.6 c\n");
+        NodeConfig config = NodeConfig.readFile(directory.resolve("out/hosts/127.0.0.2/a6.toml"));
+        Topology topology = config.identity().createFoundingMap().topology();
+        assertThat(config.identity().self().gatewayOnly()).isTrue();
+        assertThat(topology.getGatewayIds("a")).containsExactly(7, 11, 12, 13);
+        Map<String, Long> shardCountByHost = IntStream.rangeClosed(0, 16)
+                .mapToObj(shard -> topology.getNode(topology.getReplicas(shard)[0])
+                        .member()
+                        .endpoint())
+                .collect(Collectors.groupingBy(endpoint -> URI.create(endpoint).getHost(), Collectors.counting()));
+        assertThat(shardCountByHost).isEqualTo(Map.of("127.0.0.1", 6L, "127.0.0.2", 6L, "127.0.0.3", 5L));
+    }
+
+    @Test
+    void sharesOneFoundersFileAndReportsItsWrongLine() throws IOException {
+        generateFiles(HOSTS);
+        Files.writeString(directory.resolve("out/founders.txt"), "5 c1 c\n", StandardOpenOption.APPEND);
+        assertThatThrownBy(() -> NodeConfig.readFile(directory.resolve("out/hosts/127.0.0.2/b0.toml")))
+                .hasMessageContaining("founders.txt:6: expected the fields");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             127.0.0.4       | hosts.txt:6: expected HOST SITE
             127.0.0.4 a 0   | hosts.txt:6: node count is 0
+            127.0.0.4 a 1 2 | hosts.txt:6: gateway count is 2
             127.0.0.2 a     | hosts.txt:6: host 127.0.0.2 is listed twice
             ../up a         | hosts.txt:6: "../up" is not a host name
             127.0.0.4 d     | cannot create the cluster
