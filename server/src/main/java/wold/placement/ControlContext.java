@@ -21,6 +21,13 @@ record ControlContext(
         return loop.clock().getNanos();
     }
 
+    void sendToMetadataGroup(ControlMessage message) {
+        Topology topology = getTopology();
+        for (int nodeId : topology.getCandidates(topology.getShardCount())) {
+            sendMessage(nodeId, message);
+        }
+    }
+
     /** Sends to the node's control loop, the one that would own the metadata group. */
     void sendMessage(int nodeId, ControlMessage message) {
         ClusterMap map = getMap();

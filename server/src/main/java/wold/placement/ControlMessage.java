@@ -1,6 +1,8 @@
 package wold.placement;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import wold.routing.Member;
 import wold.routing.Move;
 import wold.runtime.ByteReader;
@@ -15,6 +17,7 @@ sealed interface ControlMessage {
     int JOIN_REFUSAL = 83;
     int HEARTBEAT = 84;
     int FINISHED_MOVES = 85;
+    int COLLECTED_HEARTBEATS = 86;
 
     int getType();
 
@@ -26,7 +29,8 @@ sealed interface ControlMessage {
             case MAP -> new EncodedMap(reader.readVarlong(), reader.readBytes());
             case JOIN -> new Join(ClusterMapCodec.readMember(reader));
             case JOIN_REFUSAL -> new JoinRefusal(ClusterMapCodec.readString(reader));
-            case HEARTBEAT -> new Heartbeat(ClusterMapCodec.readList(reader, ByteReader::readVarlong));
+            case HEARTBEAT -> Heartbeat.readFrom(reader);
+            case COLLECTED_HEARTBEATS -> CollectedHeartbeats.readFrom(reader);
             case FINISHED_MOVES -> new FinishedMoves(ClusterMapCodec.readList(reader, ClusterMapCodec::readMove));
             default -> throw new DecodingException("unknown control message type=" + type);
         };
@@ -84,6 +88,10 @@ sealed interface ControlMessage {
 
     /** The sender is alive. Carries its round trip to each site, in name order; 0 if it is not known. */
     record Heartbeat(List<Long> roundTripNanosBySite) implements ControlMessage {
+        static Heartbeat readFrom(ByteReader reader) {
+            return new Heartbeat(ClusterMapCodec.readList(reader, ByteReader::readVarlong));
+        }
+
         @Override
         public int getType() {
             return HEARTBEAT;
@@ -92,6 +100,28 @@ sealed interface ControlMessage {
         @Override
         public void writeTo(ByteWriter writer) {
             ClusterMapCodec.writeList(writer, roundTripNanosBySite, ByteWriter::writeVarint);
+        }
+    }
+
+    /** The heartbeats that the sender has received since its last own one, which may be among them. */
+    record CollectedHeartbeats(Map<Integer, Heartbeat> heartbeatByNodeId) implements ControlMessage {
+        static CollectedHeartbeats readFrom(ByteReader reader) {
+            Map<Integer, Heartbeat> heartbeats = new TreeMap<>();
+            for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+                heartbeats.put(reader.readVarint(), Heartbeat.readFrom(reader));
+            }
+            return new CollectedHeartbeats(heartbeats);
+        }
+
+        @Override
+        public int getType() {
+            return COLLECTED_HEARTBEATS;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(heartbeatByNodeId.size());
+            heartbeatByNodeId.forEach((nodeId, heartbeat) -> heartbeat.writeTo(writer.writeVarint(nodeId)));
         }
     }
 

@@ -44,6 +44,7 @@ public final class PlacementHost implements MessageHandler, Membership {
     private final TableDropper dropper;
     private final Catalog catalog;
     private final ItemExpiry expiry;
+    private final HeartbeatCollector collector;
     private @Nullable MapGossip gossip;
     private @Nullable JoinProtocol join;
     private @Nullable LivenessTracker liveness;
@@ -69,6 +70,7 @@ public final class PlacementHost implements MessageHandler, Membership {
                 database,
                 compiler,
                 shard -> collaborators.getLeaderStatus().apply(shard) != null);
+        collector = new HeartbeatCollector(context);
         Reporter reporter =
                 new Reporter(context, collaborators.peers(), collaborators.router(), collaborators.getLeaderStatus());
         if (context.getTopology().getShardCount() % loop.loopCount() == loop.loopIndex()) {
@@ -81,7 +83,7 @@ public final class PlacementHost implements MessageHandler, Membership {
                     .toArray();
             gossip = new MapGossip(context, seedIds);
             join = new JoinProtocol(context, metadata, seedIds);
-            reporter.startHeartbeats();
+            reporter.startHeartbeats(collector);
             context.timers().schedulePeriodic(settings.controlIntervalNanos(), this::runController);
         }
     }
@@ -116,6 +118,7 @@ public final class PlacementHost implements MessageHandler, Membership {
             collaborators.router().setTopology(map.topology());
             if (gossip != null) {
                 gossip.handleMapChange(map);
+                collector.handleMapChange(map);
             }
         }
         collaborators.router().tick();
@@ -135,9 +138,12 @@ public final class PlacementHost implements MessageHandler, Membership {
             case ControlMessage.EncodedMap map -> gossip.handleMap(map);
             case ControlMessage.Join request -> join.handleJoin(request.member());
             case ControlMessage.JoinRefusal refusal -> join.handleRefusal(refusal);
-            case ControlMessage.Heartbeat heartbeat -> {
+            case ControlMessage.Heartbeat heartbeat -> collector.handleHeartbeat(senderId, heartbeat);
+            case ControlMessage.CollectedHeartbeats collected -> {
                 if (liveness != null) {
-                    liveness.recordHeartbeat(senderId, heartbeat, context.getNanos());
+                    for (var entry : collected.heartbeatByNodeId().entrySet()) {
+                        liveness.recordHeartbeat(entry.getKey(), entry.getValue(), context.getNanos());
+                    }
                 }
             }
             case ControlMessage.FinishedMoves report -> {

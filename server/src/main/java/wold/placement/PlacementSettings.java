@@ -38,7 +38,7 @@ public record PlacementSettings(
             5_000,
             SECONDS.toNanos(10));
 
-    /** Bounds the heartbeats of the whole cluster to 1,000 per second at each replica of the metadata group. */
+    /** Bounds the heartbeats of the whole cluster, before they are collected, to 1,000 per second. */
     long getHeartbeatIntervalNanos(int nodeCount) {
         return Math.max(heartbeatIntervalNanos, MILLISECONDS.toNanos(nodeCount));
     }

@@ -26,6 +26,8 @@ final class Rebalancer {
      */
     private static final int LIVE_SOURCE_DIVISOR = 16;
 
+    private static final int GOLDEN_RATIO_MULTIPLIER = 0x9E3779B9;
+
     private record Reassignment(int shard, int slot, int targetId, boolean isRepair) {}
 
     private final Topology topology;
@@ -122,7 +124,9 @@ final class Rebalancer {
         }
         List<Integer> fullestFirst = Arrays.stream(nodeIds)
                 .boxed()
-                .sorted(Comparator.comparingInt(id -> -excessByNodeId.get(id)))
+                .sorted(Comparator.<Integer>comparingInt(id -> -excessByNodeId.get(id))
+                        // Consecutive ids share a machine, which must not receive all the replicas of a dead one.
+                        .thenComparingInt(id -> id * GOLDEN_RATIO_MULTIPLIER))
                 .toList();
         for (int rank = 0; rank < nodeIds.length; rank++) {
             int remainder = rank < plannedReplicas.length % nodeIds.length ? 1 : 0;

@@ -40,18 +40,19 @@ final class Reporter {
     }
 
     /** Called on one loop of the node. */
-    void startHeartbeats() {
-        context.timers().scheduleWithJitter(context.settings().heartbeatIntervalNanos(), this::sendHeartbeat);
+    void startHeartbeats(HeartbeatCollector collector) {
+        context.timers()
+                .scheduleWithJitter(context.settings().heartbeatIntervalNanos(), () -> sendHeartbeat(collector));
     }
 
-    private void sendHeartbeat() {
+    private void sendHeartbeat(HeartbeatCollector collector) {
         Topology topology = context.getTopology();
         long intervalNanos =
                 context.settings().getHeartbeatIntervalNanos(topology.getNodes().size());
-        context.timers().scheduleOnce(intervalNanos, this::sendHeartbeat);
+        context.timers().scheduleOnce(intervalNanos, () -> sendHeartbeat(collector));
         if (topology.hasMember(context.self())
                 && !topology.hasState(context.self().id(), NodeEntry.State.REMOVED)) {
-            sendToController(new Heartbeat(topology.getSites().stream()
+            collector.sendOwnHeartbeat(new Heartbeat(topology.getSites().stream()
                     .map(site -> measureRoundTripNanos(topology, site))
                     .toList()));
         }
@@ -80,7 +81,7 @@ final class Reporter {
                 .filter(move -> isFinished(topology, move))
                 .toList();
         if (!finished.isEmpty()) {
-            sendToController(new FinishedMoves(finished));
+            context.sendToMetadataGroup(new FinishedMoves(finished));
         }
     }
 
@@ -90,12 +91,5 @@ final class Reporter {
                 && status.isConfigurationCommitted()
                 && status.configuration().isVoter(topology.getTargetId(move))
                 && !status.configuration().isMember(move.sourceId());
-    }
-
-    private void sendToController(ControlMessage message) {
-        Topology topology = context.getTopology();
-        for (int nodeId : topology.getCandidates(topology.getShardCount())) {
-            context.sendMessage(nodeId, message);
-        }
     }
 }

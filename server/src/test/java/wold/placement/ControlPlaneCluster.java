@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -41,6 +43,7 @@ final class ControlPlaneCluster implements Clock {
     final Map<Integer, FakeDisk> diskByNodeId = new HashMap<>();
     Map<String, Integer> roundTripMillisByPair = Map.of("ab", 40, "ac", 60, "bc", 80);
     long messageCount;
+    final Set<Integer> metadataSenderIds = new HashSet<>();
 
     private final ClusterMap foundingMap;
     private final SortedMap<Integer, FakeNode> runningNodes = new TreeMap<>();
@@ -160,6 +163,9 @@ final class ControlPlaneCluster implements Clock {
         public ByteWriter beginMessage(int nodeId, int address, int type) {
             ByteWriter writer = new ByteWriter(32);
             messageCount++;
+            if (type == ControlMessage.COLLECTED_HEARTBEATS) {
+                metadataSenderIds.add(self.id());
+            }
             runLater(() -> {
                 if (!isSuspected(nodeId)) {
                     getHost(nodeId).handleMessage(self.id(), address, type, new ByteReader(writer.toByteArray()));

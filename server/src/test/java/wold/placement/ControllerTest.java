@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wold.routing.Member;
+import wold.routing.NodeEntry;
 import wold.routing.NodeEntry.State;
 import wold.routing.Topologies;
 import wold.routing.Topology;
@@ -119,6 +120,31 @@ class ControllerTest {
             cluster.stopNode(createMember("a", index).id());
         }
         assertThat(measureMessagesPerSecond(40) / (2L * nodesPerSite)).isBetween(10L, 12L);
+    }
+
+    @Test
+    void collectsHeartbeatsAndMarksOnlyTheStoppedCollectorsDead() {
+        cluster = new ControlPlaneCluster(150, 255);
+        cluster.runFor(5_000);
+        assertThat(cluster.metadataSenderIds).hasSizeLessThan(100);
+        List<Integer> stoppedIds = HeartbeatCollector.selectCollectors(getTopology(), createMember("b", 1))
+                .subList(0, 2);
+        stoppedIds.forEach(cluster::stopNode);
+        cluster.runFor(40_000);
+        assertThat(getTopology().getNodes())
+                .filteredOn(node -> node.state() != State.ACTIVE)
+                .extracting(NodeEntry::getId)
+                .isEqualTo(stoppedIds);
+        assertThat(getTopology().getLeaderSites()).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void groupReportsDirectlyAfterLosingAllCollectors() {
+        cluster = new ControlPlaneCluster(150, 255);
+        cluster.runFor(5_000);
+        HeartbeatCollector.selectCollectors(getTopology(), createMember("c", 1)).forEach(cluster::stopNode);
+        cluster.runFor(45_000);
+        assertThat(getTopology().getActiveNodeIds("c")).hasSize(147);
     }
 
     private long measureMessagesPerSecond(int secondCount) {
