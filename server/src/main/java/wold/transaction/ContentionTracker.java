@@ -15,22 +15,21 @@ final class ContentionTracker {
     private static final int RETENTION_MILLIS = 10_000;
     private static final int SWEEP_MILLIS = 1_000;
     private static final int REPORTED_KEY_COUNT = 10;
-    /** Slots reserve nothing, so a longer schedule drifts out of step with the item and leaves it idle. */
-    private static final int SCHEDULE_MILLIS = 120;
-    /** Retries beyond the schedule come at most this often, which still keeps the item busy. */
-    private static final int OVERFLOW_SPACING_MILLIS = 6;
+    /** A writer that finds the schedule full returns after this long, plus a random delay of the same range. */
+    private static final int OVERFLOW_MILLIS = 1_000;
+    /** Holds that end together are alike, so the estimate averages over time and not over a number of holds. */
+    private static final double ESTIMATE_WINDOW_MILLIS = 400;
 
-    private static final int MAX_OVERFLOW_MILLIS = 2_000;
-    /** Covers the variation of the retries' travel times. */
-    private static final double SLOT_MARGIN_MILLIS = 1.5;
-    /** A hold that a pause or a failover has lengthened says nothing about the next one. */
-    private static final double MAX_DEVIATION_MILLIS = 8;
+    private static final double MAX_SAMPLE_WEIGHT = 0.125;
+    /** A hold that a pause or a failover has lengthened says little about the next one. */
+    private static final double MAX_ERROR_PER_JITTER = 2;
+    /** Hints are whole milliseconds, and clients' timers are no better. */
+    private static final double MIN_JITTER_MILLIS = 1;
 
     private static final class Contention {
+        final RetrySchedule schedule = new RetrySchedule();
         long conflictCount;
         long lastConflictMillis;
-        double nextSlotMillis;
-        double nextOverflowMillis;
     }
 
     private final TimerWheel timers;
@@ -39,7 +38,10 @@ final class ContentionTracker {
     private final Long2LongHashMap conflictMillisByPrefix = new Long2LongHashMap(-1);
     private final Clock clock;
     private double meanHoldMillis;
-    private double holdDeviationMillis;
+    /** Twice the mean absolute deviation of a hold. */
+    private double jitterMillis = MIN_JITTER_MILLIS;
+
+    private long lastHoldEndNanos;
 
     ContentionTracker(TimerWheel timers, Clock clock, RandomGenerator random) {
         this.clock = clock;
@@ -50,41 +52,39 @@ final class ContentionTracker {
 
     /** A committing attempt has held its marks from {@code markNanos} until now. */
     void recordHold(long markNanos) {
-        double errorMillis = (clock.getNanos() - markNanos) / 1e6 - meanHoldMillis;
+        long nowNanos = clock.getNanos();
+        double holdMillis = (nowNanos - markNanos) / 1e6;
+        double weight = Math.min((nowNanos - lastHoldEndNanos) / 1e6 / ESTIMATE_WINDOW_MILLIS, MAX_SAMPLE_WEIGHT);
+        lastHoldEndNanos = nowNanos;
         if (meanHoldMillis == 0) {
-            meanHoldMillis = errorMillis;
-        } else {
-            meanHoldMillis += Math.clamp(errorMillis, -meanHoldMillis / 2, meanHoldMillis / 2) / 32;
-            holdDeviationMillis += (Math.min(Math.abs(errorMillis), MAX_DEVIATION_MILLIS) - holdDeviationMillis) / 32;
+            meanHoldMillis = holdMillis;
         }
+        double maxErrorMillis = MAX_ERROR_PER_JITTER * jitterMillis;
+        double errorMillis = Math.clamp(holdMillis - meanHoldMillis, -maxErrorMillis, maxErrorMillis);
+        meanHoldMillis += weight * errorMillis;
+        jitterMillis = Math.max(jitterMillis + weight * (2 * Math.abs(errorMillis) - jitterMillis), MIN_JITTER_MILLIS);
     }
 
     /**
-     * Records a conflict and returns the delay until the rejected writer's slot. Slots are one hold time apart. They
-     * reserve nothing: a writer that finds the item free takes it.
+     * Records a conflict and returns the delay until the rejected writer's slot.
      *
      * @param retryTravelMillis the least time until the writer's retry can be here
+     * @param writerId equal for a transaction and its retries under new tokens
      */
-    int assignSlot(ItemKey key, long markNanos, int retryTravelMillis) {
+    int assignSlot(ItemKey key, long markNanos, int retryTravelMillis, int writerId) {
         double nowMillis = clock.getNanos() / 1e6;
-        double spacingMillis = meanHoldMillis + holdDeviationMillis + SLOT_MARGIN_MILLIS;
         Contention contention = contentionByKey.size() < MAX_TRACKED_ITEMS
                 ? contentionByKey.computeIfAbsent(key, _ -> new Contention())
                 : contentionByKey.getOrDefault(key, new Contention());
         contention.conflictCount++;
         contention.lastConflictMillis = timers.getNowMillis();
-        double earliestMillis = Math.max(markNanos / 1e6 + spacingMillis, nowMillis + retryTravelMillis);
-        double slotMillis = Math.max(earliestMillis, contention.nextSlotMillis);
-        if (slotMillis - earliestMillis <= SCHEDULE_MILLIS) {
-            contention.nextSlotMillis = slotMillis + spacingMillis;
-        } else {
-            contention.nextOverflowMillis = Math.clamp(
-                    contention.nextOverflowMillis + OVERFLOW_SPACING_MILLIS,
-                    earliestMillis,
-                    earliestMillis + MAX_OVERFLOW_MILLIS);
-            slotMillis = contention.nextOverflowMillis + random.nextInt(SCHEDULE_MILLIS / 2);
-        }
-        return (int) Math.max(1, Math.round(slotMillis - nowMillis));
+        double slotMillis = contention.schedule.assignSlot(
+                new RetrySchedule.Conflict(writerId, nowMillis, markNanos / 1e6, retryTravelMillis),
+                meanHoldMillis,
+                jitterMillis);
+        return Double.isNaN(slotMillis)
+                ? OVERFLOW_MILLIS + random.nextInt(OVERFLOW_MILLIS)
+                : (int) Math.max(1, Math.round(slotMillis - nowMillis));
     }
 
     /** A participant reported a conflict on {@code key} to a coordinator of this loop. */

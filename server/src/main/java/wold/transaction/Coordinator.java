@@ -357,7 +357,8 @@ final class Coordinator {
                         attempt.voidAttempt,
                         attempt.released,
                         attempt.reportsTentative,
-                        attempt.retryTravelMillis);
+                        attempt.retryTravelMillis,
+                        (int) attempt.payload.low());
             case RECOVERING -> new Message.Query(attempt.getId(), attempt.leader.term);
             case FINALIZING ->
                 new Message.Resolve(

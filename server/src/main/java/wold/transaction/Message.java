@@ -56,6 +56,7 @@ sealed interface Message {
      * @param released whether the attempt is already released, so that a yes vote must not keep its marks
      * @param reportsTentative whether the coordinator has a use for a yes vote before it is durable
      * @param retryTravelMillis the least time from a conflict until the client's retry is back at the participant
+     * @param writerId part of the payload digest, by which the participant recognizes a retry under a new token
      */
     record Prepare(
             Position attempt,
@@ -63,7 +64,8 @@ sealed interface Message {
             @Nullable Position voidAttempt,
             boolean released,
             boolean reportsTentative,
-            int retryTravelMillis)
+            int retryTravelMillis,
+            int writerId)
             implements CoordinatorMessage {
         @Override
         public long senderTerm() {

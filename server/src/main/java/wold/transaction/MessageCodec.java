@@ -95,7 +95,8 @@ final class MessageCodec {
                 writeNullablePosition(writer, prepare.voidAttempt());
                 writer.writeBoolean(prepare.released())
                         .writeBoolean(prepare.reportsTentative())
-                        .writeVarint(prepare.retryTravelMillis());
+                        .writeVarint(prepare.retryTravelMillis())
+                        .writeInt(prepare.writerId());
             }
             case Message.Resolve resolve -> {
                 ByteWriter writer = beginMessage(nodeId, address, Type.RESOLVE, resolve.attempt());
@@ -162,7 +163,8 @@ final class MessageCodec {
                         readNullablePosition(reader),
                         reader.readBoolean(),
                         reader.readBoolean(),
-                        reader.readVarint());
+                        reader.readVarint(),
+                        reader.readInt());
             case RESOLVE ->
                 new Message.Resolve(
                         readPosition(reader), reader.readVarlong(), readNullablePosition(reader), reader.readBoolean());

@@ -204,7 +204,10 @@ final class Participant {
                 delayMillis = Math.max(
                         delayMillis,
                         services.contention.assignSlot(
-                                new ItemKey(key), items.getMarkNanos(leader, key), prepare.retryTravelMillis()));
+                                new ItemKey(key),
+                                items.getMarkNanos(leader, key),
+                                prepare.retryTravelMillis(),
+                                prepare.writerId()));
             }
         }
         return delayMillis;

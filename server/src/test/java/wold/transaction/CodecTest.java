@@ -48,7 +48,7 @@ class CodecTest {
             new Message.Watch(1, 2, VOTE, true),
             new Message.Watched(1, VOTE),
             new Message.NotLeader(1, 2),
-            new Message.Prepare(ATTEMPT, List.of(OPERATION), VOTE, true, false, 43),
+            new Message.Prepare(ATTEMPT, List.of(OPERATION), VOTE, true, false, 43, -7),
             new Message.Resolve(ATTEMPT, 6, null, true),
             new Message.Query(ATTEMPT, 6),
             new Message.VoteReport(ATTEMPT, VOTE, true, REASONS, 44),

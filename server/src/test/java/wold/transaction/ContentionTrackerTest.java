@@ -26,18 +26,68 @@ class ContentionTrackerTest {
     private final TimerWheel timers = new TimerWheel(clock);
     private final ContentionTracker tracker = new ContentionTracker(timers, clock, new Random(1));
 
+    private int nextWriterId = 100;
+
     @Test
     void spacesSlotsByTheHoldTimeFromTheEarliestPossibleRetry() {
-        tracker.recordHold(nowNanos - 42 * MILLISECOND_NANOS);
-        assertThat(assignSlots(3, 60)).containsExactly(60, 104, 147);
+        recordHold(42);
+        assertThat(assignSlots(3, 60)).containsExactly(60, 106, 151);
+    }
+
+    @Test
+    void fillsTheGapInFrontOfADistantWriter() {
+        recordHold(42);
+        assertThat(assignSlots(1, 120)).containsExactly(120);
+        assertThat(assignSlots(2, 42)).containsExactly(45, 166);
+    }
+
+    @Test
+    void plansAWriterThatLostItsSlotInFrontOfAYoungerOne() {
+        recordHold(42);
+        assertThat(assignSlot(1, 42)).isEqualTo(45);
+        nowNanos += MILLISECOND_NANOS;
+        assertThat(assignSlot(2, 42)).isEqualTo(89);
+        nowNanos += 44 * MILLISECOND_NANOS;
+        // Writer 2 is due in 45 ms.
+        assertThat(assignSlot(1, 42)).isEqualTo(44);
+    }
+
+    @Test
+    void givesEqualPayloadsOfDifferentClientsDifferentSlots() {
+        recordHold(42);
+        assertThat(new int[] {assignSlot(1, 60), assignSlot(1, 60)}).containsExactly(60, 106);
+    }
+
+    @Test
+    void plansANewWriterInFrontOfOneThatIsPastItsTimeout() {
+        recordHold(42);
+        int delayMillis = 0;
+        for (int conflictCount = 0; conflictCount < 25; conflictCount++) {
+            nowNanos += delayMillis * MILLISECOND_NANOS;
+            delayMillis = assignSlot(1, 42);
+        }
+        assertThat(delayMillis).isEqualTo(59);
+        assertThat(assignSlot(2, 42)).isEqualTo(45);
+    }
+
+    @Test
+    void followsALongerHoldButNotOnePause() {
+        recordHold(42);
+        recordHold(900);
+        assertThat(assignSlot(1, 0)).isBetween(44, 47);
+        for (int holdCount = 0; holdCount < 60; holdCount++) {
+            recordHold(82);
+        }
+        assertThat(assignSlot(2, 0)).isBetween(84, 87);
     }
 
     @Test
     void spreadsTheRetriesOfAnOversubscribedItem() {
-        tracker.recordHold(nowNanos - 42 * MILLISECOND_NANOS);
-        int[] delays = assignSlots(200, 42);
-        assertThat(IntStream.of(delays).filter(delay -> delay < 300).count()).isBetween(30L, 50L);
-        assertThat(IntStream.of(delays).max().orElseThrow()).isBetween(1_200, 1_300);
+        recordHold(42);
+        int[] delays = assignSlots(1_000, 42);
+        assertThat(IntStream.of(delays).filter(delay -> delay < 1_000).count()).isBetween(20L, 23L);
+        assertThat(IntStream.of(delays).filter(delay -> delay > 1_500).count()).isBetween(450L, 550L);
+        assertThat(IntStream.of(delays).max().orElseThrow()).isLessThan(3_000);
     }
 
     @Test
@@ -54,9 +104,19 @@ class ContentionTrackerTest {
         assertThat(tracker.listContendedKeys()).isEmpty();
     }
 
+    private void recordHold(int holdMillis) {
+        nowNanos += 100 * MILLISECOND_NANOS;
+        tracker.recordHold(nowNanos - holdMillis * MILLISECOND_NANOS);
+    }
+
+    /** The conflict is with a mark that has just been created. */
+    private int assignSlot(int writerId, int retryTravelMillis) {
+        return tracker.assignSlot(new ItemKey(KEY), nowNanos, retryTravelMillis, writerId);
+    }
+
     private int[] assignSlots(int count, int retryTravelMillis) {
         return IntStream.range(0, count)
-                .map(_ -> tracker.assignSlot(new ItemKey(KEY), nowNanos, retryTravelMillis))
+                .map(_ -> assignSlot(nextWriterId++, retryTravelMillis))
                 .toArray();
     }
 }
