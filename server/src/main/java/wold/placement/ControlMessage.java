@@ -18,6 +18,7 @@ sealed interface ControlMessage {
     int HEARTBEAT = 84;
     int FINISHED_MOVES = 85;
     int COLLECTED_HEARTBEATS = 86;
+    int LOOP_READINESS = 87;
 
     int getType();
 
@@ -31,6 +32,8 @@ sealed interface ControlMessage {
             case JOIN_REFUSAL -> new JoinRefusal(ClusterMapCodec.readString(reader));
             case HEARTBEAT -> Heartbeat.readFrom(reader);
             case COLLECTED_HEARTBEATS -> CollectedHeartbeats.readFrom(reader);
+            case LOOP_READINESS ->
+                new LoopReadiness(reader.readVarint(), ClusterMapCodec.readList(reader, ByteReader::readVarint));
             case FINISHED_MOVES -> new FinishedMoves(ClusterMapCodec.readList(reader, ClusterMapCodec::readMove));
             default -> throw new DecodingException("unknown control message type=" + type);
         };
@@ -86,10 +89,17 @@ sealed interface ControlMessage {
         }
     }
 
-    /** The sender is alive. Carries its round trip to each site, in name order; 0 if it is not known. */
-    record Heartbeat(List<Long> roundTripNanosBySite) implements ControlMessage {
+    /**
+     * The sender is alive. Both lists are in the name order of the sites.
+     *
+     * @param roundTripNanosBySite 0 if it is not known
+     * @param unreadyCountBySite the shards that the sender leads and that the site could not take over
+     */
+    record Heartbeat(List<Long> roundTripNanosBySite, List<Integer> unreadyCountBySite) implements ControlMessage {
         static Heartbeat readFrom(ByteReader reader) {
-            return new Heartbeat(ClusterMapCodec.readList(reader, ByteReader::readVarlong));
+            return new Heartbeat(
+                    ClusterMapCodec.readList(reader, ByteReader::readVarlong),
+                    ClusterMapCodec.readList(reader, ByteReader::readVarint));
         }
 
         @Override
@@ -100,6 +110,21 @@ sealed interface ControlMessage {
         @Override
         public void writeTo(ByteWriter writer) {
             ClusterMapCodec.writeList(writer, roundTripNanosBySite, ByteWriter::writeVarint);
+            ClusterMapCodec.writeList(writer, unreadyCountBySite, (output, count) -> output.writeVarint(count));
+        }
+    }
+
+    /** One loop's part of the {@link Heartbeat}, sent to the control loop of its own node. */
+    record LoopReadiness(int loopIndex, List<Integer> unreadyCountBySite) implements ControlMessage {
+        @Override
+        public int getType() {
+            return LOOP_READINESS;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            ClusterMapCodec.writeList(
+                    writer.writeVarint(loopIndex), unreadyCountBySite, (output, count) -> output.writeVarint(count));
         }
     }
 

@@ -46,7 +46,10 @@ final class Controller {
         this.dropper = dropper;
         this.term = term;
         this.liveness = liveness;
-        siteSelector = new LeaderSiteSelector(context.settings().leaderSiteDelayNanos());
+        // A report stands until the next heartbeat, so one report alone must not outlast the delay.
+        long heartbeatNanos = context.settings()
+                .getHeartbeatIntervalNanos(context.getTopology().getNodes().size());
+        siteSelector = new LeaderSiteSelector(context.settings().leaderSiteDelayNanos() + 2 * heartbeatNanos);
         // The last writer may have stopped before it told any node of its map.
         updateTopology();
     }
@@ -87,9 +90,6 @@ final class Controller {
         Topology current = liveness.updateStates(removeFinishedMoves(map.topology()));
         Topology topology = removeDrainedNodes(Rebalancer.startMoves(
                 current, liveness::isLive, context.settings().maxMovesPerNode(), map.version() + 1));
-        if (!liveness.isComplete()) {
-            return topology;
-        }
         List<String> leaderSites = siteSelector.selectOrder(
                 topology.getLeaderSites(),
                 (site, otherSite) -> liveness.getRoundTripNanos(topology, site, otherSite),

@@ -9,7 +9,7 @@ import java.util.function.ToLongBiFunction;
 
 /**
  * Orders the sites by the round trip of their quorum. That is the round trip to the nearest other site, so the two
- * nearest sites always tie and come first, in name order. They are swapped while the first lacks the replicas of many
+ * nearest sites always tie and come first, in name order. They are swapped while the first cannot lead many
  * shards, because those lead from the second anyway, and a transaction with leaders in two sites holds its marks longer.
  */
 final class LeaderSiteSelector {
@@ -19,6 +19,8 @@ final class LeaderSiteSelector {
 
     /** Below this share of the shards, moving every leader costs more than it gains. */
     private static final double MIN_UNAVAILABLE_FRACTION = 0.05;
+    /** In a busy cluster a few replicas are behind at any time, which must not prevent the return to the name order. */
+    private static final double RETURN_TOLERANCE_FRACTION = 0.01;
 
     private final long delayNanos;
     private List<String> proposal = List.of();
@@ -32,7 +34,7 @@ final class LeaderSiteSelector {
      * Returns {@code current} unless another order has been clearly better for the whole delay.
      *
      * @param roundTripNanos between two sites; 0 if it is not known, as when one of them is down
-     * @param unavailableFraction the share of the shards that have no live replica in a site
+     * @param unavailableFraction the share of the shards that a site could not lead
      */
     List<String> selectOrder(
             List<String> current,
@@ -51,7 +53,8 @@ final class LeaderSiteSelector {
         String first = order.get(0);
         String second = order.get(1);
         double excess = unavailableFraction.applyAsDouble(first) - unavailableFraction.applyAsDouble(second);
-        boolean swap = excess > MIN_UNAVAILABLE_FRACTION || (excess >= 0 && second.compareTo(first) < 0);
+        boolean swap = excess > MIN_UNAVAILABLE_FRACTION
+                || (excess >= -RETURN_TOLERANCE_FRACTION && second.compareTo(first) < 0);
         return swap ? List.of(second, first, order.get(2)) : order;
     }
 

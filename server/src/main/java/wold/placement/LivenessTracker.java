@@ -27,24 +27,32 @@ final class LivenessTracker {
     /** For how long a node has been silent while its site had a live node to take over. */
     private final Map<Integer, Long> replaceableNanosByNodeId = new HashMap<>();
 
-    private final long startNanos;
     private long lastAdvanceNanos;
     private long silenceNanos;
     private long liveThresholdNanos = Long.MIN_VALUE;
 
     LivenessTracker(PlacementSettings settings, long startNanos) {
         this.settings = settings;
-        this.startNanos = startNanos;
         this.lastAdvanceNanos = startNanos;
     }
 
-    /** Returns whether every running node has had the time to be heard. */
-    boolean isComplete() {
-        return liveThresholdNanos >= startNanos;
+    /**
+     * Returns the share of the shards that {@code site} could not lead. Missing heartbeats can keep leaders from moving
+     * to a site, but only the reports of the shards' leaders make them leave one: a node whose heartbeats are lost on
+     * the way here may be serving normally.
+     */
+    double getUnavailableFraction(Topology topology, String site) {
+        int siteIndex = topology.getSites().indexOf(site);
+        int unreadyCount = arrivalByNodeId.values().stream()
+                .filter(arrival -> arrival.nanos() >= liveThresholdNanos)
+                .mapToInt(arrival -> arrival.heartbeat().unreadyCountBySite().get(siteIndex))
+                .sum();
+        int silentCount = site.equals(topology.getLeaderSites().getFirst()) ? 0 : countSilentShards(topology, site);
+        return (double) Math.max(unreadyCount, silentCount) / (topology.getShardCount() + 1);
     }
 
-    /** Returns the share of the shards that have no live voter in {@code site}. */
-    double getUnavailableFraction(Topology topology, String site) {
+    /** Counts the shards that have no live voter in {@code site}. */
+    private int countSilentShards(Topology topology, String site) {
         int[][] voterIdsByShard = topology.copyReplicas();
         for (Move move : topology.getMoves().reversed()) {
             voterIdsByShard[move.shard()][move.slot()] = move.sourceId();
@@ -57,7 +65,7 @@ final class LivenessTracker {
             }
             unavailableCount += available ? 0 : 1;
         }
-        return (double) unavailableCount / voterIdsByShard.length;
+        return unavailableCount;
     }
 
     void recordHeartbeat(int nodeId, Heartbeat heartbeat, long nowNanos) {

@@ -45,6 +45,7 @@ public final class PlacementHost implements MessageHandler, Membership {
     private final Catalog catalog;
     private final ItemExpiry expiry;
     private final HeartbeatCollector collector;
+    private final ReadinessCounter readiness;
     private @Nullable MapGossip gossip;
     private @Nullable JoinProtocol join;
     private @Nullable LivenessTracker liveness;
@@ -71,6 +72,7 @@ public final class PlacementHost implements MessageHandler, Membership {
                 compiler,
                 shard -> collaborators.getLeaderStatus().apply(shard) != null);
         collector = new HeartbeatCollector(context);
+        readiness = new ReadinessCounter(context, collaborators.getLeaderStatus());
         Reporter reporter =
                 new Reporter(context, collaborators.peers(), collaborators.router(), collaborators.getLeaderStatus());
         if (context.getTopology().getShardCount() % loop.loopCount() == loop.loopIndex()) {
@@ -83,7 +85,7 @@ public final class PlacementHost implements MessageHandler, Membership {
                     .toArray();
             gossip = new MapGossip(context, seedIds);
             join = new JoinProtocol(context, metadata, seedIds);
-            reporter.startHeartbeats(collector);
+            reporter.startHeartbeats(collector, readiness);
             context.timers().schedulePeriodic(settings.controlIntervalNanos(), this::runController);
         }
     }
@@ -139,6 +141,7 @@ public final class PlacementHost implements MessageHandler, Membership {
             case ControlMessage.Join request -> join.handleJoin(request.member());
             case ControlMessage.JoinRefusal refusal -> join.handleRefusal(refusal);
             case ControlMessage.Heartbeat heartbeat -> collector.handleHeartbeat(senderId, heartbeat);
+            case ControlMessage.LoopReadiness report -> readiness.handleReport(report);
             case ControlMessage.CollectedHeartbeats collected -> {
                 if (liveness != null) {
                     for (var entry : collected.heartbeatByNodeId().entrySet()) {

@@ -11,7 +11,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param controlIntervalNanos the interval of the controller's steps and of reports of finished moves
  * @param updateTimeoutNanos for how long a change of the map, or the deletion of a table, is retried
  * @param replacementDelayNanos the silence after which a node's replicas move to other nodes of its site
- * @param leaderSiteDelayNanos for how long another site order must be better before leaders move
+ * @param leaderSiteDelayNanos for how long, beyond two heartbeats, another site order must be better before leaders move
  * @param maxMovesPerNode the unfinished moves toward one node; a move from a live node has a lower limit
  * @param expiryRowsPerSecond per loop, the unexpired rows that item expiry may scan
  * @param expiryPassIntervalNanos the shortest interval between the starts of two expiry scans of a shard

@@ -40,21 +40,24 @@ final class Reporter {
     }
 
     /** Called on one loop of the node. */
-    void startHeartbeats(HeartbeatCollector collector) {
+    void startHeartbeats(HeartbeatCollector collector, ReadinessCounter readiness) {
         context.timers()
-                .scheduleWithJitter(context.settings().heartbeatIntervalNanos(), () -> sendHeartbeat(collector));
+                .scheduleWithJitter(
+                        context.settings().heartbeatIntervalNanos(), () -> sendHeartbeat(collector, readiness));
     }
 
-    private void sendHeartbeat(HeartbeatCollector collector) {
+    private void sendHeartbeat(HeartbeatCollector collector, ReadinessCounter readiness) {
         Topology topology = context.getTopology();
         long intervalNanos =
                 context.settings().getHeartbeatIntervalNanos(topology.getNodes().size());
-        context.timers().scheduleOnce(intervalNanos, () -> sendHeartbeat(collector));
+        context.timers().scheduleOnce(intervalNanos, () -> sendHeartbeat(collector, readiness));
         if (topology.hasMember(context.self())
                 && !topology.hasState(context.self().id(), NodeEntry.State.REMOVED)) {
-            collector.sendOwnHeartbeat(new Heartbeat(topology.getSites().stream()
-                    .map(site -> measureRoundTripNanos(topology, site))
-                    .toList()));
+            collector.sendOwnHeartbeat(new Heartbeat(
+                    topology.getSites().stream()
+                            .map(site -> measureRoundTripNanos(topology, site))
+                            .toList(),
+                    readiness.sumUnreadyCounts()));
         }
     }
 

@@ -17,6 +17,7 @@ final class Election {
 
     private static final int SLOW_RETRY_FACTOR = 8;
     private static final int MAX_BACKOFF_EXPONENT = 3;
+    private static final int MAX_STEP_DOWN_FACTOR = 4;
     /** The candidate's vote, a voter's vote and the leader's first entry, plus slack. */
     private static final int SYNCS_PER_ELECTION = 4;
 
@@ -26,6 +27,8 @@ final class Election {
     private @Nullable Map<Integer, Ballot> votes;
     private long campaignNanos;
     private long requestNanos;
+    private long victoryNanos;
+    private int stepDownFactor = 1;
     private int requestCount;
     private int leaderlessTermCount;
     private boolean hasYielded;
@@ -39,6 +42,11 @@ final class Election {
         return preVotes != null || votes != null;
     }
 
+    /** Returns when this replica last became the leader. */
+    long getVictoryNanos() {
+        return victoryNanos;
+    }
+
     void cancelCampaign() {
         preVotes = null;
         votes = null;
@@ -48,6 +56,20 @@ final class Election {
     void onLeaderFound() {
         cancelCampaign();
         leaderlessTermCount = 0;
+        if (group.leaderId != loop.nodeId) {
+            stepDownFactor = 1;
+        }
+    }
+
+    /** If this replica is elected again, its majority was slow and not gone, so it then waits longer for it. */
+    void stepDown() {
+        stepDownFactor = Math.min(2 * stepDownFactor, MAX_STEP_DOWN_FACTOR);
+        group.forgetLeader();
+    }
+
+    /** Returns the multiple of the usual silence of a majority after which the leader steps down. */
+    int getStepDownFactor() {
+        return stepDownFactor;
     }
 
     void onTermChanged() {
@@ -59,7 +81,7 @@ final class Election {
 
     /** Waits one stagger interval for each live voter that is preferred, other than {@code lostLeaderId}. */
     void scheduleCampaign(int lostLeaderId) {
-        int precedingCount = 0;
+        int precedingCount = loop.starvation.isStarved() ? 2 : 0;
         for (int nodeId : group.configuration.voters()) {
             if (nodeId != loop.nodeId
                     && nodeId != lostLeaderId
@@ -112,6 +134,9 @@ final class Election {
             group.sendMessage(candidateId, new Message.TermNotice(group.term));
             return;
         }
+        if (request.isPreVote() && isVoteInProgress()) {
+            return;
+        }
         int order = group.log.compareEnd(request.lastTerm(), request.lastIndex());
         boolean isEligible =
                 order <= 0 && !group.storage.getHardState().isBeforeRemoval(request.lastTerm(), request.lastIndex());
@@ -134,6 +159,14 @@ final class Election {
         }
     }
 
+    /**
+     * A granted pre-vote ends the term. On a slow node it would overtake a vote that waits for its sync, or answer a
+     * request that was queued before the sender learned of this candidate, so that no term would elect anybody.
+     */
+    private boolean isVoteInProgress() {
+        return !group.storage.isSynced() || (votes != null && loop.nowNanos < campaignNanos);
+    }
+
     private void grantPreVote(int candidateId, Ballot request, boolean isCandidateAhead) {
         group.sendMessage(candidateId, new Message.VoteReply(createBallot(true, request.nonce())));
         // Yielding avoids a split vote. It happens once per term, because the candidate may be unable to win.
@@ -148,6 +181,8 @@ final class Election {
         HardState hardState = group.storage.getHardState();
         if (hardState.votedFor() == HardState.NO_VOTE) {
             group.storage.writeHardState(hardState.withVote(group.term, candidateId));
+            preVotes = null;
+            campaignNanos = Math.max(campaignNanos, loop.nowNanos + getStaggerNanos());
         } else if (hardState.votedFor() != candidateId) {
             return;
         }
@@ -231,11 +266,12 @@ final class Election {
     }
 
     private void becomeLeader(Map<Integer, Ballot> ballots) {
-        onLeaderFound();
+        victoryNanos = loop.nowNanos;
         if (group.recovery != null) {
             group.recovery.finishAsLeader();
         }
         group.setLeaderId(loop.nodeId);
+        onLeaderFound();
         var leader = new Leader(group);
         group.leader = leader;
         leader.start(ballots);

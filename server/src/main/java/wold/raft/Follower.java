@@ -124,7 +124,8 @@ final class Follower {
         if (sourceId == NO_NODE) {
             return;
         }
-        boolean isBusy = loop.isShuttingDown || loop.isDiskStalled || group.applier.hasBacklog();
+        boolean isBusy =
+                loop.isShuttingDown || loop.isDiskStalled || loop.starvation.isStarved() || group.applier.hasBacklog();
         loop.outbox
                 .beginMessage(sourceId, group.shard, Message.ACKNOWLEDGEMENT)
                 .writeVarint(group.term)

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.ByteReader;
 
@@ -125,6 +126,13 @@ final class Leader {
                 .mapToLong(member -> log.getLastIndex() - member.getMatchIndex())
                 .max()
                 .orElse(0);
+    }
+
+    List<Integer> listMemberIds(Predicate<Progress> filter) {
+        return Arrays.stream(members)
+                .filter(filter)
+                .map(member -> member.nodeId)
+                .toList();
     }
 
     long prefetchFields() {
@@ -326,7 +334,7 @@ final class Leader {
         canCommit = countedWeight >= requiredWeight;
         // Recovering voters need this leader to catch up with, so they prevent a step-down.
         if (reachableWeight < requiredWeight) {
-            group.forgetLeader();
+            group.election.stepDown();
         } else if (isServing) {
             reconcile();
         }
@@ -351,7 +359,7 @@ final class Leader {
 
     private void reconcile() {
         long placementVersion = loop.placement.getVersion();
-        if ((placementVersion != settledPlacementVersion || loop.isShuttingDown)
+        if ((placementVersion != settledPlacementVersion || loop.isHandingOff())
                 && !isTransferring
                 && group.isConfigurationCommitted()) {
             settledPlacementVersion = Reconciler.reconcile(group, this) ? placementVersion : -1;

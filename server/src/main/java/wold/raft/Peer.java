@@ -9,6 +9,8 @@ import wold.runtime.DecodingException;
 final class Peer {
     /** The window is released over this many ticks, so that live traffic never queues behind a long burst. */
     private static final int TICKS_PER_WINDOW = 16;
+    /** A process replays, catches up and compiles for up to this many heartbeat intervals. */
+    private static final int STARTUP_HEARTBEATS = 30;
     /** The number of message addresses. */
     private static final int MAX_LOOP_COUNT = 1 << 16;
 
@@ -25,6 +27,7 @@ final class Peer {
     private boolean isSuspected;
     private long incarnation;
     private long changeNanos;
+    private long incarnationNanos;
     private long useNanos;
     private long inFlightBytes;
     private long creditBytes;
@@ -37,6 +40,7 @@ final class Peer {
         this.isSuspected = loop.peerStatus.isSuspected(nodeId);
         this.incarnation = loop.peerStatus.getIncarnation(nodeId);
         this.changeNanos = loop.nowNanos;
+        this.incarnationNanos = loop.nowNanos;
     }
 
     /** A change of a peer's health. */
@@ -87,6 +91,7 @@ final class Peer {
         if (newIncarnation != 0 && newIncarnation != incarnation) {
             change = incarnation == 0 ? change : Change.RESTARTED;
             incarnation = newIncarnation;
+            incarnationNanos = loop.nowNanos;
         }
         if (change != Change.NONE) {
             changeNanos = loop.nowNanos;
@@ -101,6 +106,11 @@ final class Peer {
     /** Returns the time since the peer was last suspected, cleared or restarted. */
     long getStableNanos() {
         return loop.nowNanos - changeNanos;
+    }
+
+    /** Returns whether the peer's process started so recently that its lag is expected to end. */
+    boolean isRecentlyStarted() {
+        return loop.nowNanos - incarnationNanos < STARTUP_HEARTBEATS * loop.settings.heartbeatNanos();
     }
 
     /** Returns the time after which a request to this peer is presumed lost. */

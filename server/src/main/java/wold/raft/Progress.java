@@ -85,8 +85,9 @@ final class Progress {
 
     /** Returns whether the member counts toward the leader's contact with a majority. */
     boolean isReachable() {
-        return loop.nowNanos - replyNanos < loop.settings.electionTimeoutNanos()
-                && !(peer.isSuspected() && peer.getStableNanos() >= loop.settings.heartbeatNanos());
+        int factor = group.election.getStepDownFactor();
+        return loop.nowNanos - replyNanos < factor * loop.settings.electionTimeoutNanos()
+                && !(peer.isSuspected() && peer.getStableNanos() >= factor * loop.settings.heartbeatNanos());
     }
 
     /** Returns whether the member follows the live log, has the current configuration, and counts in quorums. */
@@ -99,6 +100,11 @@ final class Progress {
 
     boolean canLead() {
         return isVoter() && (flags & ~Message.LAGGING_FLAG) == 0 && isCaughtUp();
+    }
+
+    /** Returns whether the member lags because its node has just started, so that waiting for it pays. */
+    boolean isWarmingUp() {
+        return isLagging() && peer.isRecentlyStarted();
     }
 
     boolean isLagging() {

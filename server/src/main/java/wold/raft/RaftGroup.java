@@ -2,6 +2,7 @@ package wold.raft;
 
 import static wold.runtime.PeerStatus.NO_NODE;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.raft.ReplicaStatus.Role;
 import wold.raft.ReplicaStatus.WaitReason;
@@ -279,6 +280,8 @@ final class RaftGroup implements Replica {
                 log.getLastIndex(),
                 getAppliedIndex(),
                 leader == null ? 0 : leader.getMaxLagEntries(),
+                leader == null ? List.of() : leader.listMemberIds(Progress::canLead),
+                leader == null ? List.of() : leader.listMemberIds(Progress::isWarmingUp),
                 waitReason,
                 awaitedNodeId);
     }

@@ -95,6 +95,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         long clockNanos = loop.context.clock().getNanos();
         long sweepNanos = RETRIES_PER_SWEEP * loop.settings.retryNanos();
         loop.nowNanos += Math.min(clockNanos - tickClockNanos, sweepNanos);
+        loop.starvation.recordTick(clockNanos - tickClockNanos);
         tickClockNanos = clockNanos;
         loop.isDiskStalled = loop.syncQueue.getStallNanos(loop.nowNanos) > 2 * loop.settings.heartbeatNanos();
         pollPeers();
@@ -166,7 +167,6 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     /** Hands off all leadership and campaigns no more. Poll {@link #getLeaderCount} for 0, with a deadline. */
     public void beginShutdown() {
         loop.isShuttingDown = true;
-        loop.shutdownStartNanos = loop.nowNanos;
     }
 
     public int getLeaderCount() {

@@ -27,6 +27,7 @@ final class RaftLoop {
     final long nonce;
 
     final SyncQueue syncQueue = new SyncQueue();
+    final StarvationDetector starvation = new StarvationDetector();
     final SyncReports syncReports = new SyncReports(this);
     final ByteReader entryReader = new ByteReader(new byte[0]);
     final List<Peer> peers = new ArrayList<>();
@@ -47,7 +48,6 @@ final class RaftLoop {
     RaftHost.LeaderListener leaderListener = (_, _) -> {};
     ByteWriter entryWriter = new ByteWriter(INITIAL_ENTRY_BYTES);
     long laggingUntilNanos;
-    long shutdownStartNanos;
     int groupCount;
     long remainingApplyCount;
     boolean isDiskTrusted;
@@ -92,6 +92,11 @@ final class RaftLoop {
 
     boolean isLagging() {
         return nowNanos < laggingUntilNanos;
+    }
+
+    /** Returns whether leaders should leave this loop, whatever their rank. */
+    boolean isHandingOff() {
+        return isShuttingDown || starvation.isHandoffDue();
     }
 
     void recordLag() {

@@ -2,7 +2,9 @@ package wold.raft;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Takes one step toward the desired voters and the preferred leader. The configuration must be committed. */
 final class Reconciler {
@@ -28,7 +30,7 @@ final class Reconciler {
         this.desiredVoters = findDesiredVoters();
     }
 
-    /** Returns whether no step can become due until the placement changes or the node shuts down. */
+    /** Returns whether no step can become due until the placement changes or the loop hands off its leaders. */
     static boolean reconcile(RaftGroup group, Leader leader) {
         var reconciler = new Reconciler(group, leader);
         if (reconciler.isSettled()) {
@@ -40,7 +42,7 @@ final class Reconciler {
 
     private boolean isSettled() {
         long ownRank = getRank(loop.nodeId);
-        return !loop.isShuttingDown
+        return !loop.isHandingOff()
                 && learners.isEmpty()
                 && group.configuration.exchangedVoters().isEmpty()
                 && voters.equals(desiredVoters)
@@ -52,7 +54,11 @@ final class Reconciler {
         if (loop.isShuttingDown || !voters.contains(loop.nodeId)) {
             transferLeadership(true);
         } else if (!isPlacementStale && !changeMembers() && desiredVoters.contains(loop.nodeId)) {
-            transferLeadership(false);
+            if (loop.starvation.isHandoffDue()) {
+                handOffLeadership();
+            } else {
+                transferLeadership(false);
+            }
         }
     }
 
@@ -138,24 +144,47 @@ final class Reconciler {
                 .toList();
     }
 
-    /** Unless {@code isRequired}, transfers only to a desired voter of a better rank whose node has been stable. */
+    /** Unless {@code isRequired}, transfers only to a desired voter of a better rank that is ready for it. */
     private boolean transferLeadership(boolean isRequired) {
-        Progress best = null;
-        long bestRank = isRequired ? Long.MAX_VALUE : getRank(loop.nodeId);
-        for (Progress member : leader.members) {
-            if (member.canLead() && (isRequired || member.peer.getStableNanos() >= loop.settings.heartbeatNanos())) {
-                long rank = getRank(member.nodeId);
-                if (rank < bestRank) {
-                    best = member;
-                    bestRank = rank;
-                }
-            }
-        }
+        Progress best = isRequired
+                ? findSuccessor(Long.MAX_VALUE, _ -> true)
+                : findSuccessor(getRank(loop.nodeId), this::isReady);
         boolean isPaced = !leader.isIdle() && (loop.isShuttingDown || !isRequired);
         if (best != null && (!isPaced || best.peer.transferPacer.tryAcquireTransfer(best.isLagging()))) {
             leader.transfer.start(best);
         }
         return best != null;
+    }
+
+    /** The shards of a starved loop hardly serve, so their transfers are not paced. */
+    private void handOffLeadership() {
+        Progress best = findSuccessor(Long.MAX_VALUE, member -> !member.isLagging());
+        if (best != null) {
+            loop.starvation.recordHandoff();
+            leader.transfer.start(best);
+        }
+    }
+
+    /** Returns the best-ranked member that can lead, satisfies {@code filter} and ranks before {@code rankLimit}. */
+    private @Nullable Progress findSuccessor(long rankLimit, Predicate<Progress> filter) {
+        Progress best = null;
+        long bestRank = rankLimit;
+        for (Progress member : leader.members) {
+            if (member.canLead() && getRank(member.nodeId) < bestRank && filter.test(member)) {
+                best = member;
+                bestRank = getRank(member.nodeId);
+            }
+        }
+        return best;
+    }
+
+    /** A busy shard first finishes the transactions that its failover has delayed. */
+    private boolean isReady(Progress member) {
+        long heartbeatNanos = loop.settings.heartbeatNanos();
+        return member.peer.getStableNanos() >= heartbeatNanos
+                && (leader.isIdle()
+                        || (!member.isWarmingUp()
+                                && loop.nowNanos - group.election.getVictoryNanos() >= heartbeatNanos));
     }
 
     /** Voters that are about to leave rank after all others. */

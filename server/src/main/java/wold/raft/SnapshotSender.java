@@ -68,8 +68,10 @@ final class SnapshotSender {
         return !unacknowledgedChunks.isEmpty() && loop.nowNanos - progressNanos > getTimeoutNanos(loop.settings);
     }
 
+    /** The interval grows, because copies only lengthen the queue of a slow receiver. */
     void resendIfDue() {
-        if (loop.nowNanos - Math.max(progressNanos, resendNanos) > 2 * peer.getReplyTimeoutNanos()) {
+        long intervalNanos = Math.max(2 * peer.getReplyTimeoutNanos(), 2 * (resendNanos - progressNanos));
+        if (loop.nowNanos - Math.max(progressNanos, resendNanos) > intervalNanos) {
             resendNanos = loop.nowNanos;
             unacknowledgedChunks.forEach(chunk -> group.sendMessage(peer.nodeId, chunk));
         }

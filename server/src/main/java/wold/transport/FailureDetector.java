@@ -26,6 +26,7 @@ final class FailureDetector implements PeerStatus {
     private volatile Int2ObjectHashMap<PeerMonitor> monitorByNodeId = new Int2ObjectHashMap<>();
 
     private long lastTickNanos;
+    private long previousElapsedNanos;
 
     FailureDetector(LoopContext context, Network network, TransportSettings settings) {
         this.context = context;
@@ -79,7 +80,11 @@ final class FailureDetector implements PeerStatus {
         long elapsedNanos = nowNanos - lastTickNanos;
         lastTickNanos = nowNanos;
         // Silence proves nothing while this node was paused or starved, because the answers may be waiting unread.
-        long stallNanos = Math.max(0, elapsedNanos - settings.pingIntervalNanos() / 2);
+        // A loop whose every iteration is long has read its sockets in between, so it needs only a few to notice.
+        long countedNanos =
+                Math.clamp(previousElapsedNanos, settings.pingIntervalNanos() / 2, 2 * settings.pingIntervalNanos());
+        long stallNanos = Math.max(0, elapsedNanos - countedNanos);
+        previousElapsedNanos = elapsedNanos;
         for (int i = 0; i < monitors.size(); i++) {
             PeerMonitor monitor = monitors.get(i);
             boolean wasSuspected = monitor.suspected;

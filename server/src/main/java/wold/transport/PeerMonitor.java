@@ -4,12 +4,17 @@ package wold.transport;
  * The failure detector's state for one peer. Loop 0 owns it; other loops touch the volatile fields only.
  *
  * <p>Timeouts run from the oldest unanswered ping, not from the last frame, so the ping rate can follow the rate of
- * queries: a node that is rarely asked about costs about one ping per query.
+ * queries: a node that is rarely asked about costs about one ping per query. The timeout grows with the peer's recent
+ * stalls, so that a slow node is not suspected again at each of them (journal/stable-leadership.md).
  */
 final class PeerMonitor {
     private static final long NEVER = Long.MIN_VALUE / 2;
     private static final long NOT_WAITING = Long.MAX_VALUE;
     private static final int IDLE_PING_FACTOR = 20;
+    /** The timeout is at least this multiple of the peer's longest recent stall. */
+    private static final int STALL_FACTOR = 4;
+    /** Bounds the timeout, as a multiple of {@code suspicionTimeoutNanos}. A longer silence is an outage, not a stall. */
+    private static final int MAX_TIMEOUT_FACTOR = 7;
 
     final int nodeId;
     volatile boolean queried;
@@ -29,6 +34,12 @@ final class PeerMonitor {
 
     private long windowStartNanos = NEVER;
     private long windowRoundTripNanos = Long.MAX_VALUE;
+    /** For how long the oldest unanswered ping had waited at the last tick, without this node's own stalls. */
+    private long silenceNanos;
+    /** The peer's longest stall in this window and the previous one. */
+    private long peerStallNanos;
+
+    private long windowPeerStallNanos;
 
     PeerMonitor(int nodeId, TransportSettings settings) {
         this.nodeId = nodeId;
@@ -61,13 +72,14 @@ final class PeerMonitor {
             lastHeardNanos = nowNanos;
         }
         boolean waiting = unansweredSinceNanos != NOT_WAITING;
-        if (waiting && !suspected) {
+        if (waiting) {
             if (stallNanos > 0) {
                 unansweredSinceNanos =
                         Math.max(unansweredSinceNanos, Math.min(unansweredSinceNanos + stallNanos, nowNanos));
                 lastHeardNanos = Math.min(lastHeardNanos + stallNanos, nowNanos);
             }
-            suspected = isTimedOut(nowNanos);
+            silenceNanos = nowNanos - unansweredSinceNanos;
+            suspected = suspected || isTimedOut(nowNanos);
         }
         boolean urgent = lastQueryNanos > lastPingNanos || (waiting && !suspected);
         if (nowNanos - lastPingNanos < settings.pingIntervalNanos() * (urgent ? 1 : IDLE_PING_FACTOR)) {
@@ -83,10 +95,16 @@ final class PeerMonitor {
     /** Other frames postpone suspicion only for a while, because they do not prove that the peer hears this node. */
     private boolean isTimedOut(long nowNanos) {
         long timeoutNanos = Math.max(
-                settings.suspicionTimeoutNanos() - settings.pingIntervalNanos(),
+                Math.clamp(
+                        STALL_FACTOR * peerStallNanos,
+                        settings.suspicionTimeoutNanos() - settings.pingIntervalNanos(),
+                        getMaxTimeoutNanos()),
                 roundTripNanos + settings.suspicionTimeoutNanos() / 2);
-        return nowNanos - Math.max(unansweredSinceNanos, lastHeardNanos) > timeoutNanos
-                || nowNanos - unansweredSinceNanos > 2 * timeoutNanos;
+        return Math.min(silenceNanos, nowNanos - lastHeardNanos) > timeoutNanos || silenceNanos > 2 * timeoutNanos;
+    }
+
+    private long getMaxTimeoutNanos() {
+        return MAX_TIMEOUT_FACTOR * settings.suspicionTimeoutNanos();
     }
 
     void recordPong(long nowNanos, long echoNanos, long peerIncarnation) {
@@ -100,10 +118,18 @@ final class PeerMonitor {
         if (nowNanos - windowStartNanos > settings.monitorDurationNanos()) {
             roundTripNanos = windowRoundTripNanos;
             windowRoundTripNanos = sampleNanos;
+            peerStallNanos = windowPeerStallNanos;
+            windowPeerStallNanos = 0;
             windowStartNanos = nowNanos;
         } else if (sampleNanos < roundTripNanos) {
             roundTripNanos = sampleNanos;
         }
+        if (silenceNanos <= getMaxTimeoutNanos()) {
+            // Lost pings lengthen only the silence, and this node's own stalls only the round trip.
+            windowPeerStallNanos = Math.max(windowPeerStallNanos, Math.min(silenceNanos, sampleNanos - roundTripNanos));
+            peerStallNanos = Math.max(peerStallNanos, windowPeerStallNanos);
+        }
+        silenceNanos = 0;
         incarnation = peerIncarnation;
         suspected = false;
     }

@@ -141,7 +141,25 @@ final class ControlPlaneCluster implements Clock {
                     new Configuration(1, 1, Arrays.stream(voterIds).boxed().toList(), List.of());
             var role = ReplicaStatus.Role.LEADER;
             var reason = ReplicaStatus.WaitReason.NONE;
-            return new ReplicaStatus(shard, role, 1, self.id(), true, false, configuration, true, 1, 1, 0, reason, 0);
+            List<Integer> successorIds = configuration.voters().stream()
+                    .filter(id -> id != self.id() && !isSuspected(id))
+                    .toList();
+            return new ReplicaStatus(
+                    shard,
+                    role,
+                    1,
+                    self.id(),
+                    true,
+                    false,
+                    configuration,
+                    true,
+                    1,
+                    1,
+                    0,
+                    successorIds,
+                    List.of(),
+                    reason,
+                    0);
         }
 
         @Override

@@ -47,7 +47,8 @@ class LivenessTrackerTest {
         for (int second = 0; second < secondCount; second++) {
             nowNanos += SECONDS.toNanos(1);
             for (int nodeId : liveIds) {
-                tracker.recordHeartbeat(nodeId, new ControlMessage.Heartbeat(List.of(0L, 0L, 0L)), nowNanos);
+                tracker.recordHeartbeat(
+                        nodeId, new ControlMessage.Heartbeat(List.of(0L, 0L, 0L), List.of(0, 0, 0)), nowNanos);
             }
             tracker.advanceTime(topology, nowNanos);
             topology = tracker.updateStates(topology);

@@ -128,14 +128,26 @@ class ElectionTest {
     }
 
     @Test
-    void defersTransfersToALaggingNodeForALimitedTime() {
+    void defersTransfersToANodeThatLagsAfterItsStart() {
         Runnable reportLag = () -> cluster.getNode(2).host.recordMeanLoopLag(MILLISECONDS.toNanos(20));
         runUnderLoad(1_000, reportLag);
         cluster.leaderPreference = List.of(2, 1, 3);
 
         runUnderLoad(25_000, reportLag);
         assertThat(cluster.isEveryShardServedBy(1)).isTrue();
-        runUnderLoad(10_000, reportLag);
+        runUnderLoad(13_000, reportLag);
+        assertThat(cluster.isEveryShardServedBy(2)).isTrue();
+    }
+
+    @Test
+    void transfersSlowlyToALaggingNodeThatStartedLongAgo() {
+        Runnable reportLag = () -> cluster.getNode(2).host.recordMeanLoopLag(MILLISECONDS.toNanos(20));
+        runUnderLoad(30_000, reportLag);
+        cluster.leaderPreference = List.of(2, 1, 3);
+
+        runUnderLoad(4_000, reportLag);
+        assertThat(cluster.getNode(2).host.getLeaderCount()).isBetween(2, 5);
+        runUnderLoad(6_000, reportLag);
         assertThat(cluster.isEveryShardServedBy(2)).isTrue();
     }
 

@@ -25,6 +25,43 @@ class FailureDetectorTest {
     }
 
     @Test
+    void toleratesGrowingStallsAndIsQuickAgainAfterThem() {
+        for (int stallMillis : new int[] {200, 400, 900, 1800}) {
+            pair.second.paused = true;
+            pair.advanceMillis(stallMillis, this::assertNeitherSuspects);
+            pair.second.paused = false;
+            pair.advanceMillis(200, this::assertNeitherSuspects);
+        }
+        pair.advanceMillis(10_200, this::assertNeitherSuspects);
+        pair.second.paused = true;
+        pair.advanceMillis(340, pair.first::suspectsPeer);
+        assertThat(pair.first.suspectsPeer()).isTrue();
+    }
+
+    @Test
+    void keepsTheShortTimeoutAfterAnOutage() {
+        pair.second.paused = true;
+        pair.advanceMillis(3000, pair.first::suspectsPeer);
+        pair.second.paused = false;
+        pair.advanceMillis(500, pair.first::suspectsPeer);
+        pair.second.paused = true;
+        pair.advanceMillis(340, pair.first::suspectsPeer);
+        assertThat(pair.first.suspectsPeer()).isTrue();
+    }
+
+    @Test
+    void starvedNodeSuspectsSilentPeerWithinFiveIterations() {
+        pair.second.paused = true;
+        for (int iteration = 0; iteration < 5; iteration++) {
+            pair.first.paused = true;
+            pair.advanceMillis(500, pair.first::suspectsPeer);
+            pair.first.paused = false;
+            pair.advanceMillis(5);
+        }
+        assertThat(pair.first.suspectsPeer()).isTrue();
+    }
+
+    @Test
     void suspectsNobodyAfterOwnPause() {
         pair.first.paused = true;
         pair.second.paused = true;

@@ -109,6 +109,7 @@ final class FaultDriver {
                         .filter(this::mayLoseMarker)
                         .forEach(target -> target.cutPower(drawDowntime(durationNanos)));
             case PAUSE -> drawGroup(machine).forEach(target -> pauseProcess(target, durationNanos));
+            case STARVED_CPU -> drawGroup(machine).forEach(target -> starveProcessor(target, durationNanos));
             case ISOLATE_SITE -> scheduleRepair(durationNanos, cluster.isolateSite(machine.site));
             case PARTITION -> scheduleRepair(durationNanos, networkFaults.cutOff(drawGroup(machine)));
             case ONE_WAY_PARTITION -> scheduleRepair(durationNanos, networkFaults.cutOneWay(drawGroup(machine)));
@@ -192,6 +193,11 @@ final class FaultDriver {
         if (process != null && process.getRemainingPauseNanos() == 0) {
             process.pauseFor(Math.min(durationNanos, SimulatedNetwork.MAX_FRAME_AGE_NANOS));
         }
+    }
+
+    private void starveProcessor(SimulatedMachine machine, long durationNanos) {
+        machine.maxIterationNanos = scheduler.drawLogUniform(20 * MILLISECOND, 800 * MILLISECOND);
+        scheduleRepair(2 * durationNanos, () -> machine.maxIterationNanos = 0);
     }
 
     private void slowDownDisk(SimulatedMachine machine, long durationNanos) {

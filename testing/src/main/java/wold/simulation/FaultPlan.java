@@ -34,6 +34,7 @@ record FaultPlan(
         GRACEFUL_STOP,
         POWER_LOSS,
         PAUSE,
+        STARVED_CPU,
         ISOLATE_SITE,
         PARTITION,
         ONE_WAY_PARTITION,

@@ -15,6 +15,7 @@ final class SimulatedLoop implements Executor {
     private final int loopIndex;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private boolean iterationScheduled;
+    private int startedTaskCount = Integer.MAX_VALUE;
 
     SimulatedLoop(SimulatedProcess process, int loopIndex) {
         this.process = process;
@@ -69,25 +70,29 @@ final class SimulatedLoop implements Executor {
     }
 
     private void scheduleIteration() {
-        if (!iterationScheduled) {
+        if (!iterationScheduled && process.machine.maxIterationNanos == 0) {
             iterationScheduled = true;
             process.scheduleTask(scheduler.random.nextLong(settings.maxLoopDelayNanos()), () -> {
                 iterationScheduled = false;
-                runTasks();
+                runTasks(tasks.size());
                 getNodeLoop().flush();
             });
         }
     }
 
+    /** A starved loop finishes only the tasks that were queued when its iteration began. */
     private void runTick() {
-        runTasks();
+        runTasks(Math.min(startedTaskCount, tasks.size()));
         getNodeLoop().tick();
         getNodeLoop().flush();
-        process.scheduleTask(settings.tickNanos(), this::runTick);
+        long maxIterationNanos = process.machine.maxIterationNanos;
+        startedTaskCount = maxIterationNanos == 0 ? Integer.MAX_VALUE : tasks.size();
+        long delayNanos = maxIterationNanos == 0 ? 0 : scheduler.random.nextLong(maxIterationNanos);
+        process.scheduleTask(settings.tickNanos() + delayNanos, this::runTick);
     }
 
-    private void runTasks() {
-        for (int remaining = tasks.size(); remaining > 0; remaining--) {
+    private void runTasks(int taskCount) {
+        for (int remaining = taskCount; remaining > 0; remaining--) {
             tasks.removeFirst().run();
         }
     }

@@ -21,6 +21,9 @@ final class SimulatedMachine {
     long maxDiskLatencyNanos = NORMAL_DISK_NANOS;
     long wallOffsetMillis;
 
+    /** While positive, the CPU is starved: each iteration of a loop takes up to this long. */
+    long maxIterationNanos;
+
     /** The process whose code is on the stack. After a crash it may be dead, and still unwinding. */
     @Nullable
     SimulatedProcess callingProcess;

@@ -1,0 +1,115 @@
+package wold.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scenario.SITE_A;
+import static wold.simulation.Scenario.SITE_B;
+import static wold.simulation.Scenario.SITE_C;
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import wold.raft.RaftHost;
+import wold.simulation.RecordingClient.Write;
+import wold.simulation.SimulatedNetwork.MessageFilter;
+
+/** Leadership on starved machines and stalled links. Times are virtual. */
+class SlowNodeTest {
+    private static final int GROUP_COUNT = 4;
+
+    private final Scenario scenario = new Scenario();
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final Scheduler scheduler = scenario.scheduler;
+    private final Write write = scenario.createTransaction(scenario.createKey(Scenario.REMOTE_SHARD));
+    private final SimulatedMachine firstLeader = cluster.listSite(SITE_A).getFirst();
+    /** Leads the metadata group. */
+    private final SimulatedMachine secondLeader = cluster.listSite(SITE_A).getLast();
+
+    @AfterEach
+    void auditCluster() {
+        cluster.machines.forEach(machine -> machine.maxIterationNanos = 0);
+        scenario.finishScenario();
+    }
+
+    @Test
+    void slowMajorityElectsCommitsAndKeepsItsLeaders() {
+        cluster.listSite(SITE_B).forEach(machine -> machine.maxIterationNanos = 1_200 * MILLISECOND);
+        scheduler.runFor(5 * SECOND);
+        cluster.isolateSite(SITE_A);
+        scheduler.runUntil(15 * SECOND, () -> isEveryShardLedFrom(SITE_C), () -> "site c does not lead");
+        long electionCount = countElections();
+        scenario.commitWrite(SITE_C, write);
+        scheduler.runFor(60 * SECOND);
+        assertThat(countElections()).isEqualTo(electionCount);
+    }
+
+    @Test
+    void holdsNoElectionWhileEveryMachineIsStarved() {
+        scheduler.runFor(5 * SECOND);
+        long electionCount = countElections();
+        for (long millis : new long[] {100, 200, 400, 800, 800, 800, 800, 800, 800, 800}) {
+            cluster.machines.forEach(machine -> machine.maxIterationNanos = millis * MILLISECOND);
+            scheduler.runFor(3 * SECOND);
+        }
+        assertThat(countElections()).isEqualTo(electionCount);
+    }
+
+    @Test
+    void leadersLeaveAStarvedNodeTogetherAndReturnLater() {
+        firstLeader.maxIterationNanos = 150 * MILLISECOND;
+        scheduler.runUntil(20 * SECOND, () -> isEveryShardLedFrom(SITE_B), () -> "site b does not lead");
+        firstLeader.maxIterationNanos = 0;
+        scheduler.runFor(30 * SECOND);
+        assertThat(isEveryShardLedFrom(SITE_B)).isTrue();
+        scenario.waitUntil("site a leads again", () -> isEveryShardLedFrom(SITE_A));
+    }
+
+    @Test
+    void stalledLinkToTheControllerMovesNoLeader() {
+        scheduler.runFor(5 * SECOND);
+        long electionCount = countElections();
+        List<SimulatedMachine> pair = List.of(firstLeader, secondLeader);
+        cluster.addPartition((sender, receiver) -> pair.contains(sender) && pair.contains(receiver));
+        scheduler.runFor(20 * SECOND);
+        assertThat(countElections()).isEqualTo(electionCount);
+    }
+
+    @Test
+    void briefPauseMovesOnlyTheLeadersOfThatNode() {
+        scheduler.runFor(5 * SECOND);
+        long mapVersion = secondLeader.getProcess().getNode().getMap().version();
+        firstLeader.getProcess().pauseFor(1_900 * MILLISECOND);
+        scheduler.runFor(20 * SECOND);
+        assertThat(secondLeader.getProcess().getNode().getMap().version()).isEqualTo(mapVersion);
+        assertThat(isEveryShardLedFrom(SITE_A)).isTrue();
+    }
+
+    @Test
+    void leadersReturnOnlyWhenTheRestartedNodeHasCaughtUp() {
+        Scenario.killMachine(firstLeader);
+        scenario.waitUntil("site b leads", () -> isEveryShardLedFrom(SITE_B));
+        Runnable passAppends = cluster.network.addFilter(
+                (_, receiver, type, _) -> receiver.equals(firstLeader) && type == RaftHost.FIRST_MESSAGE_TYPE
+                        ? MessageFilter.DROP
+                        : MessageFilter.PASS);
+        firstLeader.startProcess();
+        scheduler.runFor(15 * SECOND);
+        assertThat(isEveryShardLedFrom(SITE_B)).isTrue();
+        passAppends.run();
+        scheduler.runUntil(6 * SECOND, () -> isEveryShardLedFrom(SITE_A), () -> "site a does not lead");
+    }
+
+    private boolean isEveryShardLedFrom(int site) {
+        return IntStream.range(0, GROUP_COUNT)
+                .mapToObj(scenario.simulation.inspector::findLeader)
+                .allMatch(leader -> leader != null && leader.site == site);
+    }
+
+    private long countElections() {
+        return cluster.listLoops().stream()
+                .mapToLong(loop -> loop.getNodeLoop().getRaft().getStatistics().electionCount())
+                .sum();
+    }
+}
