@@ -37,7 +37,9 @@ public class TransactionModel {
         READ_WAITS_FOR_RESOLVE_ENTRY, SECOND_PASS_AFTER_BARRIER,
         // Rules that were added with CancelTransaction and with a first pass that returns tail values.
         REVOKED_REPLY_AFTER_COMMIT, REVOKED_REPLAY_AFTER_COMMIT, NO_REVOKE_WHILE_RUNNING, NO_BEGIN_AFTER_REVOKE,
-        FIRST_PASS_WAITS_FOR_MARK, SECOND_PASS_SAME_TERM
+        FIRST_PASS_WAITS_FOR_MARK, SECOND_PASS_SAME_TERM,
+        // Rules that were added with watermarks.
+        DECIDED_WATERMARK_IS_COMMITTED, RESOLVED_WATERMARK_IS_COMMITTED, WATERMARK_DROPS_RESOLVED_ONLY
     }
 
     enum ReaderMode { NONE, SINGLE, DOUBLE_COLLECT }
@@ -221,6 +223,7 @@ public class TransactionModel {
     record SendNotice(int attemptId, Result result) implements Action {}
     record Decide(int term, int attemptId, Result result) implements Action {}
     record AppendEnd(int term, int attemptId) implements Action {}
+    record DropVote(int shard, int term, int attemptId) implements Action {}
     record Expire(int token) implements Action {}
     record WritePlain(int term) implements Action {}
     record StartRead(int shard, int term) implements Action {}
@@ -517,7 +520,7 @@ public class TransactionModel {
                 if (outcome == Outcome.UNDECIDED || term != getCurrentTerm(COORDINATOR)
                         || !attempt.equals(leader.committed.findAttempt(attemptId))) continue;
                 boolean isAcknowledged = outcome != Outcome.COMMITTED || !isEnabled(Rule.END_AFTER_ACKNOWLEDGEMENTS)
-                        || wasSent(new FinalizeAcknowledgement(1, attemptId)) && wasSent(new FinalizeAcknowledgement(2, attemptId));
+                        || isKnownResolved(1, attempt) && isKnownResolved(2, attempt);
                 if (!attempt.hasEnd && isAcknowledged) actions.add(new AppendEnd(term, attemptId));
                 if (bounds.hasExpiry && !isQuiescing && outcome != Outcome.VOID && (attempt.hasEnd || !isEnabled(Rule.EXPIRY_AFTER_END))) {
                     actions.add(new Expire(getToken(attemptId)));
@@ -529,6 +532,23 @@ public class TransactionModel {
             for (int token = 1; token <= bounds.tokenCount && bounds.hasRevoke && !isQuiescing; token++) {
                 if ((irrevocableTokens & 1 << token) == 0) actions.add(new Revoke(term, token));
             }
+        }
+
+        // A watermark states a fact about committed state that stays true, so the actions that use one read that state.
+        boolean isKnownResolved(int shard, Attempt attempt) {
+            if (wasSent(new FinalizeAcknowledgement(shard, attempt.attemptId))) return true;
+            Leader leader = getLeader(shard, getCurrentTerm(shard));
+            Vote vote = (isEnabled(Rule.RESOLVED_WATERMARK_IS_COMMITTED) ? leader.committed : leader.getTail()).findVote(attempt.attemptId);
+            return !isQuiescing && (vote == null || vote.voteId != attempt.result.getVoteId(shard) || !vote.isPending());
+        }
+
+        /** Also true if another entry has taken the index of the attempt's Begin. */
+        boolean isBelowDecidedWatermark(int attemptId) {
+            int term = getCurrentTerm(COORDINATOR);
+            Leader leader = getLeader(COORDINATOR, term);
+            if (leader.getTail().findAttempt(attemptId) == null) return true;
+            Attempt attempt = (isEnabled(Rule.DECIDED_WATERMARK_IS_COMMITTED) ? leader.committed : leader.getTail()).findAttempt(attemptId);
+            return attempt != null && attempt.result.outcome != Outcome.UNDECIDED;
         }
 
         /** Removes the ledger entry of {@code token}. The ten minutes have passed, so clients no longer resend it. */
@@ -545,9 +565,10 @@ public class TransactionModel {
         boolean isOrphan(int term, int attemptId) {
             if (!isEnabled(Rule.ORPHAN_RELEASE) || term < getBeginTerm(attemptId) && isEnabled(Rule.ORPHAN_TERM_CHECK)) return false;
             Leader leader = getLeader(COORDINATOR, term);
-            if (leader.getTail().findAttempt(attemptId) == null) return true;
+            Attempt tailAttempt = leader.getTail().findAttempt(attemptId);
+            if (tailAttempt == null || tailAttempt.hasEnd) return true;
             Attempt attempt = (isEnabled(Rule.ORPHAN_DECISION_COMMITTED) ? leader.committed : leader.getTail()).findAttempt(attemptId);
-            return attempt != null && (attempt.hasEnd || attempt.result.outcome == Outcome.CANCELLED || attempt.result.outcome == Outcome.VOID);
+            return attempt != null && (attempt.result.outcome == Outcome.CANCELLED || attempt.result.outcome == Outcome.VOID);
         }
 
         /** Sends every orphan answer and gateway reply as early as permitted; network delay covers all later times. */
@@ -708,6 +729,11 @@ public class TransactionModel {
                     for (Message message : network) {
                         if (message instanceof Request request && canHaveEffect(shard, tail, request)) actions.add(new Deliver(shard, term, request));
                     }
+                    for (Vote vote : tail.votes) {
+                        if ((!vote.isPending() || !isEnabled(Rule.WATERMARK_DROPS_RESOLVED_ONLY)) && isBelowDecidedWatermark(vote.attemptId)) {
+                            actions.add(new DropVote(shard, term, vote.attemptId));
+                        }
+                    }
                     if (shard == 1 && bounds.hasPlainWrite && !isPlainWriteSubmitted && tail.markOwner == 0) actions.add(new WritePlain(term));
                 }
             }
@@ -749,6 +775,10 @@ public class TransactionModel {
                 case AppendEnd(int term, int attemptId) -> {
                     ShardState tail = getLeader(COORDINATOR, term).getTail();
                     appendEntry(COORDINATOR, term, tail.setAttempt(attemptId, new Attempt(attemptId, tail.findAttempt(attemptId).result, true)));
+                }
+                case DropVote(int shard, int term, int attemptId) -> {
+                    ShardState tail = getLeader(shard, term).getTail();
+                    appendEntry(shard, term, resolveVote(shard, tail, tail.findVote(attemptId), Result.VOID).setVote(attemptId, null));
                 }
                 case Expire(int token) -> expireToken(token);
                 case WritePlain(int term) -> {

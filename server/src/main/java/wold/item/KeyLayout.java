@@ -31,9 +31,11 @@ public final class KeyLayout {
 
     /** Returns the shard of a key, or of a range bound, of at least {@link #PREFIX_BYTES} bytes. */
     public static int getShard(byte[] key, int shardCount) {
-        return getTableId(key) == METADATA_TABLE_ID
-                ? shardCount
-                : getShardOfHash(ByteBuffer.wrap(key).getInt(Integer.BYTES), shardCount);
+        return getShardOfPrefix(getPrefix(key), shardCount);
+    }
+
+    public static int getShardOfPrefix(long prefix, int shardCount) {
+        return prefix >>> Integer.SIZE == METADATA_TABLE_ID ? shardCount : getShardOfHash((int) prefix, shardCount);
     }
 
     public static int getShardOfHash(int hash, int shardCount) {

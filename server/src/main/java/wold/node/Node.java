@@ -13,6 +13,7 @@ import wold.raft.ReplicaStatus;
 import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
 import wold.storage.NodeStorage;
+import wold.transaction.Watermarks;
 import wold.transport.Transport;
 
 /**
@@ -37,8 +38,10 @@ public final class Node implements AutoCloseable {
                 new MapFiles(environment.storage().disk(), environment.storage().maintenanceExecutor());
         cache = new MapCache(foundingMap, identity.seeds(), files, environment.network());
         AtomicIntegerArray leaderIdByShard = new AtomicIntegerArray(identity.shardCount() + 1);
+        var watermarks = new Watermarks(identity.shardCount() + 1);
         for (LoopContext context : environment.loops()) {
-            loops.add(new NodeLoop(identity, settings, context, transport, storage, cache, leaderIdByShard));
+            loops.add(
+                    new NodeLoop(identity, settings, context, transport, storage, cache, leaderIdByShard, watermarks));
         }
     }
 

@@ -21,6 +21,7 @@ import wold.runtime.PeerStatus;
 import wold.storage.NodeStorage;
 import wold.transaction.Database;
 import wold.transaction.TransactionHost;
+import wold.transaction.Watermarks;
 import wold.transport.LoopTransport;
 import wold.transport.Transport;
 
@@ -56,7 +57,8 @@ public final class NodeLoop {
             Transport nodeTransport,
             NodeStorage nodeStorage,
             MapCache cache,
-            AtomicIntegerArray leaderIdByShard) {
+            AtomicIntegerArray leaderIdByShard,
+            Watermarks watermarks) {
         this.context = context;
         this.leaderIdByShard = leaderIdByShard;
         this.nodeStorage = nodeStorage;
@@ -65,7 +67,7 @@ public final class NodeLoop {
         PeerStatus peers = nodeTransport.getPeerStatus();
         Topology topology = cache.getMap().topology();
         router = new ShardRouter(identity.self(), topology, context.clock(), peers, localReplicas);
-        transactions = new TransactionHost(context, transport, router, storage, settings.transaction());
+        transactions = new TransactionHost(context, transport, router, storage, watermarks, settings.transaction());
         raft = new RaftHost(
                 context,
                 transport,

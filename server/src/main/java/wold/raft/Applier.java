@@ -192,6 +192,7 @@ final class Applier {
         if (group.leader != null) {
             group.leader.onApplied(appliedIndex);
         }
+        target.onEntriesApplied();
     }
 
     private void applyCommand(StateMachine target, long index, ByteReader command) {

@@ -14,6 +14,9 @@ public interface StateMachine {
     /** Applies a committed command. {@code command} is valid only during the call. Must not append. */
     void applyEntry(long term, long index, ByteReader command);
 
+    /** Follows each batch of applied entries. Must not append. */
+    default void onEntriesApplied() {}
+
     /**
      * The commit index or the confirmed round has advanced; on a follower only after {@link Replica#requestProgress}.
      * On a leader it precedes the application of the entries. May append.

@@ -3,6 +3,7 @@ package wold.transaction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
@@ -10,7 +11,7 @@ import wold.runtime.PeerStatus;
 
 /**
  * A coordinator's knowledge of one attempt. It starts in VOTING at the leader that appended its Begin, or in RECOVERING
- * at a later one, and continues through DECIDED and FINALIZING to ENDED. It is its own timer task.
+ * at a later one, and continues to DECIDED. It is its own timer task while it is undecided.
  */
 final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
     enum Phase {
@@ -18,19 +19,17 @@ final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
         RECOVERING,
         /** Decision is appended. */
         DECIDED,
-        /** Decision has committed. */
-        FINALIZING,
-        /** End is appended. */
-        ENDED
+        /** Decision has committed, and Finalize was sent. Most attempts end without this phase. */
+        FINALIZING
     }
 
     /** One participant. */
     static final class Part {
         final int shard;
-        List<Operation> operations = List.of();
 
-        @Nullable
-        Position voteId;
+        long voteTerm;
+        /** 0 while there is no vote. */
+        long voteIndex;
         /** Empty for a yes vote. */
         List<Reason> reasons = List.of();
         /** Whether the answer that the current phase waits for has arrived. */
@@ -43,6 +42,16 @@ final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
 
         Part(int shard) {
             this.shard = shard;
+        }
+
+        @Nullable
+        Position getVoteId() {
+            return voteIndex == 0 ? null : new Position(shard, voteTerm, voteIndex);
+        }
+
+        void setVoteId(@Nullable Position voteId) {
+            voteTerm = voteId == null ? 0 : voteId.term();
+            voteIndex = voteId == null ? 0 : voteId.index();
         }
     }
 
@@ -69,14 +78,21 @@ final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
     /** In shard order. */
     final Part[] parts;
 
-    private final int[] operationShards;
+    final int[] operationShards;
     private final Consumer<Attempt> check;
     /** The request that started the attempt, until it is answered. */
     @Nullable
     Caller firstCaller;
 
     List<Caller> otherCallers = List.of();
-    long endIndex;
+    /** Null unless the phase is VOTING. */
+    @Nullable
+    OperationList operations;
+
+    /** 0 if an earlier leader appended the Decision. */
+    long decisionIndex;
+
+    boolean watermarkQueued;
 
     int retryTravelMillis;
     Phase phase;
@@ -112,6 +128,10 @@ final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
         this.check = check;
         phase = term == leader.term ? Phase.VOTING : Phase.RECOVERING;
         tokenEntry = new TokenEntry(tokenHash, begin.token(), this);
+        parts = createParts(operationShards);
+    }
+
+    private static Part[] createParts(int[] operationShards) {
         int[] shards = operationShards.clone();
         Arrays.sort(shards);
         int partCount = 0;
@@ -120,8 +140,11 @@ final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
                 shards[partCount++] = shard;
             }
         }
-        parts = new Part[partCount];
-        Arrays.setAll(parts, partIndex -> new Part(shards[partIndex]));
+        Part[] parts = new Part[partCount];
+        for (int partIndex = 0; partIndex < partCount; partIndex++) {
+            parts[partIndex] = new Part(shards[partIndex]);
+        }
+        return parts;
     }
 
     static int hashId(Position id) {
@@ -142,7 +165,12 @@ final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
     }
 
     boolean hasCommittedDecision() {
-        return phase == Phase.FINALIZING || phase == Phase.ENDED;
+        return outcome != null && leader.isCommitted(decisionIndex);
+    }
+
+    /** Reads each cache line of this object. */
+    long prefetchFields() {
+        return hash + decisionIndex + (outcome == null ? 0 : 1) + parts.length;
     }
 
     /** Returns whether the token is free for another attempt. */
@@ -165,21 +193,18 @@ final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
         return parts[findPartIndex(shard)];
     }
 
-    void assignOperations(List<Operation> operations) {
-        for (Part part : parts) {
-            part.operations = new ArrayList<>(2);
-        }
-        for (int operationIndex = 0; operationIndex < operations.size(); operationIndex++) {
-            getPart(operationShards[operationIndex]).operations.add(operations.get(operationIndex));
-        }
+    OperationList getOperations(Part part) {
+        return Objects.requireNonNull(operations).selectShard(operationShards, part.shard);
     }
 
-    /** Enters a phase that waits for a new answer from each participant. */
-    void enterPhase(Phase nextPhase) {
-        phase = nextPhase;
+    /** From here on, {@code answered} means that the participant has acknowledged Finalize. */
+    void recordDecision(Outcome newOutcome, long newDecisionIndex) {
+        outcome = newOutcome;
+        decisionIndex = newDecisionIndex;
+        phase = Phase.DECIDED;
+        operations = null;
         for (Part part : parts) {
             part.answered = false;
-            part.operations = List.of();
         }
     }
 
@@ -196,7 +221,7 @@ final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
     Outcome computeOutcome() {
         boolean rejected = false;
         for (Part part : parts) {
-            if (part.voteId == null) {
+            if (part.voteIndex == 0) {
                 return new Outcome.Voided(getId());
             }
             rejected |= !part.reasons.isEmpty();
@@ -211,8 +236,8 @@ final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
     List<Position> listVoteIds() {
         List<Position> voteIds = new ArrayList<>(parts.length + 1);
         for (Part part : parts) {
-            if (part.voteId != null) {
-                voteIds.add(part.voteId);
+            if (part.voteIndex != 0) {
+                voteIds.add(new Position(part.shard, part.voteTerm, part.voteIndex));
             }
         }
         return voteIds;

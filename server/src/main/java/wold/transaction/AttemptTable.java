@@ -3,7 +3,7 @@ package wold.transaction;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 
-/** The attempts of a loop's leaders whose End is not yet applied, by id and by token. */
+/** The attempts of a loop's leaders whose End is not yet appended, by id and by token. */
 @SuppressWarnings("ReferenceEquality")
 final class AttemptTable {
     private final ChainedTable<Attempt> byId = new ChainedTable<>();
@@ -43,9 +43,11 @@ final class AttemptTable {
 
     long prefetchAttempt(Position id) {
         Attempt attempt = byId.getChain(Attempt.hashId(id));
-        return attempt == null
-                ? 0
-                : attempt.endIndex + attempt.parts[0].shard + attempt.parts[attempt.parts.length - 1].shard;
+        return attempt == null ? 0 : attempt.prefetchFields();
+    }
+
+    int prefetchRemoval(Attempt attempt) {
+        return byId.prefetchSlot(attempt.hash) + byToken.prefetchSlot(attempt.tokenEntry.hash);
     }
 
     @Nullable

@@ -14,13 +14,16 @@ sealed interface Command {
     /** {@code outcome} is an encoded {@link Outcome}; a commit lists the vote ids in participant order. */
     record Decision(long beginIndex, long clockMillis, byte[] outcome, List<Position> voteIds) implements Command {}
 
-    record End(long beginIndex) implements Command {}
+    record End(long[] beginIndexes) implements Command {}
 
     /** A no vote has reasons; a yes vote has the encoded {@link ItemChange} of every item that it marks. */
     record Vote(Position attempt, List<Reason> reasons, byte[] changes) implements Command {}
 
     /** Resolves a vote, unless it is resolved already, and with {@code drop} forgets it. */
     record Resolve(long voteIndex, Resolution resolution, boolean drop) implements Command {}
+
+    /** Forgets resolved votes. */
+    record DropVotes(long[] voteIndexes) implements Command {}
 
     /** A plain write's encoded {@link ItemChange}, if it has one. */
     record Write(byte[] changes) implements Command {}

@@ -18,7 +18,8 @@ final class CommandCodec {
         RECORD_OUTCOME,
         FENCE,
         ADVANCE_CLOCK,
-        DROP_TABLE
+        DROP_TABLE,
+        DROP_VOTES
     }
 
     private static final Type[] TYPES = Type.values();
@@ -44,7 +45,8 @@ final class CommandCodec {
                                 .writeBytes(decision.outcome()),
                         decision.voteIds(),
                         FieldCodec::writePosition);
-            case Command.End end -> writeType(writer, Type.END).writeVarint(end.beginIndex());
+            case Command.End end -> writeIndexes(writeType(writer, Type.END), end.beginIndexes());
+            case Command.DropVotes drop -> writeIndexes(writeType(writer, Type.DROP_VOTES), drop.voteIndexes());
             case Command.Vote vote -> {
                 FieldCodec.writePosition(writeType(writer, Type.VOTE), vote.attempt());
                 FieldCodec.writeReasons(writer, vote.reasons());
@@ -82,7 +84,8 @@ final class CommandCodec {
                         reader.readVarlong(),
                         reader.readBytes(),
                         FieldCodec.readList(reader, FieldCodec::readPosition));
-            case END -> new Command.End(reader.readVarlong());
+            case END -> new Command.End(readIndexes(reader));
+            case DROP_VOTES -> new Command.DropVotes(readIndexes(reader));
             case VOTE ->
                 new Command.Vote(FieldCodec.readPosition(reader), FieldCodec.readReasons(reader), reader.readBytes());
             case RESOLVE ->
@@ -99,6 +102,26 @@ final class CommandCodec {
             case ADVANCE_CLOCK -> new Command.AdvanceClock(reader.readVarlong());
             case DROP_TABLE -> new Command.DropTable(reader.readVarint());
         };
+    }
+
+    /** {@code indexes} must be ascending. */
+    private static void writeIndexes(ByteWriter writer, long[] indexes) {
+        writer.writeVarint(indexes.length);
+        long previousIndex = 0;
+        for (long index : indexes) {
+            writer.writeVarint(index - previousIndex);
+            previousIndex = index;
+        }
+    }
+
+    private static long[] readIndexes(ByteReader reader) {
+        long[] indexes = new long[reader.readCount()];
+        long index = 0;
+        for (int slot = 0; slot < indexes.length; slot++) {
+            index += reader.readVarlong();
+            indexes[slot] = index;
+        }
+        return indexes;
     }
 
     private static int[] readShards(ByteReader reader) {

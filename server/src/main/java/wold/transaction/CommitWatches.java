@@ -1,7 +1,6 @@
 package wold.transaction;
 
-import java.util.ArrayList;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 import wold.raft.Replica;
 
 /** Tells gateways in a replica's own site when the positions of their notices have committed. */
@@ -9,18 +8,31 @@ final class CommitWatches {
     /** A watch that is dropped costs time only, because the leader's own reply follows. */
     private static final int MAX_WATCH_COUNT = 4096;
 
-    private record PendingWatch(int gatewayId, Message.Watch watch) {}
+    /** An element of a replica's list of watches. */
+    static final class PendingWatch {
+        final int gatewayId;
+        final Message.Watch watch;
+        /** The length of the list from this element on. */
+        int listLength;
 
-    private final LoopServices services;
-    private final Replica replica;
-    private final List<PendingWatch> watches = new ArrayList<>();
+        @Nullable
+        PendingWatch next;
 
-    CommitWatches(LoopServices services, Replica replica) {
-        this.services = services;
-        this.replica = replica;
+        PendingWatch(int gatewayId, Message.Watch watch) {
+            this.gatewayId = gatewayId;
+            this.watch = watch;
+        }
     }
 
-    void addWatch(int gatewayId, Message.Watch watch) {
+    private final LoopServices services;
+
+    CommitWatches(LoopServices services) {
+        this.services = services;
+    }
+
+    /** Returns the replica's new list. */
+    @Nullable
+    PendingWatch addWatch(Replica replica, @Nullable PendingWatch first, int gatewayId, Message.Watch watch) {
         // The read arrived before this watch. If this voter is still in the leader's term now, the two were a majority
         // that knew no later term at that time. The leader itself gets the watch if it has not heard of the gateway's
         // node, and so took it for one of another site.
@@ -28,24 +40,36 @@ final class CommitWatches {
                 && !(replica.getTerm() == watch.position().term()
                         && replica.formsMajorityWithLeader()
                         && replica.getLeaderId() != services.context.nodeId())) {
-            return;
+            return first;
         }
         PendingWatch pending = new PendingWatch(gatewayId, watch);
-        if (!reportIfCommitted(pending) && watches.size() < MAX_WATCH_COUNT) {
-            watches.add(pending);
+        if (reportIfCommitted(replica, pending) || (first != null && first.listLength >= MAX_WATCH_COUNT)) {
+            return first;
         }
+        return prependWatch(pending, first);
     }
 
-    void reportCommitted() {
-        for (int index = watches.size() - 1; index >= 0; index--) {
-            if (reportIfCommitted(watches.get(index))) {
-                watches.set(index, watches.getLast());
-                watches.removeLast();
+    /** Returns the list of the watches that still wait. */
+    @Nullable
+    PendingWatch reportCommitted(Replica replica, PendingWatch first) {
+        PendingWatch waiting = null;
+        for (PendingWatch pending = first; pending != null; ) {
+            PendingWatch next = pending.next;
+            if (!reportIfCommitted(replica, pending)) {
+                waiting = prependWatch(pending, waiting);
             }
+            pending = next;
         }
+        return waiting;
     }
 
-    private boolean reportIfCommitted(PendingWatch pending) {
+    private static PendingWatch prependWatch(PendingWatch pending, @Nullable PendingWatch list) {
+        pending.next = list;
+        pending.listLength = list == null ? 1 : list.listLength + 1;
+        return pending;
+    }
+
+    private boolean reportIfCommitted(Replica replica, PendingWatch pending) {
         Position position = pending.watch.position();
         if (replica.getCommitIndex() < position.index()) {
             replica.requestProgress(position.index());

@@ -94,8 +94,8 @@ final class ContentionTracker {
         }
     }
 
-    boolean isHot(byte[] key) {
-        return conflictMillisByPrefix.containsKey(KeyLayout.getPrefix(key));
+    boolean isHot(long keyPrefix) {
+        return conflictMillisByPrefix.containsKey(keyPrefix);
     }
 
     List<TransactionStatistics.ContendedKey> listContendedKeys() {

@@ -8,19 +8,20 @@ import wold.item.Digest;
 import wold.transaction.Attempt.Part;
 import wold.transaction.Attempt.Phase;
 
-/** A leader's role as the owner of tokens: it drives each attempt from Begin to End, its predecessors' included. */
+/** A leader's role as the owner of tokens: it drives each attempt from Begin to Decision, its predecessors' included. */
 final class Coordinator {
     private static final int FIRST_CHECK_MILLIS = 100;
     private static final int UNDECIDED_CHECK_MILLIS = 30;
-    private static final int DECIDED_CHECK_MILLIS = 125;
 
     private final LoopServices services;
     private final AttemptTable attempts;
+    private final AttemptFinisher finisher;
     private final Consumer<Attempt> check = this::checkAttempt;
 
     Coordinator(LoopServices services) {
         this.services = services;
         attempts = new AttemptTable(services.context.random().nextLong());
+        finisher = new AttemptFinisher(services, attempts);
     }
 
     AttemptTable getAttempts() {
@@ -42,16 +43,18 @@ final class Coordinator {
     }
 
     void recoverAttempts(ShardLeader leader) {
-        for (ShardState.StoredAttempt stored : leader.state.getAttempts()) {
+        for (ShardState.StoredAttempt stored : leader.state.getAttempts().listValues()) {
             Attempt attempt = addAttempt(leader, new Position(leader.shard, stored.term, stored.index), stored.begin);
             if (stored.decision == null) {
                 services.admission.addUndecided(1);
                 sendToUnanswered(attempt);
                 continue;
             }
-            attempt.outcome = Outcome.decode(stored.decision.outcome());
-            stored.decision.voteIds().forEach(voteId -> attempt.getPart(voteId.shard()).voteId = voteId);
-            finalizeAttempt(attempt);
+            attempt.recordDecision(Outcome.decode(stored.decision.outcome()), 0);
+            stored.decision
+                    .voteIds()
+                    .forEach(voteId -> attempt.getPart(voteId.shard()).setVoteId(voteId));
+            finisher.finalizeAttempt(attempt);
             if (attempt.isVoid()) {
                 // The ledger has it, or the outcome of a later attempt.
                 attempts.removeToken(attempt);
@@ -59,10 +62,28 @@ final class Coordinator {
         }
     }
 
+    void sweepAttempts(ShardLeader leader) {
+        finisher.sweepAttempts(leader);
+    }
+
+    /** The leader's term has ended. */
+    void abandonAttempts(ShardLeader leader) {
+        leader.attempts.markAllAged();
+        leader.attempts.sweepElements(attempt -> {
+            attempts.removeAttempt(attempt);
+            if (attempt.outcome == null) {
+                services.admission.addUndecided(-1);
+            }
+            requestRetries(attempt);
+            return true;
+        });
+    }
+
     void startAttempt(
             ShardLeader leader,
             Caller caller,
             Request.Submit submit,
+            OperationList operations,
             int[] operationShards,
             @Nullable Position voidAttempt) {
         if (voidAttempt != null) {
@@ -70,13 +91,13 @@ final class Coordinator {
         }
         var begin = new Command.Begin(submit.token(), submit.payload(), operationShards);
         Attempt attempt = addAttempt(leader, leader.getPosition(leader.appendCommand(begin, true)), begin);
-        attempt.assignOperations(submit.operations());
+        attempt.operations = operations;
         attempt.voidAttempt = voidAttempt;
         attempt.firstCaller = caller;
         attempt.retryTravelMillis = submit.roundTripMillis();
         attempt.reportsTentative = leader.canUseNotice(caller);
         services.admission.addUndecided(1);
-        deferHotParts(attempt);
+        deferHotParts(attempt, operations);
         sendToUnanswered(attempt);
         services.reachFaultPoint("coordinator.afterBeginAppended");
     }
@@ -103,7 +124,7 @@ final class Coordinator {
     void handleMessage(ShardLeader leader, int senderId, Message.ParticipantMessage message) {
         Attempt attempt = attempts.findById(leader, message.attempt());
         switch (message) {
-            case Message.OrphanQuery query -> answerOrphanQuery(leader, senderId, query, attempt);
+            case Message.OrphanQuery query -> finisher.answerOrphanQuery(leader, senderId, query, attempt);
             case Message.VoteReport report -> {
                 if (attempt != null && attempt.phase == Phase.VOTING) {
                     handleVote(attempt, report);
@@ -115,11 +136,8 @@ final class Coordinator {
                 }
             }
             case Message.FinalizeAcknowledgement acknowledgement -> {
-                if (attempt != null && attempt.phase == Phase.FINALIZING) {
+                if (attempt != null && attempt.isCommitted()) {
                     attempt.getPart(acknowledgement.participantShard()).answered = true;
-                    if (attempt.hasAllAnswers()) {
-                        endAttempt(attempt);
-                    }
                 }
             }
         }
@@ -129,6 +147,7 @@ final class Coordinator {
         var attempt = new Attempt(
                 leader, id, begin, attempts.hashToken(begin.token()), services.timers.getNowMillis(), check);
         attempts.addAttempt(attempt);
+        leader.addAttempt(attempt);
         services.timers.scheduleTask(FIRST_CHECK_MILLIS, attempt);
         return attempt;
     }
@@ -137,16 +156,18 @@ final class Coordinator {
      * Attempts that prepare two hot items at once can each win one and abort each other indefinitely. So participants
      * with hot items are prepared one after another, in shard order, which costs an in-site round trip each.
      */
-    private void deferHotParts(Attempt attempt) {
+    private void deferHotParts(Attempt attempt, OperationList operations) {
+        for (int index = 0; index < operations.size(); index++) {
+            if (services.contention.isHot(operations.getKeyPrefix(index))) {
+                attempt.getPart(attempt.operationShards[index]).deferred = true;
+            }
+        }
         boolean hasHotPart = false;
         for (Part part : attempt.parts) {
-            for (Operation operation : part.operations) {
-                if (services.contention.isHot(operation.key())) {
-                    part.deferred = hasHotPart;
-                    attempt.reportsTentative |= hasHotPart;
-                    hasHotPart = true;
-                    break;
-                }
+            if (part.deferred) {
+                part.deferred = hasHotPart;
+                attempt.reportsTentative |= hasHotPart;
+                hasHotPart = true;
             }
         }
     }
@@ -156,14 +177,14 @@ final class Coordinator {
         if (part.answered) {
             return;
         }
-        part.voteId = report.voteId();
+        part.setVoteId(report.voteId());
         part.reasons = report.reasons();
         part.answered = report.durable();
         attempt.slotDelayMillis = Math.max(attempt.slotDelayMillis, report.slotDelayMillis());
         for (int index = 0; index < part.reasons.size(); index++) {
             if (part.reasons.get(index).code() == Reason.Code.CONFLICT) {
                 services.contention.recordReportedConflict(
-                        part.operations.get(index).key());
+                        attempt.getOperations(part).get(index).key());
             }
         }
         if (attempt.released && part.reasons.isEmpty()) {
@@ -184,7 +205,7 @@ final class Coordinator {
     /** Prepares the next deferred participant once all others have voted, or all of them once the attempt is lost. */
     private void prepareDeferredParts(Attempt attempt) {
         for (Part part : attempt.parts) {
-            if (!attempt.released && !part.deferred && part.voteId == null) {
+            if (!attempt.released && !part.deferred && part.voteIndex == 0) {
                 return;
             }
         }
@@ -232,7 +253,7 @@ final class Coordinator {
         if (outcome instanceof Outcome.Final(Result result)) {
             if (outcome.isCommitted()) {
                 for (Part part : attempt.parts) {
-                    sendResolve(attempt, part, part.voteId);
+                    sendResolve(attempt, part, part.getVoteId());
                 }
             }
             replyToCallers(attempt, result);
@@ -245,7 +266,7 @@ final class Coordinator {
             return;
         }
         part.answered = true;
-        part.voteId = answer.voteId();
+        part.setVoteId(answer.voteId());
         part.reasons = answer.reasons();
         attempt.released |= answer.released();
         if (attempt.hasAllAnswers()) {
@@ -254,84 +275,53 @@ final class Coordinator {
         }
     }
 
-    private void appendDecision(Attempt attempt, Outcome outcome, boolean urgent) {
+    private void appendDecision(Attempt attempt, Outcome outcome, boolean isRecovered) {
         ShardLeader leader = attempt.leader;
         List<Position> voteIds = outcome.isCommitted() ? attempt.listVoteIds() : List.of();
-        leader.appendCommand(
-                new Command.Decision(attempt.index, leader.getClockMillis(), outcome.encode(), voteIds),
-                urgent || outcome instanceof Outcome.Voided);
-        attempt.outcome = outcome;
-        attempt.enterPhase(Phase.DECIDED);
+        // Callers and participants already have an outcome that durable votes fixed in this term.
+        boolean isAwaited = isRecovered || outcome instanceof Outcome.Voided;
+        long decisionIndex = leader.appendCommand(
+                new Command.Decision(attempt.index, leader.getClockMillis(), outcome.encode(), voteIds), isAwaited);
+        attempt.recordDecision(outcome, decisionIndex);
         services.admission.addUndecided(-1);
         countOutcome(outcome);
-        leader.awaitCommit(() -> finalizeAttempt(attempt));
+        if (isAwaited) {
+            leader.awaitCommit(() -> announceDecision(attempt));
+        }
         services.reachFaultPoint("coordinator.afterDecisionAppended");
     }
 
-    /** Continues an attempt whose Decision has committed. */
-    private void finalizeAttempt(Attempt attempt) {
+    private void announceDecision(Attempt attempt) {
         services.reachFaultPoint("coordinator.afterDecisionCommitted");
-        attempt.enterPhase(Phase.FINALIZING);
-        sendToUnanswered(attempt);
+        finisher.finalizeAttempt(attempt);
         if (attempt.outcome instanceof Outcome.Final(Result result)) {
             replyToCallers(attempt, result);
         } else {
             requestRetries(attempt);
         }
-        if (!attempt.isCommitted()) {
-            // A participant that misses this Finalize asks about its orphan vote.
-            endAttempt(attempt);
-        }
     }
 
-    private void endAttempt(Attempt attempt) {
-        attempt.phase = Phase.ENDED;
-        attempt.endIndex = attempt.leader.appendCommand(new Command.End(attempt.index), false);
-        services.reachFaultPoint("coordinator.afterEndAppended");
-    }
-
-    private void answerOrphanQuery(
-            ShardLeader leader, int senderId, Message.OrphanQuery query, @Nullable Attempt attempt) {
-        // Without the term check, a deposed leader would release the votes of its successor's attempts.
-        boolean abandoned = attempt == null
-                ? leader.term >= query.attempt().term()
-                : attempt.hasCommittedDecision() && !attempt.isCommitted();
-        if (abandoned) {
-            services.sendMessage(
-                    senderId, query.participantShard(), new Message.OrphanRelease(query.attempt(), query.voteId()));
-        }
-    }
-
-    /** Forgets a finished attempt; else gives up on overdue votes, and repeats the messages that went unanswered. */
+    /** Gives up on overdue votes, and repeats the messages that went unanswered. */
     private void checkAttempt(Attempt attempt) {
-        if (!attempt.leader.isServing()
-                || (attempt.phase == Phase.ENDED && attempt.leader.isApplied(attempt.endIndex))) {
-            attempts.removeAttempt(attempt);
-            if (attempt.outcome == null) {
-                services.admission.addUndecided(-1);
-            }
-            requestRetries(attempt);
+        if (attempt.outcome != null || !attempt.leader.isServing()) {
             return;
         }
-        long nowMillis = services.timers.getNowMillis();
         if (attempt.phase == Phase.VOTING
                 && !attempt.noticeSent
                 && !attempt.hasAllAnswers()
-                && nowMillis - attempt.startMillis > getVoteTimeoutMillis(attempt)) {
+                && services.timers.getNowMillis() - attempt.startMillis > getVoteTimeoutMillis(attempt)) {
             releaseAttempt(attempt);
-            appendDecision(attempt, new Outcome.Voided(attempt.getId()), true);
+            appendDecision(attempt, new Outcome.Voided(attempt.getId()), false);
+            return;
         }
-        if (attempt.phase != Phase.DECIDED && attempt.phase != Phase.ENDED) {
-            for (Part part : attempt.parts) {
-                if (!part.answered
-                        && !part.deferred
-                        && services.isResendDue(
-                                part.shard, part.lastTargetId, attempt.startMillis, part.lastSendMillis)) {
-                    sendToPart(attempt, part);
-                }
+        for (Part part : attempt.parts) {
+            if (!part.answered
+                    && !part.deferred
+                    && services.isResendDue(part.shard, part.lastTargetId, attempt.startMillis, part.lastSendMillis)) {
+                sendToPart(attempt, part);
             }
         }
-        services.timers.scheduleTask(attempt.outcome == null ? UNDECIDED_CHECK_MILLIS : DECIDED_CHECK_MILLIS, attempt);
+        services.timers.scheduleTask(UNDECIDED_CHECK_MILLIS, attempt);
     }
 
     /** A token's later attempts wait longer, or a wide transaction on slow nodes would be voided again and again. */
@@ -341,38 +331,36 @@ final class Coordinator {
 
     private void sendToUnanswered(Attempt attempt) {
         for (Part part : attempt.parts) {
-            if (!part.answered && (!part.deferred || attempt.phase != Phase.VOTING)) {
+            if (!part.answered && !part.deferred) {
                 sendToPart(attempt, part);
             }
         }
     }
 
-    /** Sends the message whose answer the attempt's phase waits for. */
+    /** Sends the message whose answer the undecided attempt waits for. */
     private void sendToPart(Attempt attempt, Part part) {
-        Message message = switch (attempt.phase) {
-            case VOTING ->
-                new Message.Prepare(
-                        attempt.getId(),
-                        part.operations,
-                        attempt.voidAttempt,
-                        attempt.released,
-                        attempt.reportsTentative,
-                        attempt.retryTravelMillis,
-                        (int) attempt.payload.low());
-            case RECOVERING -> new Message.Query(attempt.getId(), attempt.leader.term);
-            case FINALIZING ->
-                new Message.Resolve(
-                        attempt.getId(), attempt.leader.term, attempt.isCommitted() ? part.voteId : null, true);
-            case DECIDED, ENDED -> null;
-        };
-        if (message != null) {
-            part.lastTargetId = services.sendToShard(part.shard, message);
-            part.lastSendMillis = services.timers.getNowMillis();
-        }
+        services.sendToPart(
+                part,
+                attempt.phase == Phase.RECOVERING
+                        ? new Message.Query(attempt.getId(), attempt.leader.term)
+                        : new Message.Prepare(
+                                attempt.getId(),
+                                attempt.getOperations(part),
+                                attempt.voidAttempt,
+                                attempt.released,
+                                attempt.reportsTentative,
+                                attempt.retryTravelMillis,
+                                (int) attempt.payload.low()));
     }
 
     private void sendResolve(Attempt attempt, Part part, @Nullable Position voteId) {
-        services.sendToShard(part.shard, new Message.Resolve(attempt.getId(), attempt.leader.term, voteId, false));
+        var resolve = new Message.Resolve(attempt.getId(), attempt.leader.term, voteId, false);
+        if (voteId == null) {
+            // The part may still wait for the answer to its Prepare.
+            services.sendToShard(part.shard, resolve);
+        } else {
+            services.sendToPart(part, resolve);
+        }
     }
 
     private void replyToCallers(Attempt attempt, Result result) {

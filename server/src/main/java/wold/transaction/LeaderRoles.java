@@ -1,14 +1,20 @@
 package wold.transaction;
 
+import wold.raft.Replica;
+
 /** The roles that a loop plays for the shards that it leads. Passes each message to its role. */
 final class LeaderRoles {
-    private static final int SWEEP_MILLIS = 1_000;
+    /** Two of these are long enough for a transaction's last entries to be committed and applied. */
+    private static final int SWEEP_MILLIS = 100;
+
+    private static final int EXPIRY_MILLIS = 1_000;
     /** An idle shard's ledger expires by clock entries; they come this many times per retention period. */
     private static final int CLOCK_ENTRIES_PER_RETENTION = 60;
 
     private final LoopServices services;
     private final RequestRouter requests;
     private final TailItems items;
+    private final VoteReporter reporter;
     private final Participant participant;
     private final Coordinator coordinator;
     private final TokenRequests tokenRequests;
@@ -20,7 +26,8 @@ final class LeaderRoles {
         this.requests = requests;
         TailTokens tokens = new TailTokens(services);
         items = new TailItems(services);
-        participant = new Participant(services, items);
+        reporter = new VoteReporter(services);
+        participant = new Participant(services, items, reporter);
         coordinator = new Coordinator(services);
         tokenRequests = new TokenRequests(services, tokens, coordinator);
         writer = new PlainWriter(services, items, tokens);
@@ -28,16 +35,41 @@ final class LeaderRoles {
     }
 
     /** Takes over the work that earlier leaders of the shard left unfinished. */
-    void startServing(ShardLeader leader) {
-        if (!leader.state.getVotes().isEmpty()) {
+    ShardLeader startServing(Replica replica, ShardState state) {
+        ShardLeader leader = new ShardLeader(replica, services, state, due -> scheduleSweep(due, SWEEP_MILLIS));
+        if (state.getVotes().getValueCount() > 0) {
             services.admission.recordTakeover();
         }
+        // The first sweep comes at once, for the inherited work.
+        leader.isSweepScheduled = true;
+        scheduleSweep(leader, 0);
         participant.recoverVotes(leader);
         coordinator.recoverAttempts(leader);
-        // The random start spreads the sweeps of shards that were elected together.
+        leader.marks.markAllAged();
+        leader.attempts.markAllAged();
+        services.watermarkSender.setLeading(leader.shard, true);
+        // The random start spreads the expiry of shards that were elected together.
         services.timers.scheduleTask(
-                services.context.random().nextInt(SWEEP_MILLIS),
-                () -> services.timers.repeatUntil(SWEEP_MILLIS, () -> sweepShard(leader)));
+                services.context.random().nextInt(EXPIRY_MILLIS),
+                () -> services.timers.repeatUntil(EXPIRY_MILLIS, () -> expireState(leader)));
+        return leader;
+    }
+
+    void stopServing(ShardLeader leader) {
+        leader.stopServing();
+        participant.abandonMarks(leader);
+        coordinator.abandonAttempts(leader);
+        services.watermarkSender.setLeading(leader.shard, false);
+    }
+
+    void onProgress(ShardLeader leader) {
+        leader.runDueWaiters();
+        reporter.onProgress(leader);
+    }
+
+    /** Returns whether any vote had become durable. */
+    boolean reportDurableVotes() {
+        return reporter.sendDueReports();
     }
 
     void handleMessage(ShardLeader leader, int senderId, Message.LeaderMessage message, long arrivalMillis) {
@@ -122,8 +154,19 @@ final class LeaderRoles {
         }
     }
 
+    private void scheduleSweep(ShardLeader leader, int delayMillis) {
+        services.timers.scheduleTask(delayMillis, () -> {
+            participant.sweepMarks(leader);
+            coordinator.sweepAttempts(leader);
+            leader.isSweepScheduled = false;
+            if (leader.marks.getElementCount() + leader.attempts.getElementCount() > 0) {
+                leader.requestSweep();
+            }
+        });
+    }
+
     /** Returns whether the leader's term has ended. */
-    private boolean sweepShard(ShardLeader leader) {
+    private boolean expireState(ShardLeader leader) {
         if (!leader.isServing()) {
             return true;
         }

@@ -18,6 +18,9 @@ final class LoopServices {
     final PagePool ledgerPages = new PagePool();
     final ContentionTracker contention;
     final Admission admission;
+    final Watermarks watermarks;
+    final CommitWatches watches = new CommitWatches(this);
+    final WatermarkSender watermarkSender = new WatermarkSender(this);
     final ByteWriter scratch = new ByteWriter(256);
     private final MessageCodec codec;
     private final Long2LongHashMap rejectionMillisByShard = new Long2LongHashMap(-1);
@@ -28,7 +31,14 @@ final class LoopServices {
     long voidCount;
     int heldMessageCount;
 
-    LoopServices(LoopContext context, Outbox outbox, Router router, LoopStorage storage, TransactionSettings settings) {
+    LoopServices(
+            LoopContext context,
+            Outbox outbox,
+            Router router,
+            LoopStorage storage,
+            Watermarks watermarks,
+            TransactionSettings settings) {
+        this.watermarks = watermarks;
         this.context = context;
         this.router = router;
         this.settings = settings;
@@ -50,6 +60,12 @@ final class LoopServices {
         int nodeId = router.getTarget(shard);
         sendMessage(nodeId, shard, message);
         return nodeId;
+    }
+
+    /** Sends to a participant, and records where and when for {@link #isResendDue}. */
+    void sendToPart(Attempt.Part part, Message message) {
+        part.lastTargetId = sendToShard(part.shard, message);
+        part.lastSendMillis = timers.getNowMillis();
     }
 
     /** Tells the sender of {@code message} that this node does not serve {@code shard}. */
@@ -81,10 +97,13 @@ final class LoopServices {
      * fixed interval keep the link congested (journal/peak-on-real-machines.md).
      */
     boolean isResendDue(int shard, int lastTargetId, long firstMillis, long lastSendMillis) {
-        return router.getTarget(shard) != lastTargetId
-                || rejectionMillisByShard.get(shard) >= lastSendMillis
+        return isMisrouted(shard, lastTargetId, lastSendMillis)
                 || timers.getNowMillis() - lastSendMillis
                         >= settings.getResendIntervalMillis(lastSendMillis - firstMillis);
+    }
+
+    boolean isMisrouted(int shard, int lastTargetId, long lastSendMillis) {
+        return router.getTarget(shard) != lastTargetId || rejectionMillisByShard.get(shard) >= lastSendMillis;
     }
 
     void reachFaultPoint(String faultPoint) {

@@ -7,28 +7,26 @@ import wold.transaction.Command.Resolution;
 
 /**
  * The changes of one yes vote or plain write, from their evaluation until the store has them. While PENDING it is an
- * exclusive hold on its items: readers may wait for it, and writers never do.
+ * exclusive hold on its items: readers may wait for it, and writers never do. Only a {@link Vote} is in a table.
  */
-final class Mark {
+sealed class Mark extends ChainedTable.Entry<Vote> permits Vote {
+    static final TailItems.Item[] NO_ITEMS = {};
+
     final ShardLeader leader;
-    final TailItems.Item[] items;
+    /** Empty once the store reflects the resolution. */
+    TailItems.Item[] items = NO_ITEMS;
+
     final long createdNanos;
     Resolution resolution = Resolution.PENDING;
     /** The index of the entry that resolved it. */
     long resolvedIndex;
-    /** Its neighbours in the leader's list. */
-    @Nullable
-    Mark newer;
-
-    @Nullable
-    Mark older;
 
     private @Nullable List<Runnable> readers;
 
-    Mark(ShardLeader leader, int itemCount, long createdNanos) {
+    Mark(int hash, ShardLeader leader, long createdNanos) {
+        super(hash);
         this.leader = leader;
         this.createdNanos = createdNanos;
-        items = new TailItems.Item[itemCount];
     }
 
     boolean isPending() {

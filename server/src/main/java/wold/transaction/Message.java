@@ -108,4 +108,9 @@ sealed interface Message {
     }
 
     record OrphanRelease(Position attempt, Position voteId) implements LeaderMessage {}
+
+    /** One shard's {@link Watermarks}. */
+    record Watermark(int shard, long decidedIndex, long resolvedIndex) {}
+
+    record WatermarkReport(List<Watermark> watermarks) implements Message {}
 }

@@ -32,7 +32,8 @@ final class MessageCodec {
         FINALIZE_ACKNOWLEDGEMENT,
         QUERY_ANSWER,
         ORPHAN_QUERY,
-        ORPHAN_RELEASE
+        ORPHAN_RELEASE,
+        WATERMARK_REPORT
     }
 
     private static final int FIRST_TYPE = 48;
@@ -91,7 +92,7 @@ final class MessageCodec {
                         .writeVarint(notLeader.leaderId());
             case Message.Prepare prepare -> {
                 ByteWriter writer = beginMessage(nodeId, address, Type.PREPARE, prepare.attempt());
-                writeList(writer, prepare.operations(), FieldCodec::writeOperation);
+                OperationList.writeOperations(writer, prepare.operations());
                 writeNullablePosition(writer, prepare.voidAttempt());
                 writer.writeBoolean(prepare.released())
                         .writeBoolean(prepare.reportsTentative())
@@ -125,6 +126,13 @@ final class MessageCodec {
                 writePosition(beginMessage(nodeId, address, Type.ORPHAN_QUERY, query.attempt()), query.voteId());
             case Message.OrphanRelease release ->
                 writePosition(beginMessage(nodeId, address, Type.ORPHAN_RELEASE, release.attempt()), release.voteId());
+            case Message.WatermarkReport report ->
+                writeList(
+                        beginMessage(nodeId, address, Type.WATERMARK_REPORT),
+                        report.watermarks(),
+                        (writer, watermark) -> writer.writeVarint(watermark.shard())
+                                .writeVarint(watermark.decidedIndex())
+                                .writeVarint(watermark.resolvedIndex()));
         }
         outbox.endMessage();
     }
@@ -188,6 +196,11 @@ final class MessageCodec {
                         reader.readBoolean());
             case ORPHAN_QUERY -> new Message.OrphanQuery(readPosition(reader), readPosition(reader));
             case ORPHAN_RELEASE -> new Message.OrphanRelease(readPosition(reader), readPosition(reader));
+            case WATERMARK_REPORT ->
+                new Message.WatermarkReport(readList(
+                        reader,
+                        source -> new Message.Watermark(
+                                source.readVarint(), source.readVarlong(), source.readVarlong())));
         };
     }
 

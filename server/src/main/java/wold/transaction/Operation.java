@@ -8,7 +8,7 @@ import wold.runtime.ByteWriter;
 public record Operation(byte[] key, byte[] program) {
     /** Keys and programs are canonical, so JSON member order and spacing do not change the digest. */
     static Digest computeDigest(List<Operation> operations, ByteWriter scratch) {
-        FieldCodec.writeList(scratch.truncate(0), operations, FieldCodec::writeOperation);
+        OperationList.writeOperations(scratch.truncate(0), operations);
         return Digest.compute(scratch.getArray(), 0, scratch.getLength());
     }
 }

@@ -2,8 +2,8 @@ package wold.transaction;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
-import wold.runtime.PeerStatus;
 import wold.transaction.Command.Resolution;
 
 /**
@@ -12,77 +12,64 @@ import wold.transaction.Command.Resolution;
  */
 @SuppressWarnings("ReferenceEquality")
 final class Participant {
-    private static final int CHECK_MILLIS = 100;
-
-    /** A vote in the tail state. It is its own timer task, and its fields are inline, to save cache misses. */
-    private final class Vote extends ChainedTable.Entry<Vote> implements Runnable {
-        final ShardLeader leader;
-        final int attemptShard;
-        final long attemptTerm;
-        final long attemptIndex;
-        final long term;
-        final long index;
-        final List<Reason> reasons;
-        final long createdMillis;
-        Resolution resolution = Resolution.PENDING;
-        /** Null for a no vote, and once the store reflects the resolution. */
-        @Nullable
-        Mark mark;
-
-        boolean dropped;
-        int coordinatorId = PeerStatus.NO_NODE;
-        int slotDelayMillis;
-        int queryTargetId = PeerStatus.NO_NODE;
-        long queryMillis;
-
-        Vote(ShardLeader leader, Position attempt, long term, long index, List<Reason> reasons, long createdMillis) {
-            super(hashVote(leader, attempt));
-            this.leader = leader;
-            attemptShard = attempt.shard();
-            attemptTerm = attempt.term();
-            attemptIndex = attempt.index();
-            this.term = term;
-            this.index = index;
-            this.reasons = reasons;
-            this.createdMillis = createdMillis;
-        }
-
-        Position getAttempt() {
-            return new Position(attemptShard, attemptTerm, attemptIndex);
-        }
-
-        Position getId() {
-            return new Position(leader.shard, term, index);
-        }
-
-        @Override
-        public void run() {
-            checkVote(this);
-        }
-    }
-
     private final LoopServices services;
     private final TailItems items;
+    private final VoteReporter reporter;
     private final ChainedTable<Vote> votes = new ChainedTable<>();
+    private final LongArrayList droppedIndexes = new LongArrayList();
 
-    Participant(LoopServices services, TailItems items) {
+    /** Keeps the compiler from removing the prefetching reads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
+
+    Participant(LoopServices services, TailItems items, VoteReporter reporter) {
         this.services = services;
         this.items = items;
+        this.reporter = reporter;
     }
 
     void recoverVotes(ShardLeader leader) {
-        // An inherited vote counts as old, so that its first check asks whether its Begin survived.
-        long createdMillis = services.timers.getNowMillis() - services.settings.resendMillis();
-        for (ShardState.StoredVote stored : leader.state.getVotes()) {
-            Vote vote = new Vote(
-                    leader, stored.vote.attempt(), stored.term, stored.index, stored.vote.reasons(), createdMillis);
+        long nowNanos = services.context.clock().getNanos();
+        for (ShardState.StoredVote stored : leader.state.getVotes().listValues()) {
+            Vote vote = new Vote(leader, stored.attempt, stored.term, stored.index, stored.reasons, nowNanos);
             vote.resolution = stored.resolution;
-            if (vote.resolution == Resolution.PENDING && vote.reasons.isEmpty()) {
-                vote.mark = items.addMark(leader, ItemChange.decodeAll(stored.vote.changes()));
-            }
+            items.addMark(vote, ItemChange.decodeAll(stored.changes));
             votes.addEntry(vote);
-            services.timers.scheduleTask(0, vote);
         }
+    }
+
+    /** Forgets the marks that the store reflects, and drops the votes of decided attempts with one entry. */
+    void sweepMarks(ShardLeader leader) {
+        SweepList<Mark> marks = leader.marks;
+        long sum = 0;
+        for (int index = 0; index < marks.getAgedCount(); index++) {
+            sum += marks.getElement(index).items.length;
+        }
+        for (int index = 0; index < marks.getAgedCount(); index++) {
+            sum += items.prefetchRemoval(marks.getElement(index));
+            if (marks.getElement(index) instanceof Vote vote) {
+                sum += votes.prefetchSlot(vote.hash) + services.watermarks.getDecidedIndex(vote.attemptShard);
+            }
+        }
+        prefetchSum += sum;
+        marks.sweepElements(this::removeIfFinished);
+        if (!droppedIndexes.isEmpty()) {
+            leader.appendCommand(new Command.DropVotes(droppedIndexes.toLongArray()), false);
+            droppedIndexes.clear();
+            services.reachFaultPoint("participant.afterDropAppended");
+        }
+    }
+
+    /** The leader's term has ended. */
+    void abandonMarks(ShardLeader leader) {
+        leader.marks.markAllAged();
+        leader.marks.sweepElements(mark -> {
+            items.removeItems(mark);
+            if (mark instanceof Vote vote) {
+                votes.removeEntry(vote);
+            }
+            return true;
+        });
     }
 
     void handleMessage(ShardLeader leader, int senderId, Message.CoordinatorMessage message) {
@@ -97,7 +84,7 @@ final class Participant {
     }
 
     long prefetchSlots(ShardLeader leader, Message.CoordinatorMessage message) {
-        long sum = votes.prefetchSlot(hashVote(leader, message.attempt()));
+        long sum = votes.prefetchSlot(Vote.computeHash(leader, message.attempt()));
         if (message instanceof Message.Prepare prepare) {
             for (int index = 0; index < prepare.operations().size(); index++) {
                 sum += items.prefetchItem(
@@ -108,8 +95,8 @@ final class Participant {
     }
 
     long prefetchVote(ShardLeader leader, Position attempt) {
-        Vote vote = votes.getChain(hashVote(leader, attempt));
-        return vote == null ? 0 : vote.createdMillis + (vote.mark == null ? 0 : vote.mark.createdNanos);
+        Vote vote = votes.getChain(Vote.computeHash(leader, attempt));
+        return vote == null ? 0 : vote.createdNanos + vote.index;
     }
 
     void handleOrphanRelease(ShardLeader leader, Message.OrphanRelease release) {
@@ -149,9 +136,9 @@ final class Participant {
             resolveVote(vote, Resolution.RELEASED, false);
         }
         if (leader.isCommitted(vote.index)) {
-            reportVote(vote, true);
+            reporter.sendReport(vote, true);
         } else if (prepare.reportsTentative() || !vote.reasons.isEmpty()) {
-            reportVote(vote, false);
+            reporter.sendReport(vote, false);
         }
     }
 
@@ -180,18 +167,13 @@ final class Participant {
                 leader.term,
                 leader.appendCommand(command, true),
                 command.reasons(),
-                services.timers.getNowMillis());
-        leader.awaitCommit(() -> {
-            services.reachFaultPoint("participant.afterVoteCommitted");
-            reportVote(vote, true);
-        });
-        if (yes) {
-            vote.mark = items.addMark(leader, changes);
-        } else {
+                services.context.clock().getNanos());
+        items.addMark(vote, yes ? changes : List.of());
+        if (!yes) {
             vote.slotDelayMillis = assignSlot(leader, prepare, reasons);
         }
         votes.addEntry(vote);
-        services.timers.scheduleTask(LeaderLog.CLEANUP_MILLIS, vote);
+        reporter.reportWhenDurable(vote);
         services.reachFaultPoint("participant.afterVoteAppended");
         return vote;
     }
@@ -213,17 +195,11 @@ final class Participant {
         return delayMillis;
     }
 
-    private void reportVote(Vote vote, boolean durable) {
-        services.sendMessage(
-                vote.coordinatorId,
-                vote.attemptShard,
-                new Message.VoteReport(vote.getAttempt(), vote.getId(), durable, vote.reasons, vote.slotDelayMillis));
-    }
-
     private void handleResolve(ShardLeader leader, int senderId, Message.Resolve resolve) {
         Position attempt = resolve.attempt();
         Vote vote = findVote(leader, attempt);
         if (vote != null) {
+            vote.coordinatorId = senderId;
             // A vote under another id came from a duplicate Prepare after the committed vote was dropped.
             resolveVote(
                     vote,
@@ -243,22 +219,20 @@ final class Participant {
     }
 
     private void resolveVote(Vote vote, Resolution resolution, boolean drop) {
-        boolean wasPending = vote.resolution == Resolution.PENDING;
-        if (wasPending) {
-            vote.resolution = resolution;
-        } else if (!drop) {
+        boolean wasPending = vote.isPending();
+        if (!wasPending && !drop) {
             return;
         }
-        long index = vote.leader.appendCommand(new Command.Resolve(vote.index, vote.resolution, drop), false);
+        long index = vote.leader.appendCommand(new Command.Resolve(vote.index, resolution, drop), false);
         if (drop) {
             vote.dropped = true;
             votes.removeEntry(vote);
         }
-        if (wasPending && vote.mark != null) {
+        if (wasPending) {
             if (resolution == Resolution.INSTALLED && vote.term == vote.leader.term) {
-                services.contention.recordHold(vote.mark.createdNanos);
+                services.contention.recordHold(vote.createdNanos);
             }
-            items.resolveMark(vote.mark, resolution, index);
+            items.resolveMark(vote, resolution, index);
         }
     }
 
@@ -281,29 +255,46 @@ final class Participant {
         leader.awaitCommit(() -> services.sendMessage(senderId, attempt.shard(), answer));
     }
 
-    /** Forgets what is finished, and asks the coordinator shard about a vote that is held for long. */
-    private void checkVote(Vote vote) {
-        if (vote.mark != null && items.removeIfApplied(vote.mark)) {
-            vote.mark = null;
+    private boolean removeIfFinished(Mark mark) {
+        boolean isApplied = !mark.isPending() && mark.leader.isApplied(mark.resolvedIndex);
+        if (isApplied) {
+            items.removeItems(mark);
         }
-        if (!vote.leader.isServing()) {
+        if (!(mark instanceof Vote vote)) {
+            return isApplied;
+        }
+        if (isApplied && !vote.watermarkQueued) {
+            vote.watermarkQueued = true;
+            services.watermarkSender.queueReport(vote.coordinatorId);
+        }
+        if (vote.dropped) {
+            return isApplied;
+        }
+        if (isApplied && vote.attemptIndex <= services.watermarks.getDecidedIndex(vote.attemptShard)) {
             votes.removeEntry(vote);
-        } else if (!vote.dropped || vote.mark != null) {
-            long nowMillis = services.timers.getNowMillis();
-            if (!vote.dropped
-                    && nowMillis - vote.createdMillis >= services.settings.resendMillis()
-                    && services.isResendDue(
-                            vote.attemptShard, vote.queryTargetId, vote.createdMillis, vote.queryMillis)) {
-                var query = new Message.OrphanQuery(vote.getAttempt(), vote.getId());
-                vote.queryTargetId = services.sendToShard(vote.attemptShard, query);
-                vote.queryMillis = nowMillis;
-            }
-            services.timers.scheduleTask(CHECK_MILLIS, vote);
+            droppedIndexes.addLong(vote.index);
+            return true;
+        }
+        queryIfOverdue(vote);
+        return false;
+    }
+
+    /** Asks the coordinator shard about a vote that is held for long. An inherited mark may have lost its Begin. */
+    private void queryIfOverdue(Vote vote) {
+        long nowMillis = services.timers.getNowMillis();
+        long createdMillis = vote.createdNanos / 1_000_000;
+        boolean isOverdue = vote.isPending()
+                ? vote.term < vote.leader.term || nowMillis - createdMillis >= services.settings.resendMillis()
+                : nowMillis - createdMillis >= services.settings.getWatermarkWaitMillis();
+        if (isOverdue && services.isResendDue(vote.attemptShard, vote.queryTargetId, createdMillis, vote.queryMillis)) {
+            var query = new Message.OrphanQuery(vote.getAttempt(), vote.getId());
+            vote.queryTargetId = services.sendToShard(vote.attemptShard, query);
+            vote.queryMillis = nowMillis;
         }
     }
 
     private @Nullable Vote findVote(ShardLeader leader, Position attempt) {
-        Vote vote = votes.getChain(hashVote(leader, attempt));
+        Vote vote = votes.getChain(Vote.computeHash(leader, attempt));
         while (vote != null
                 && !(vote.attemptIndex == attempt.index()
                         && vote.attemptShard == attempt.shard()
@@ -312,9 +303,5 @@ final class Participant {
             vote = vote.next;
         }
         return vote;
-    }
-
-    private static int hashVote(ShardLeader leader, Position attempt) {
-        return ChainedTable.mixBits(attempt.index() ^ (long) attempt.shard() << 24 ^ (long) leader.shard << 36);
     }
 }

@@ -75,9 +75,7 @@ final class PlainWriter {
                 ? leader.appendCommand(new Command.Write(changes), true)
                 : tokens.appendResult(leader, write.requestId(), computePayload(write.operation()), result, changes);
         if (change != null && change.isWrite()) {
-            Mark mark = items.addMark(leader, List.of(change));
-            items.resolveMark(mark, Command.Resolution.INSTALLED, index);
-            services.timers.repeatUntil(LeaderLog.CLEANUP_MILLIS, () -> items.removeIfApplied(mark));
+            items.addWrite(leader, change, index);
         }
         // Counted for about a round trip, so that admission control also bounds a flood of plain writes.
         services.admission.addUndecided(1);

@@ -32,7 +32,7 @@ final class RequestCodec {
             case Request.Submit submit -> {
                 writeDigest(writeType(writer, Type.SUBMIT), submit.token());
                 writeDigest(writer, submit.payload());
-                writeList(writer, submit.operations(), FieldCodec::writeOperation);
+                OperationList.writeOperations(writer, submit.operations());
                 writer.writeVarint(submit.roundTripMillis());
             }
             case Request.Describe describe -> writeDigest(writeType(writer, Type.DESCRIBE), describe.token());
@@ -61,10 +61,7 @@ final class RequestCodec {
         return switch (reader.readEnum(TYPES)) {
             case SUBMIT ->
                 new Request.Submit(
-                        readDigest(reader),
-                        readDigest(reader),
-                        readList(reader, FieldCodec::readOperation),
-                        reader.readVarint());
+                        readDigest(reader), readDigest(reader), OperationList.readFrom(reader), reader.readVarint());
             case DESCRIBE -> new Request.Describe(readDigest(reader));
             case REVOKE -> new Request.Revoke(readDigest(reader));
             case WRITE ->

@@ -1,5 +1,6 @@
 package wold.transaction;
 
+import java.util.function.Consumer;
 import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -16,26 +17,57 @@ final class ShardLeader extends LeaderLog {
     final ShardState state;
     final ShardStore store;
     final TokenLedger ledger;
-    /** The newest of the marks and plain writes that are pending or not yet applied. */
+    /** The attempts whose End is not yet appended. */
+    final SweepList<Attempt> attempts = new SweepList<>();
+    /** The votes that are not yet dropped, and the votes and plain writes whose items the store lacks. */
+    final SweepList<Mark> marks = new SweepList<>();
+
+    /** The list of votes that are not yet reported as durable. */
     @Nullable
-    Mark newestMark;
+    Vote firstTentativeVote;
+
+    @Nullable
+    Vote lastTentativeVote;
+
+    long firstTentativeIndex = Long.MAX_VALUE;
+    boolean isSweepScheduled;
+
     /** Null while no multi-shard read is between its passes here. */
     @Nullable
     CollectedReads collectedReads;
 
     private final Long2LongHashMap fenceTermsByShard = new Long2LongHashMap(0);
     private final IntHashSet droppedTableIds = new IntHashSet();
+    private final Consumer<ShardLeader> scheduleSweep;
     private long highestFenceTerm;
     private int highestDroppedTableId;
 
-    ShardLeader(Replica replica, LoopServices services, ShardState state) {
+    ShardLeader(Replica replica, LoopServices services, ShardState state, Consumer<ShardLeader> scheduleSweep) {
         super(replica, services, state.getLedger().getClockMillis());
         this.state = state;
+        this.scheduleSweep = scheduleSweep;
         store = state.getStore();
         ledger = state.getLedger();
         state.getFenceTermsByShard()
                 .forEachLong((coordinatorShard, fenceTerm) -> addFence((int) coordinatorShard, fenceTerm));
         state.getDroppedTableIds().forEachInt(this::dropTable);
+    }
+
+    void addAttempt(Attempt attempt) {
+        attempts.addElement(attempt);
+        requestSweep();
+    }
+
+    void addMark(Mark mark) {
+        marks.addElement(mark);
+        requestSweep();
+    }
+
+    void requestSweep() {
+        if (!isSweepScheduled) {
+            isSweepScheduled = true;
+            scheduleSweep.accept(this);
+        }
     }
 
     void addFence(int coordinatorShard, long fenceTerm) {

@@ -21,9 +21,10 @@ final class ShardReplica implements StateMachine {
     private final LeaderRoles roles;
     private final Replica replica;
     private final ShardState state;
-    private final CommitWatches watches;
+
     private final Runnable onClosed;
     private @Nullable ShardLeader leader;
+    private CommitWatches.@Nullable PendingWatch firstWatch;
     /** Messages that wait here for an election to end, so that their senders need not poll. */
     private List<HeldMessage> heldMessages = new ArrayList<>();
 
@@ -37,7 +38,6 @@ final class ShardReplica implements StateMachine {
         this.onClosed = onClosed;
         state = new ShardState(
                 store, new TokenLedger(services.ledgerPages, store, services.settings.tokenRetentionMillis()));
-        watches = new CommitWatches(services, replica);
     }
 
     ShardState getState() {
@@ -50,7 +50,7 @@ final class ShardReplica implements StateMachine {
     }
 
     void addWatch(int gatewayId, Message.Watch watch) {
-        watches.addWatch(gatewayId, watch);
+        firstWatch = services.watches.addWatch(replica, firstWatch, gatewayId, watch);
     }
 
     void handleMessage(int senderId, Message.LeaderMessage message, long arrivalMillis) {
@@ -94,23 +94,33 @@ final class ShardReplica implements StateMachine {
 
     @Override
     public void onProgress() {
-        watches.reportCommitted();
+        if (firstWatch != null) {
+            firstWatch = services.watches.reportCommitted(replica, firstWatch);
+        }
         if (leader != null) {
-            leader.runDueWaiters();
+            roles.onProgress(leader);
+        }
+    }
+
+    @Override
+    public void onEntriesApplied() {
+        if (leader != null) {
+            long appliedIndex = replica.getAppliedIndex();
+            services.watermarks.advanceIndexes(
+                    leader.shard, state.advanceDecidedIndex(appliedIndex), state.advanceResolvedIndex(appliedIndex));
         }
     }
 
     @Override
     public void onServingStarted() {
-        leader = new ShardLeader(replica, services, state);
-        roles.startServing(leader);
+        leader = roles.startServing(replica, state);
         releaseHeldMessages();
     }
 
     @Override
     public void onServingStopped() {
         if (leader != null) {
-            leader.stopServing();
+            roles.stopServing(leader);
             leader = null;
         }
     }

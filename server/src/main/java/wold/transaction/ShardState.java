@@ -1,9 +1,8 @@
 package wold.transaction;
 
-import java.util.Collection;
+import java.util.List;
 import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import wold.ledger.TokenLedger;
 import wold.runtime.ByteReader;
@@ -37,22 +36,31 @@ final class ShardState {
     static final class StoredVote {
         final long term;
         final long index;
-        final Command.Vote vote;
-        Resolution resolution = Resolution.PENDING;
+        final Position attempt;
+        final List<Reason> reasons;
+        /** Empty once the vote is resolved. */
+        byte[] changes;
+
+        Resolution resolution;
 
         StoredVote(long term, long index, Command.Vote vote) {
             this.term = term;
             this.index = index;
-            this.vote = vote;
+            attempt = vote.attempt();
+            reasons = vote.reasons();
+            changes = vote.changes();
+            resolution = reasons.isEmpty() ? Resolution.PENDING : Resolution.RELEASED;
         }
     }
 
     private final ShardStore store;
     private final TokenLedger ledger;
-    private final Long2ObjectHashMap<StoredAttempt> attemptsByIndex = new Long2ObjectHashMap<>();
-    private final Long2ObjectHashMap<StoredVote> votesByIndex = new Long2ObjectHashMap<>();
+    private final IndexedQueue<StoredAttempt> attemptsByIndex = new IndexedQueue<>();
+    private final IndexedQueue<StoredVote> votesByIndex = new IndexedQueue<>();
     private final Long2LongHashMap fenceTermsByShard = new Long2LongHashMap(0);
     private final IntHashSet droppedTableIds = new IntHashSet();
+    private long decidedIndex;
+    private long resolvedIndex;
     private boolean closed;
 
     ShardState(ShardStore store, TokenLedger ledger) {
@@ -68,12 +76,28 @@ final class ShardState {
         return ledger;
     }
 
-    Collection<StoredAttempt> getAttempts() {
-        return attemptsByIndex.values();
+    IndexedQueue<StoredAttempt> getAttempts() {
+        return attemptsByIndex;
     }
 
-    Collection<StoredVote> getVotes() {
-        return votesByIndex.values();
+    IndexedQueue<StoredVote> getVotes() {
+        return votesByIndex;
+    }
+
+    /** Returns the watermark of {@link Watermarks#getDecidedIndex}, given that this state is as of {@code appliedIndex}. */
+    long advanceDecidedIndex(long appliedIndex) {
+        decidedIndex =
+                attemptsByIndex.findFirstIndex(decidedIndex + 1, attempt -> attempt.decision == null, appliedIndex + 1)
+                        - 1;
+        return decidedIndex;
+    }
+
+    /** Like {@link #advanceDecidedIndex}, for {@link Watermarks#getResolvedIndex}. */
+    long advanceResolvedIndex(long appliedIndex) {
+        resolvedIndex = votesByIndex.findFirstIndex(
+                        resolvedIndex + 1, vote -> vote.resolution == Resolution.PENDING, appliedIndex + 1)
+                - 1;
+        return resolvedIndex;
     }
 
     Long2LongHashMap getFenceTermsByShard() {
@@ -86,24 +110,27 @@ final class ShardState {
 
     void applyCommand(long term, long index, Command command) {
         switch (command) {
-            case Command.Begin begin -> attemptsByIndex.put(index, new StoredAttempt(term, index, begin));
+            case Command.Begin begin -> attemptsByIndex.addValue(index, new StoredAttempt(term, index, begin));
             case Command.Decision decision -> {
-                StoredAttempt attempt = requireEntry(attemptsByIndex.get(decision.beginIndex()), index, command);
+                StoredAttempt attempt = requireEntry(attemptsByIndex.findValue(decision.beginIndex()), index, command);
                 attempt.decision = decision;
                 ledger.advanceClock(decision.clockMillis());
                 ledger.addRecord(attempt.begin.token(), attempt.begin.payload(), decision.outcome());
             }
-            case Command.End end -> requireEntry(attemptsByIndex.remove(end.beginIndex()), index, command);
-            case Command.Vote vote -> votesByIndex.put(index, new StoredVote(term, index, vote));
+            case Command.End end -> removeEntries(attemptsByIndex, end.beginIndexes(), index);
+            case Command.DropVotes drop -> removeEntries(votesByIndex, drop.voteIndexes(), index);
+            case Command.Vote vote -> votesByIndex.addValue(index, new StoredVote(term, index, vote));
             case Command.Resolve resolve -> {
-                long voteIndex = resolve.voteIndex();
-                StoredVote stored = requireEntry(
-                        resolve.drop() ? votesByIndex.remove(voteIndex) : votesByIndex.get(voteIndex), index, command);
+                StoredVote stored = requireEntry(votesByIndex.findValue(resolve.voteIndex()), index, command);
                 if (stored.resolution == Resolution.PENDING) {
                     stored.resolution = resolve.resolution();
                     if (resolve.resolution() == Resolution.INSTALLED) {
-                        ItemChange.installAll(stored.vote.changes(), store, droppedTableIds);
+                        ItemChange.installAll(stored.changes, store, droppedTableIds);
                     }
+                    stored.changes = ItemChange.NO_CHANGES;
+                }
+                if (resolve.drop()) {
+                    votesByIndex.removeValue(resolve.voteIndex());
                 }
             }
             case Command.Write write -> ItemChange.installAll(write.changes(), store, droppedTableIds);
@@ -127,17 +154,19 @@ final class ShardState {
                 .writeByte(FORMAT_VERSION)
                 .writeVarint(ledger.getHeadOffset())
                 .writeVarint(ledger.getClockMillis());
-        writer.writeVarint(attemptsByIndex.size());
-        for (StoredAttempt attempt : attemptsByIndex.values()) {
+        writer.writeVarint(attemptsByIndex.getValueCount());
+        for (StoredAttempt attempt : attemptsByIndex.listValues()) {
             CommandCodec.writeCommand(writer.writeVarint(attempt.term).writeVarint(attempt.index), attempt.begin);
             writer.writeBoolean(attempt.decision != null);
             if (attempt.decision != null) {
                 CommandCodec.writeCommand(writer, attempt.decision);
             }
         }
-        writer.writeVarint(votesByIndex.size());
-        for (StoredVote vote : votesByIndex.values()) {
-            CommandCodec.writeCommand(writer.writeVarint(vote.term).writeVarint(vote.index), vote.vote);
+        writer.writeVarint(votesByIndex.getValueCount());
+        for (StoredVote vote : votesByIndex.listValues()) {
+            CommandCodec.writeCommand(
+                    writer.writeVarint(vote.term).writeVarint(vote.index),
+                    new Command.Vote(vote.attempt, vote.reasons, vote.changes));
             writer.writeByte(vote.resolution.ordinal());
         }
         writer.writeVarint(fenceTermsByShard.size());
@@ -176,13 +205,13 @@ final class ShardState {
             var attempt = new StoredAttempt(
                     reader.readVarlong(), reader.readVarlong(), (Command.Begin) CommandCodec.readCommand(reader));
             attempt.decision = reader.readBoolean() ? (Command.Decision) CommandCodec.readCommand(reader) : null;
-            attemptsByIndex.put(attempt.index, attempt);
+            attemptsByIndex.addValue(attempt.index, attempt);
         }
         for (int count = reader.readCount(); count > 0; count--) {
             var vote = new StoredVote(
                     reader.readVarlong(), reader.readVarlong(), (Command.Vote) CommandCodec.readCommand(reader));
             vote.resolution = reader.readEnum(CommandCodec.RESOLUTIONS);
-            votesByIndex.put(vote.index, vote);
+            votesByIndex.addValue(vote.index, vote);
         }
         for (int count = reader.readCount(); count > 0; count--) {
             fenceTermsByShard.put(reader.readVarint(), reader.readVarlong());
@@ -193,6 +222,15 @@ final class ShardState {
             store.discardTable(tableId);
         }
         ledger.loadChunks(ledgerHeadOffset, clockMillis, onLoaded);
+    }
+
+    private static void removeEntries(IndexedQueue<?> entries, long[] removedIndexes, long index) {
+        for (long removedIndex : removedIndexes) {
+            if (!entries.removeValue(removedIndex)) {
+                throw Invariants.createViolation(
+                        "the entry at index=%d removes the absent index=%d", index, removedIndex);
+            }
+        }
     }
 
     private static <T> T requireEntry(@Nullable T entry, long index, Command command) {

@@ -125,9 +125,16 @@ final class TailItems {
         });
     }
 
-    /** The caller must call {@link #removeIfApplied} until that returns true. */
-    Mark addMark(ShardLeader leader, List<ItemChange> changes) {
-        Mark mark = new Mark(leader, changes.size(), clock.getNanos());
+    /** Adds a plain write, which the entry at {@code index} installs. */
+    void addWrite(ShardLeader leader, ItemChange change, long index) {
+        Mark mark = new Mark(0, leader, clock.getNanos());
+        addMark(mark, List.of(change));
+        resolveMark(mark, Resolution.INSTALLED, index);
+    }
+
+    void addMark(Mark mark, List<ItemChange> changes) {
+        ShardLeader leader = mark.leader;
+        mark.items = new Item[changes.size()];
         for (int index = 0; index < changes.size(); index++) {
             ItemChange change = changes.get(index);
             int hash = hashKey(change.key());
@@ -142,12 +149,7 @@ final class TailItems {
             mark.items[index] = new Item(hash, mark, change, earlier == null ? null : earlier.getLatestWrite());
             table.addEntry(mark.items[index]);
         }
-        mark.older = leader.newestMark;
-        if (mark.older != null) {
-            mark.older.newer = mark;
-        }
-        leader.newestMark = mark;
-        return mark;
+        leader.addMark(mark);
     }
 
     void resolveMark(Mark mark, Resolution resolution, long index) {
@@ -164,36 +166,29 @@ final class TailItems {
         mark.resumeReaders();
     }
 
-    /** Forgets a mark if the store reflects its resolution, or its leader's term has ended. */
-    boolean removeIfApplied(Mark mark) {
-        ShardLeader leader = mark.leader;
-        if (leader.isServing() && (mark.isPending() || !leader.isApplied(mark.resolvedIndex))) {
-            return false;
+    long prefetchRemoval(Mark mark) {
+        long sum = 0;
+        for (Item item : mark.items) {
+            sum += table.prefetchSlot(item.hash);
         }
+        return sum;
+    }
+
+    /** For a mark whose resolution the store reflects, or whose leader's term has ended. */
+    void removeItems(Mark mark) {
         for (Item item : mark.items) {
             if (!item.superseded) {
                 table.removeEntry(item);
             }
         }
-        if (mark.older != null) {
-            mark.older.newer = mark.newer;
-        }
-        if (mark.newer != null) {
-            mark.newer.older = mark.older;
-        } else {
-            leader.newestMark = mark.older;
-        }
-        // A promoted mark would otherwise keep its neighbours alive through young collections.
-        mark.older = null;
-        mark.newer = null;
-        return true;
+        mark.items = Mark.NO_ITEMS;
     }
 
     /** Returns, in no order, the items of {@code range} that a read cannot take from the store alone. */
     List<Difference> listDifferences(ShardLeader leader, KeyRange range) {
         List<Difference> differences = new ArrayList<>();
-        for (Mark mark = leader.newestMark; mark != null; mark = mark.older) {
-            for (Item item : mark.items) {
+        for (int index = 0; index < leader.marks.getElementCount(); index++) {
+            for (Item item : leader.marks.getElement(index).items) {
                 if (!item.superseded
                         && range.contains(item.change.key())
                         && (item.getWriteMark() != null || item.getLatestWrite() != null)) {

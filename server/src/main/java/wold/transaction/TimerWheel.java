@@ -16,6 +16,9 @@ final class TimerWheel {
     private long nowMillis;
     private long currentSlot;
 
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
+
     TimerWheel(Clock clock) {
         this.clock = clock;
         nowMillis = clock.getNanos() / 1_000_000;
@@ -63,6 +66,12 @@ final class TimerWheel {
             }
         }
         currentSlot = lastSlot;
-        due.forEach(tasks -> tasks.forEach(Runnable::run));
+        for (List<Runnable> tasks : due) {
+            // Reading each task's class first lets their cache misses overlap.
+            for (int index = 0; index < tasks.size(); index++) {
+                prefetchSum += tasks.get(index) instanceof Attempt ? 1 : 0;
+            }
+            tasks.forEach(Runnable::run);
+        }
     }
 }

@@ -92,17 +92,18 @@ final class TokenRequests {
             leader.sendReply(caller, refusal);
             return;
         }
-        int[] operationShards = new int[submit.operations().size()];
+        OperationList operations = OperationList.encodeOperations(submit.operations(), services.scratch);
+        int[] operationShards = new int[operations.size()];
         for (int index = 0; index < operationShards.length; index++) {
             operationShards[index] =
-                    KeyLayout.getShard(submit.operations().get(index).key(), services.router.getShardCount());
+                    KeyLayout.getShardOfPrefix(operations.getKeyPrefix(index), services.router.getShardCount());
             if (services.router.isLeaderless(operationShards[index])) {
                 // An attempt started now would hold the other participants' items until that election ends.
                 postponeSubmit(leader, caller, submit);
                 return;
             }
         }
-        coordinator.startAttempt(leader, caller, submit, operationShards, voidAttempt);
+        coordinator.startAttempt(leader, caller, submit, operations, operationShards, voidAttempt);
     }
 
     private void postponeSubmit(ShardLeader leader, Caller caller, Request.Submit submit) {

@@ -7,6 +7,7 @@ import wold.raft.Replica;
 import wold.raft.StateMachine;
 import wold.routing.Router;
 import wold.runtime.ByteReader;
+import wold.runtime.DecodingException;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.MessageHandler;
@@ -24,8 +25,13 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
     private final @Nullable ShardReplica[] replicasByShard;
 
     public TransactionHost(
-            LoopContext context, Outbox outbox, Router router, LoopStorage storage, TransactionSettings settings) {
-        services = new LoopServices(context, outbox, router, storage, settings);
+            LoopContext context,
+            Outbox outbox,
+            Router router,
+            LoopStorage storage,
+            Watermarks watermarks,
+            TransactionSettings settings) {
+        services = new LoopServices(context, outbox, router, storage, watermarks, settings);
         requests = new RequestRouter(services);
         roles = new LeaderRoles(services, requests);
         batch = new MessageBatch(services, roles);
@@ -37,11 +43,12 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
         return database;
     }
 
-    /** Handles the messages that {@link #handleMessage} has queued, and returns whether there were any. */
+    /** Handles the queued messages and reports the votes that have become durable. Returns whether there were any. */
     public boolean handleQueuedMessages() {
         boolean hadMessages = !batch.isEmpty();
         batch.handleMessages();
-        return hadMessages;
+        boolean hadReports = roles.reportDurableVotes();
+        return hadMessages || hadReports;
     }
 
     public void tick() {
@@ -86,6 +93,7 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
             case Message.Retry retry -> requests.handleRetry(senderId, retry);
             case Message.Notice notice -> requests.handleNotice(notice);
             case Message.Watched watched -> requests.handleWatched(watched);
+            case Message.WatermarkReport report -> report.watermarks().forEach(this::recordWatermark);
         }
     }
 
@@ -100,7 +108,8 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
             }
             states.add(replica.getState());
             ShardLeader leader = replica.getLeader();
-            for (Mark mark = leader == null ? null : leader.newestMark; mark != null; mark = mark.older) {
+            for (int index = 0; leader != null && index < leader.marks.getElementCount(); index++) {
+                Mark mark = leader.marks.getElement(index);
                 if (mark.isPending()) {
                     markCount += mark.items.length;
                     oldestMarkNanos = Math.min(oldestMarkNanos, mark.createdNanos);
@@ -110,8 +119,12 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
         return new TransactionStatistics(
                 markCount,
                 (nowNanos - oldestMarkNanos) / 1_000_000,
-                states.stream().mapToLong(state -> state.getVotes().size()).sum(),
-                states.stream().mapToLong(state -> state.getAttempts().size()).sum(),
+                states.stream()
+                        .mapToLong(state -> state.getVotes().getValueCount())
+                        .sum(),
+                states.stream()
+                        .mapToLong(state -> state.getAttempts().getValueCount())
+                        .sum(),
                 states.stream()
                         .mapToLong(state -> state.getLedger().getRecordCount())
                         .sum(),
@@ -126,6 +139,14 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
 
     private @Nullable ShardReplica findReplica(int shard) {
         return shard < replicasByShard.length ? replicasByShard[shard] : null;
+    }
+
+    private void recordWatermark(Message.Watermark watermark) {
+        if (watermark.shard() >= replicasByShard.length) {
+            throw new DecodingException(
+                    "shard=" + watermark.shard() + " is not below groupCount=" + replicasByShard.length);
+        }
+        services.watermarks.advanceIndexes(watermark.shard(), watermark.decidedIndex(), watermark.resolvedIndex());
     }
 
     private void handleNotLeader(int senderId, Message.NotLeader notLeader) {

@@ -29,6 +29,11 @@ public record TransactionSettings(
         return Math.clamp(ageMillis, resendMillis, 8L * resendMillis);
     }
 
+    /** Returns the age at which a resolved vote or a committed attempt stops waiting for a watermark, and asks. */
+    long getWatermarkWaitMillis() {
+        return 5L * resendMillis;
+    }
+
     public TransactionSettings withMaxLedgerBytes(long bytes) {
         return new TransactionSettings(
                 tokenRetentionMillis,

@@ -55,7 +55,8 @@ class CodecTest {
             new Message.FinalizeAcknowledgement(ATTEMPT, 7),
             new Message.QueryAnswer(ATTEMPT, 7, 6, VOTE, REASONS, true),
             new Message.OrphanQuery(ATTEMPT, VOTE),
-            new Message.OrphanRelease(ATTEMPT, VOTE));
+            new Message.OrphanRelease(ATTEMPT, VOTE),
+            new Message.WatermarkReport(List.of(new Message.Watermark(7, 8, 1L << 40))));
 
     private static final class RecordingOutbox implements Outbox {
         final ByteWriter writer = new ByteWriter(1);
@@ -108,7 +109,8 @@ class CodecTest {
         List<Command> commands = List.of(
                 new Command.Begin(TOKEN, PAYLOAD, new int[] {1023, 0, 1023}),
                 new Command.Decision(4, 5, VALUE, List.of(VOTE)),
-                new Command.End(4),
+                new Command.End(new long[] {4, 300}),
+                new Command.DropVotes(new long[] {1L << 40}),
                 new Command.Vote(ATTEMPT, REASONS, VALUE),
                 new Command.Resolve(9, Command.Resolution.RELEASED, true),
                 new Command.Write(VALUE),

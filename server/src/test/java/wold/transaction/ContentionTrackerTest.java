@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import wold.item.KeyLayout;
 import wold.runtime.Clock;
 
 class ContentionTrackerTest {
@@ -94,13 +95,13 @@ class ContentionTrackerTest {
     void forgetsAnItemAfterTenSecondsWithoutConflicts() {
         tracker.recordReportedConflict(KEY);
         assignSlots(2, 42);
-        assertThat(tracker.isHot(KEY)).isTrue();
+        assertThat(tracker.isHot(KeyLayout.getPrefix(KEY))).isTrue();
         assertThat(tracker.listContendedKeys()).singleElement().matches(key -> key.conflictCount() == 2);
         for (int second = 0; second < 12; second++) {
             nowNanos += 1_000 * MILLISECOND_NANOS;
             timers.tick();
         }
-        assertThat(tracker.isHot(KEY)).isFalse();
+        assertThat(tracker.isHot(KeyLayout.getPrefix(KEY))).isFalse();
         assertThat(tracker.listContendedKeys()).isEmpty();
     }
 

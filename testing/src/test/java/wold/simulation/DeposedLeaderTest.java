@@ -42,6 +42,7 @@ class DeposedLeaderTest {
     /** A leader without the vote cannot tell whether it has dropped the vote or a successor holds it. */
     @Test
     void acknowledgesFinalizeOnlyAfterANewEntryCommits() {
+        scenario.dropMessages(Scenario.WATERMARK_REPORT);
         Runnable passAcknowledgements = scenario.dropMessages(FINALIZE_ACKNOWLEDGEMENT);
         Runnable passRepeats = cluster.network.addFilter(
                 (_, _, type, _) -> type == RESOLVE && getVoteCount() == 0 ? MessageFilter.DROP : MessageFilter.PASS);

@@ -44,6 +44,7 @@ final class Scenario {
     static final int QUERY = findMessageType("QUERY");
     static final int VOTE_REPORT = findMessageType("VOTE_REPORT");
     static final int FINALIZE_ACKNOWLEDGEMENT = findMessageType("FINALIZE_ACKNOWLEDGEMENT");
+    static final int WATERMARK_REPORT = findMessageType("WATERMARK_REPORT");
 
     private static final int SHARD_COUNT = 3;
     private static final long SEED = 1;

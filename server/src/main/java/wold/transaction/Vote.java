@@ -1,0 +1,55 @@
+package wold.transaction;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.PeerStatus;
+import wold.transaction.Command.Resolution;
+
+/** A vote in a leader's tail state, in one object with its mark. A no vote marks nothing and starts as released. */
+final class Vote extends Mark {
+    final int attemptShard;
+    final long attemptTerm;
+    final long attemptIndex;
+    final long term;
+    final long index;
+    final List<Reason> reasons;
+
+    /** The node that last sent a message about the attempt. */
+    int coordinatorId = PeerStatus.NO_NODE;
+
+    int slotDelayMillis;
+    boolean dropped;
+    boolean watermarkQueued;
+
+    /** The next vote of the leader that is not yet reported as durable. */
+    @Nullable
+    Vote nextTentative;
+    /** A copy of its index, so that it is not loaded before it is due. */
+    long nextTentativeIndex = Long.MAX_VALUE;
+
+    int queryTargetId = PeerStatus.NO_NODE;
+    long queryMillis;
+
+    Vote(ShardLeader leader, Position attempt, long term, long index, List<Reason> reasons, long createdNanos) {
+        super(computeHash(leader, attempt), leader, createdNanos);
+        attemptShard = attempt.shard();
+        attemptTerm = attempt.term();
+        attemptIndex = attempt.index();
+        this.term = term;
+        this.index = index;
+        this.reasons = reasons;
+        resolution = reasons.isEmpty() ? Resolution.PENDING : Resolution.RELEASED;
+    }
+
+    static int computeHash(ShardLeader leader, Position attempt) {
+        return ChainedTable.mixBits(attempt.index() ^ (long) attempt.shard() << 24 ^ (long) leader.shard << 36);
+    }
+
+    Position getAttempt() {
+        return new Position(attemptShard, attemptTerm, attemptIndex);
+    }
+
+    Position getId() {
+        return new Position(leader.shard, term, index);
+    }
+}
