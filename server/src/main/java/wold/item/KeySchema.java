@@ -113,6 +113,11 @@ public final class KeySchema {
         return new KeyRange(start, end);
     }
 
+    /** Returns the hash in the {@link KeyLayout} prefix, given the payload of a partition key's value. */
+    public static int hashPartitionKey(byte[] source, int offset, int length) {
+        return (int) (PARTITION_HASHER.hashBytesToLong(source, offset, length) >>> Integer.SIZE);
+    }
+
     /** Encodes key values of the right types. Without {@code sortValue}, returns the lowest bound of the partition. */
     public byte[] encodeKey(Value partitionValue, @Nullable Value sortValue) {
         checkNotEmpty(partitionKey, partitionValue);
@@ -131,11 +136,11 @@ public final class KeySchema {
             }
         }
         byte[] source = partitionValue.getArray();
-        long hash = PARTITION_HASHER.hashBytesToLong(source, partitionValue.getPayloadOffset(), partitionLength);
+
         int lengthBytes = partitionLength < 0x80 ? 1 : 2;
         ByteWriter key = new ByteWriter(KeyLayout.PREFIX_BYTES + lengthBytes + partitionLength + sortLength)
                 .writeInt(table.id())
-                .writeInt((int) (hash >>> Integer.SIZE));
+                .writeInt(hashPartitionKey(source, partitionValue.getPayloadOffset(), partitionLength));
         if (lengthBytes == 1) {
             key.writeByte(partitionLength);
         } else {

@@ -158,6 +158,17 @@ final class Metrics {
                 "suspected_peers",
                 "Replica peers that do not answer",
                 status.peers().stream().filter(NodeStatus.Peer::isSuspected).count());
+        int metadataShard = status.map().topology().getShardCount();
+        addGauge(
+                "metadata_replica",
+                "1 if this node has a replica of the metadata group",
+                status.replicas().stream()
+                        .filter(replica -> replica.shard() == metadataShard)
+                        .count());
+        addGauge(
+                "map_version",
+                "Version of this node's cluster map",
+                status.map().version());
         addGauge("raft_log_bytes", "Memory of the replicated logs", snapshot.sumRaft(RaftStatistics::logBytes));
         addCounter("elections", "Elections that this node started", snapshot.sumRaft(RaftStatistics::electionCount));
         addCounter("retransmissions", "Repeated log transfers", snapshot.sumRaft(RaftStatistics::retransmissionCount));

@@ -7,10 +7,12 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -139,8 +141,35 @@ class BenchCommandTest {
         assertThat(runBench(options + "1/2").progress()).contains("has already run");
     }
 
+    @Test
+    void sumsResultsAndFillerOverATreeOfGenerators() throws IOException {
+        String options =
+                "--table-prefix tree_ --run-id tree --filler-items 3000 --threads 1 --connections 1 --generator ";
+        List<CompletableFuture<Run>> others = IntStream.range(1, 7)
+                .mapToObj(index -> CompletableFuture.supplyAsync(
+                        () -> runBench(options + index + "/7 --site " + (index == 6 ? "c" : "a")),
+                        Thread::startVirtualThread))
+                .toList();
+        JsonNode report = runBench(options + "0/7 --site a").requireReport();
+        assertThat(others)
+                .allSatisfy(other -> assertThat(other.join().exitCode()).isZero());
+        long fillerCount = report.at("/conditions/filler_items").asLong();
+        assertThat(fillerCount).isGreaterThanOrEqualTo(3000);
+        useApi(client -> {
+            Map<String, Object> request = new HashMap<>(Map.of("TableName", "tree_event_history", "Select", "COUNT"));
+            long storedCount = 0;
+            do {
+                JsonNode page = client.call("Scan", request);
+                storedCount += page.path("Count").asLong();
+                request.put("ExclusiveStartKey", page.get("LastEvaluatedKey"));
+            } while (request.get("ExclusiveStartKey") != null);
+            assertThat(storedCount).isEqualTo(fillerCount);
+        });
+    }
+
     @ParameterizedTest
     @CsvSource({
+        "--phases 5,--phases",
         "--rate 0,--rate must be",
         "--items 3,--items",
         "--generator 2/2,--generator must be",

@@ -65,6 +65,12 @@ public final class BenchCommand implements Callable<Integer> {
     private int runBenchmark(PrintWriter output, Progress progress) throws IOException {
         LoadPlan plan = workload.createPlan();
         generator.checkOptions();
+        int previousSeconds = 0;
+        for (int seconds : generator.phaseEndSeconds) {
+            WorkloadOptions.checkRange(
+                    "each of --phases, in ascending order,", seconds, previousSeconds + 1, workload.seconds - 1);
+            previousSeconds = seconds;
+        }
         if (workload.variant == Variant.OPERATIONS && generator.getGenerator().count() > 1) {
             throw new BenchException("--variant operations runs on one generator");
         }
@@ -76,6 +82,10 @@ public final class BenchCommand implements Callable<Integer> {
         try (var target = new Target(clusterFile, generator, plan.schedule().getPeakRate())) {
             addConditions(report, plan, target);
             var run = new BenchRun(target, plan, generator, progress);
+            run.loadTables();
+            if (generator.loadOnly) {
+                return 0;
+            }
             RunResult result = workload.variant == Variant.OPERATIONS
                     ? run.runWithOperations(report, workload.clientCount, workload.operationSeconds)
                     : run.runPurchases();
@@ -89,6 +99,13 @@ public final class BenchCommand implements Callable<Integer> {
                 return 1;
             }
             target.addDiskUsage(report.addLine("conditions"));
+            long fillerItemCount = run.countFillerItems();
+            if (fillerItemCount > 0) {
+                report.addLine("conditions").add("filler_items", fillerItemCount);
+            }
+            if (!generator.phaseEndSeconds.isEmpty()) {
+                Figures.addPhases(report, result.measurements().timeline(), plan.schedule(), generator.phaseEndSeconds);
+            }
             Figures.addFigures(report, result, plan.schedule(), target.listSites());
             output.println(json ? report.formatJson() : report.formatText());
             if (timelineFile != null) {

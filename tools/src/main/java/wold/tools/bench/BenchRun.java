@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.security.SecureRandom;
-import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import wold.tools.bench.audit.Audit;
@@ -14,6 +14,7 @@ import wold.tools.bench.driver.LoadRun;
 import wold.tools.bench.http.BlockingClient;
 import wold.tools.bench.operations.HotReaders;
 import wold.tools.bench.operations.OperationsRun;
+import wold.tools.bench.report.Figures;
 import wold.tools.bench.report.Measurements;
 import wold.tools.bench.report.Report;
 import wold.tools.bench.report.ResourceUsage;
@@ -32,6 +33,7 @@ final class BenchRun {
     private final Progress progress;
     private final ControlTable controlTable;
     private final Rendezvous rendezvous;
+    private final Loader loader;
     private long startWallMillis;
 
     BenchRun(Target target, LoadPlan plan, GeneratorOptions options, Progress progress) {
@@ -41,8 +43,23 @@ final class BenchRun {
         this.progress = progress;
         generator = options.getGenerator();
         controlTable = new ControlTable(target.getClient(), plan.dataset().tablePrefix());
+        loader = new Loader(target, controlTable, plan.dataset());
         rendezvous = new Rendezvous(
                 controlTable, Objects.requireNonNullElse(options.runId, ""), generator, options.barrierSeconds);
+    }
+
+    /** Joins the other generators and loads the tables. Precedes a run. */
+    void loadTables() {
+        rendezvous.joinRun(plan + ", filler " + options.fillerItemCount + ", load only " + options.loadOnly);
+        try {
+            loader.loadDataset(rendezvous, generator, options.loadConcurrency, progress);
+            if (options.fillerItemCount > 0) {
+                loader.loadFiller(rendezvous, options, progress);
+            }
+        } catch (BenchException e) {
+            rendezvous.reportFailure(e);
+            throw e;
+        }
     }
 
     /** Returns the result of all generators on generator 0, and this generator's part on the others. */
@@ -61,45 +78,59 @@ final class BenchRun {
         });
     }
 
+    long countFillerItems() {
+        return loader.countFillerItems();
+    }
+
     long getStartWallMillis() {
         return startWallMillis;
     }
 
     /** {@code sideLoad} starts further load for the measured period, and returns the action that stops it. */
     private RunResult runPhases(Supplier<Runnable> sideLoad) {
-        rendezvous.joinRun(plan.toString());
         try {
-            new Loader(target.getClient(), controlTable, plan.dataset())
-                    .loadDataset(rendezvous, generator, options.loadConcurrency, progress);
             int runTag = agreeOnStart();
-            RunResult result = generateLoad(runTag, sideLoad);
-            rendezvous.awaitAll("drained");
-            try (Progress.Step step = progress.startStep("scan")) {
-                int concurrency = Math.ceilDiv(options.loadConcurrency, 8);
-                result.audit()
-                        .merge(AuditScanner.scanTables(
-                                target.getClient(), plan.dataset(), runTag, generator, concurrency, step::addItems));
+            RunResult result = rendezvous.gatherResults("measurements", generateLoad(runTag, sideLoad));
+            if (generator.index() == 0 && generator.count() > 1) {
+                // The scan of a large cluster can fail, and these figures would be lost with it.
+                var report = new Report();
+                Figures.addPhases(report, result.measurements().timeline(), plan.schedule(), options.phaseEndSeconds);
+                report.formatText().lines().forEach(line -> progress.printLine("not yet audited: " + line));
             }
-            return rendezvous.gatherResults(result);
+            rendezvous.awaitAll("drained");
+            return result.merge(rendezvous.gatherResults("scan", scanTables(runTag)));
         } catch (BenchException e) {
             rendezvous.reportFailure(e);
             throw e;
         }
     }
 
-    /** Sets the start time to the latest that any generator proposes, and returns the run tag of generator 0. */
+    private RunResult scanTables(int runTag) {
+        try (ShardClients shards = target.connectToLeaders();
+                Progress.Step step = progress.startStep("scan")) {
+            int concurrency = Math.ceilDiv(options.loadConcurrency, 8);
+            return new RunResult(
+                    Measurements.createEmpty(target.listSites().size()),
+                    AuditScanner.scanTables(shards, plan.dataset(), runTag, concurrency, step::addItems),
+                    new ResourceUsage(Map.of(), 0, 0, 0));
+        }
+    }
+
+    /** Sets the start time, no earlier than any generator's {@code --start-at}, and returns the common run tag. */
     private int agreeOnStart() {
-        long leadMillis = generator.count() > 1 ? 3000 : 100;
-        long proposedMillis = Math.max(System.currentTimeMillis() + leadMillis, 1000 * options.startAtSeconds);
-        List<String[]> proposals =
-                rendezvous.exchangeValues("ready", proposedMillis + " " + new SecureRandom().nextInt(1 << 24)).stream()
-                        .map(proposal -> proposal.split(" ", -1))
-                        .toList();
-        startWallMillis = proposals.stream()
-                .mapToLong(proposal -> Long.parseLong(proposal[0]))
-                .max()
-                .orElseThrow();
-        return Integer.parseInt(proposals.getFirst()[1]);
+        long leadMillis = generator.count() > 1 ? 2000 + 4L * rendezvous.getPollMillis() : 100;
+        String[] decision = rendezvous
+                .agreeOnValue("ready", Long.toString(1000 * options.startAtSeconds), earliestTimes -> {
+                    long earliestMillis = earliestTimes.stream()
+                            .mapToLong(Long::parseLong)
+                            .max()
+                            .orElseThrow();
+                    return Math.max(earliestMillis, System.currentTimeMillis() + leadMillis) + " "
+                            + new SecureRandom().nextInt(1 << 24);
+                })
+                .split(" ", -1);
+        startWallMillis = Long.parseLong(decision[0]);
+        return Integer.parseInt(decision[1]);
     }
 
     private RunResult generateLoad(int runTag, Supplier<Runnable> sideLoad) {

@@ -1,5 +1,7 @@
 package wold.tools.bench;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -24,6 +26,31 @@ final class GeneratorOptions {
             paramLabel = "N",
             description = "Batches in flight while loading; the audit scans an eighth as many segments at once.")
     int loadConcurrency = Math.clamp(64L * Runtime.getRuntime().availableProcessors(), 256, 1024);
+
+    @Option(
+            names = "--filler-items",
+            paramLabel = "N",
+            description = "Fill a table that transactions do not touch up to this many rows.")
+    long fillerItemCount;
+
+    @Option(names = "--filler-seconds", paramLabel = "N", description = "Stop adding those rows after this time.")
+    int fillerSeconds = 86_400;
+
+    @Option(names = "--load-only", description = "Stop after loading.")
+    boolean loadOnly;
+
+    @Option(
+            names = "--gateways",
+            paramLabel = "N",
+            description = "Nodes of each site to send to; 0 is this generator's share of them.")
+    int gatewayCount;
+
+    @Option(
+            names = "--phases",
+            split = ",",
+            paramLabel = "SECONDS",
+            description = "Also report the parts of the measured period between these times.")
+    List<Integer> phaseEndSeconds = new ArrayList<>();
 
     @Option(names = "--site", paramLabel = "SITE", description = "Send from this site alone. Default: from all.")
     @Nullable
@@ -58,6 +85,9 @@ final class GeneratorOptions {
         WorkloadOptions.checkRange("--threads", threadCount == null ? 1 : threadCount, 1, 256);
         WorkloadOptions.checkRange("--connections", connectionCount == null ? 1 : connectionCount, 1, 256);
         WorkloadOptions.checkRange("--load-concurrency", loadConcurrency, 1, 16_384);
+        WorkloadOptions.checkRange("--filler-items", fillerItemCount, 0, 1L << 40);
+        WorkloadOptions.checkRange("--filler-seconds", fillerSeconds, 1, 86_400);
+        WorkloadOptions.checkRange("--gateways", gatewayCount, 0, 10_000);
         WorkloadOptions.checkRange("--wait-seconds", waitSeconds, 1, 86_400);
         WorkloadOptions.checkRange("--barrier-seconds", barrierSeconds, 1, 86_400);
         if (runId == null ? getGenerator().count() > 1 : !runId.matches("[A-Za-z0-9_.-]{1,100}")) {
@@ -87,6 +117,6 @@ final class GeneratorOptions {
         if (connectionCount != null) {
             return connectionCount;
         }
-        return nodeCount > 48 ? 1 : Math.ceilDiv(12, threads);
+        return nodeCount > 48 || getGenerator().count() > 12 ? 1 : Math.ceilDiv(12, threads);
     }
 }

@@ -1,30 +1,28 @@
 package wold.tools.bench;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import wold.tools.bench.http.BlockingClient;
 import wold.tools.bench.workload.Dataset;
 import wold.tools.bench.workload.Dataset.Entity;
-import wold.tools.bench.workload.RequestWriter;
 
 /** Creates a data set's tables and writes its opening state, unless an earlier run has. Each generator does a share. */
 final class Loader {
     private static final String TOPIC = "dataset";
     private static final String LOADING = "loading ";
     private static final String LOADED = "loaded ";
-    private static final int BATCH_ITEMS = 25;
+    private static final String FILLER_TOPIC = "filler";
 
+    private final Target target;
     private final BlockingClient client;
     private final ControlTable controlTable;
     private final Dataset dataset;
     private final String part;
     private final String size;
 
-    Loader(BlockingClient client, ControlTable controlTable, Dataset dataset) {
-        this.client = client;
+    Loader(Target target, ControlTable controlTable, Dataset dataset) {
+        this.target = target;
+        client = target.getClient();
         this.controlTable = controlTable;
         this.dataset = dataset;
         part = dataset.getTable(Entity.ACCOUNT).name();
@@ -40,9 +38,11 @@ final class Loader {
             progress.printLine("load: skipped, the tables already hold " + size);
             return;
         }
-        try (Progress.Step step = progress.startStep("load")) {
+        try (ShardClients shards = target.connectToLeaders();
+                Progress.Step step = progress.startStep("load")) {
+            var writer = new BulkWriter(shards, dataset, concurrency);
             for (Entity entity : List.of(Entity.ACCOUNT, Entity.MERCHANT, Entity.COUNTER)) {
-                writeItems(entity, generator, concurrency, step);
+                writer.writeOpeningState(entity, step);
             }
         }
         rendezvous.awaitAll("loaded");
@@ -51,14 +51,46 @@ final class Loader {
         }
     }
 
+    /** Adds rows to the history table until it has {@code options.fillerItemCount}, or {@code fillerSeconds} are over. */
+    void loadFiller(Rendezvous rendezvous, GeneratorOptions options, Progress progress) {
+        long oldCount = Long.parseLong(rendezvous.agreeOnValue("filler", "", _ -> Long.toString(prepareFillerTable())));
+        if (oldCount >= options.fillerItemCount) {
+            return;
+        }
+        long addedCount;
+        try (ShardClients shards = target.connectToLeaders();
+                Progress.Step step = progress.startStep("filler")) {
+            addedCount = new BulkWriter(shards, dataset, options.loadConcurrency)
+                    .writeHistory(options.fillerItemCount - oldCount, options.fillerSeconds, step);
+        }
+        String newCount = rendezvous.agreeOnValue("filled", Long.toString(addedCount), counts -> {
+            String sum = Long.toString(
+                    oldCount + counts.stream().mapToLong(Long::parseLong).sum());
+            controlTable.putValue(FILLER_TOPIC, part, sum);
+            return sum;
+        });
+        progress.printLine("filler: the table holds " + newCount + " items");
+    }
+
+    /** Returns the acknowledged filler rows of all runs. */
+    long countFillerItems() {
+        return controlTable.findValue(FILLER_TOPIC, part).map(Long::parseLong).orElse(0L);
+    }
+
+    private long prepareFillerTable() {
+        if (controlTable.findValue(FILLER_TOPIC, part).isEmpty()) {
+            checkAbsent(dataset.getHistoryTable());
+            controlTable.putValue(FILLER_TOPIC, part, "0");
+        }
+        createTable(dataset.getHistoryTable());
+        return countFillerItems();
+    }
+
     private void prepareTables() {
         Optional<String> state = controlTable.findValue(TOPIC, part);
         if (state.isEmpty()) {
             for (Dataset.Table table : dataset.listTables()) {
-                if (Tables.hasTable(client, table.name())) {
-                    throw new BenchException("table " + table.name()
-                            + " exists and the benchmark did not create it; use --table-prefix");
-                }
+                checkAbsent(table);
             }
             controlTable.putValue(TOPIC, part, LOADING + size);
         } else if (state.get().equals(LOADED + size)) {
@@ -68,22 +100,19 @@ final class Loader {
                     .formatted(part, state.get().replaceFirst(" ", " with "), size));
         }
         for (Dataset.Table table : dataset.listTables()) {
-            Tables.createTable(
-                    client, table.name(), table.keyNames(), dataset.keyType().getAttributeType());
+            createTable(table);
         }
     }
 
-    private void writeItems(Entity entity, Generator generator, int concurrency, Progress.Step step) {
-        int itemCount = entity == Entity.ACCOUNT ? dataset.memberCount() : dataset.merchantCount();
-        var idleWriters = new ConcurrentLinkedQueue<RequestWriter>();
-        Parallel.runTasks(generator.countOwned(Math.ceilDiv(itemCount, BATCH_ITEMS)), concurrency, ordinal -> {
-            int start = (int) (generator.getOwnedIndex(ordinal) * BATCH_ITEMS);
-            int end = Math.min(start + BATCH_ITEMS, itemCount);
-            RequestWriter writer = Objects.requireNonNullElseGet(idleWriters.poll(), () -> new RequestWriter(dataset));
-            byte[] body = writer.writeOpeningState(entity, start, end, ThreadLocalRandom.current());
-            idleWriters.add(writer);
-            Tables.writeBatch(client, body);
-            step.addItems(end - start);
-        });
+    private void checkAbsent(Dataset.Table table) {
+        if (Tables.hasTable(client, table.name())) {
+            throw new BenchException(
+                    "table " + table.name() + " exists and the benchmark did not create it; use --table-prefix");
+        }
+    }
+
+    private void createTable(Dataset.Table table) {
+        Tables.createTable(
+                client, table.name(), table.keyNames(), dataset.keyType().getAttributeType());
     }
 }

@@ -1,17 +1,23 @@
 package wold.tools.bench;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import wold.tools.bench.http.BlockingClient;
 import wold.tools.bench.report.RunResult;
 
-/** Synchronizes the generators of one run, and collects their results, through the {@link ControlTable}. */
+/**
+ * Synchronizes the generators of one run, and collects their results, through the {@link ControlTable}. Only generator 0
+ * reads everyone's values, and results are summed in a tree, so that no work grows with the square of their number.
+ */
 final class Rendezvous {
-    private static final int POLL_MILLIS = 250;
-    private static final int CHUNK_CHARS = 256 * 1024;
+    private static final int MIN_POLL_MILLIS = 250;
+    private static final int POLL_MILLIS_PER_GENERATOR = 10;
+    private static final int CHUNK_CHARS = 128 * 1024;
+    private static final int CHILD_COUNT = 5;
 
     private final ControlTable table;
     private final String runId;
@@ -25,6 +31,11 @@ final class Rendezvous {
         this.timeoutSeconds = timeoutSeconds;
     }
 
+    /** Returns how long after generator 0 the others may learn of a decision. */
+    int getPollMillis() {
+        return Math.max(MIN_POLL_MILLIS, POLL_MILLIS_PER_GENERATOR * generator.count());
+    }
+
     /** Waits for all generators, and checks that the run id is new and that they have the same {@code plan}. */
     void joinRun(String plan) {
         if (generator.count() > 1
@@ -33,73 +44,95 @@ final class Rendezvous {
                     "generator %d of --run-id %s has already run; choose a new id".formatted(generator.index(), runId));
         }
         String description = "version " + RunResult.FORMAT_VERSION + ", " + generator.count() + " generators, " + plan;
-        for (String other : exchangeValues("join", description)) {
-            if (!other.equals(description)) {
-                throw new BenchException("the generators' options differ: %s, and %s".formatted(description, other));
-            }
+        String difference = agreeOnValue(
+                "join",
+                description,
+                descriptions -> descriptions.stream()
+                        .filter(other -> !other.equals(description))
+                        .findFirst()
+                        .map(other -> description + ", and " + other)
+                        .orElse(""));
+        if (!difference.isEmpty()) {
+            throw new BenchException("the generators' options differ: " + difference);
         }
     }
 
     void awaitAll(String phase) {
-        exchangeValues(phase, "done");
+        agreeOnValue(phase, "", _ -> "");
     }
 
-    /** Returns every generator's {@code value} for {@code phase}, once all have posted one. */
+    /** Once all generators have posted a {@code value}, generator 0 applies {@code decide}, and all return its result. */
     @CanIgnoreReturnValue
-    List<String> exchangeValues(String phase, String value) {
+    String agreeOnValue(String phase, String value, Function<List<String>, String> decide) {
         if (generator.count() == 1) {
-            return List.of(value);
+            return decide.apply(List.of(value));
         }
         table.putValue(getTopic(phase), getPart(), value);
-        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
-        while (true) {
-            List<String> values = table.listValues(getTopic(phase));
-            if (values.size() >= generator.count()) {
-                return values;
-            }
-            List<String> failures = table.listValues(getTopic("failure"));
-            if (!failures.isEmpty()) {
-                throw new BenchException(failures.getFirst());
-            }
-            if (System.nanoTime() - deadlineNanos > 0) {
-                throw new BenchException("only %d of %d generators reached phase '%s' within %d s"
-                        .formatted(values.size(), generator.count(), phase, timeoutSeconds));
-            }
-            BlockingClient.sleepMillis(POLL_MILLIS);
+        if (generator.index() > 0) {
+            return waitForValue("the end of phase '" + phase + "'", () -> table.findValue(getTopic("decision"), phase));
         }
+        String decision = decide.apply(waitForValue(
+                "all %d generators in phase '%s'".formatted(generator.count(), phase),
+                () -> Optional.of(table.listValues(getTopic(phase)))
+                        .filter(values -> values.size() >= generator.count())));
+        table.putValue(getTopic("decision"), phase, decision);
+        return decision;
     }
 
-    /** Returns the sum of all results on generator 0, and {@code result} on the others. */
-    RunResult gatherResults(RunResult result) {
-        if (generator.index() > 0) {
-            String json = new String(result.encode(), UTF_8);
-            for (int offset = 0; offset < json.length(); offset += CHUNK_CHARS) {
-                table.putValue(
-                        getTopic("result/" + generator.index()),
-                        "%010d".formatted(offset),
-                        json.substring(offset, Math.min(offset + CHUNK_CHARS, json.length())));
-            }
-        }
-        awaitAll("results");
+    /** Returns the sum of all results on generator 0, and a partial sum on the others. Only generator 0 waits for all. */
+    RunResult gatherResults(String phase, RunResult result) {
         RunResult sum = result;
-        for (int index = 1; generator.index() == 0 && index < generator.count(); index++) {
-            String json = String.join("", table.listValues(getTopic("result/" + index)));
-            sum = sum.merge(RunResult.decode(json.getBytes(UTF_8)));
+        int firstChild = CHILD_COUNT * generator.index() + 1;
+        for (int child = firstChild; child < Math.min(firstChild + CHILD_COUNT, generator.count()); child++) {
+            String topic = getTopic(phase + "/" + child);
+            waitForValue("the " + phase + " of generator " + child, () -> table.findValue(topic + "/complete", "0"));
+            sum = sum.merge(RunResult.decode(String.join("", table.listValues(topic))));
+        }
+        if (generator.index() > 0) {
+            String topic = getTopic(phase + "/" + generator.index());
+            String text = sum.encode();
+            for (int offset = 0; offset < text.length(); offset += CHUNK_CHARS) {
+                table.putValue(
+                        topic,
+                        "%010d".formatted(offset),
+                        text.substring(offset, Math.min(offset + CHUNK_CHARS, text.length())));
+            }
+            table.putValue(topic + "/complete", "0", "");
         }
         return sum;
     }
 
     /** Lets the other generators stop at their next barrier, instead of waiting for its timeout. */
     void reportFailure(BenchException failure) {
-        if (generator.count() > 1) {
-            try {
+        try {
+            if (generator.count() > 1
+                    && table.findValue(getTopic("failure"), "0").isEmpty()) {
                 table.putValue(
                         getTopic("failure"),
-                        getPart(),
+                        "0",
                         "generator %d failed: %s".formatted(generator.index(), failure.getMessage()));
-            } catch (BenchException e) {
-                failure.addSuppressed(e);
             }
+        } catch (BenchException e) {
+            failure.addSuppressed(e);
+        }
+    }
+
+    private <T> T waitForValue(String description, Supplier<Optional<T>> findValue) {
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
+        while (true) {
+            Optional<T> value = findValue.get();
+            if (value.isPresent()) {
+                return value.get();
+            }
+            Optional<String> failure = table.findValue(getTopic("failure"), "0");
+            if (failure.isPresent()) {
+                throw new BenchException(failure.get());
+            }
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new BenchException(
+                        "timed out after %d s of waiting for %s".formatted(timeoutSeconds, description));
+            }
+            BlockingClient.sleepMillis(getPollMillis());
         }
     }
 

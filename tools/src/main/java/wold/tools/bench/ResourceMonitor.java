@@ -10,6 +10,9 @@ import wold.tools.cluster.ClusterFile;
 
 /** Accumulates the CPU time of one generator's share of the nodes over periodic samples, across their restarts. */
 public final class ResourceMonitor {
+    /** Beyond this the scrapes would disturb the run, and scripts/sample-host measures the nodes instead. */
+    private static final int MAX_SAMPLED_NODES = 128;
+
     private final ClusterWatcher watcher;
     private final Generator generator;
     private final NodeSampler sampler;
@@ -45,6 +48,9 @@ public final class ResourceMonitor {
 
     public void takeSample() {
         List<ClusterFile.Node> nodes = watcher.getCluster().nodes();
+        if (nodes.size() > MAX_SAMPLED_NODES) {
+            return;
+        }
         int ownedCount = (int) generator.countOwned(nodes.size());
         Parallel.runTasks(ownedCount, ownedCount, ordinal -> {
             ClusterFile.Node node = nodes.get((int) generator.getOwnedIndex(ordinal));

@@ -15,6 +15,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -37,12 +38,16 @@ public final class Target implements AutoCloseable {
 
     private final ClusterWatcher watcher;
     private final EventLoopGroup group;
+    private final List<EventLoop> loops;
+    private final RetryPolicy unmeasuredPolicy;
     private final LoadRun.Source loadSource;
     private final BlockingClient client;
     private final NodeSampler sampler;
 
     Target(Path clusterPath, GeneratorOptions options, double peakRatePerSecond) throws IOException {
-        watcher = new ClusterWatcher(clusterPath);
+        watcher = new ClusterWatcher(
+                clusterPath,
+                nodes -> GatewaySelector.selectGateways(nodes, options.getGenerator(), options.gatewayCount));
         ClusterFile cluster = watcher.getCluster();
         int threadCount = options.getThreadCount(peakRatePerSecond);
         List<ClientSettings.Endpoint> endpoints = watcher.getEndpoints();
@@ -53,7 +58,7 @@ public final class Target implements AutoCloseable {
                 () -> new RequestSigner(cluster.accessKeyId(), cluster.secretAccessKey(), cluster.region()),
                 secure ? configureTls(cluster.caFile(), options.isHttp2()).build() : null,
                 options.isHttp2(),
-                options.getConnectionCount(threadCount, endpoints.size()));
+                options.getConnectionCount(threadCount, cluster.nodes().size()));
         int[] sites = selectSites(settings.sites(), options.site);
         sampler = new NodeSampler(((JdkSslContext) configureTls(cluster.caFile(), false)
                         .sslProvider(SslProvider.JDK)
@@ -64,10 +69,10 @@ public final class Target implements AutoCloseable {
         int groupSize = Math.max(threadCount, Math.min(4, Runtime.getRuntime().availableProcessors()));
         group = new MultiThreadIoEventLoopGroup(
                 groupSize, new DefaultThreadFactory("bench", true), EpollIoHandler.newFactory());
-        List<EventLoop> loops = Stream.generate(group::next).limit(groupSize).toList();
+        loops = Stream.generate(group::next).limit(groupSize).toList();
         loadSource = new LoadRun.Source(loops.subList(0, threadCount), settings, sites, options.getGenerator());
-        client = new BlockingClient(
-                loops, settings, sites, new RetryPolicy(UNMEASURED_TIMEOUT_MILLIS, 1000 * options.waitSeconds, true));
+        unmeasuredPolicy = new RetryPolicy(UNMEASURED_TIMEOUT_MILLIS, 1000 * options.waitSeconds, true);
+        client = new BlockingClient(loops, settings, sites, unmeasuredPolicy);
     }
 
     private static int[] selectSites(List<String> siteNames, @Nullable String site) {
@@ -97,6 +102,26 @@ public final class Target implements AutoCloseable {
         return client;
     }
 
+    /** Asks for the current placement, and returns clients that the caller closes. */
+    ShardClients connectToLeaders() {
+        ClientSettings base = loadSource.settings();
+        return new ShardClients(
+                client,
+                watcher.getEndpoints(),
+                loadSource.generator(),
+                (sites, endpoints) -> new BlockingClient(
+                        loops,
+                        new ClientSettings(
+                                sites,
+                                () -> endpoints,
+                                base.signerFactory(),
+                                base.sslContext(),
+                                base.http2(),
+                                base.connectionsPerNode()),
+                        new int[] {0},
+                        unmeasuredPolicy));
+    }
+
     LoadRun.Source getLoadSource() {
         return loadSource;
     }
@@ -113,8 +138,8 @@ public final class Target implements AutoCloseable {
     void addConditions(Report.Line line) {
         ClusterFile cluster = watcher.getCluster();
         var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-        long hostCount = watcher.getEndpoints().stream()
-                .map(endpoint -> endpoint.uri().getHost())
+        long hostCount = cluster.nodes().stream()
+                .map(node -> URI.create(node.endpoint()).getHost())
                 .distinct()
                 .count();
         line.add("tls", loadSource.settings().sslContext() != null)

@@ -6,18 +6,15 @@ import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import tools.jackson.databind.JsonNode;
-import wold.tools.bench.Generator;
 import wold.tools.bench.Parallel;
+import wold.tools.bench.ShardClients;
 import wold.tools.bench.http.BlockingClient;
 import wold.tools.bench.workload.Dataset;
 
-/** Scans one generator's segments of every table. No transaction may be running on those tables. */
+/** Scans one generator's shards of every table. No transaction may be running on those tables. */
 public final class AuditScanner {
     /** Many more segments than threads, so that the threads finish together. */
     private static final int MIN_SEGMENT_COUNT = 1024;
-
-    /** The same for every generator, because all must use the same number of segments. */
-    private static final int MIN_SEGMENTS_PER_GENERATOR = 64;
 
     private static final String PROJECTION =
             "member_id, event_id, merchant_id, amount, balance, purchase_count, points_total, #status";
@@ -26,23 +23,22 @@ public final class AuditScanner {
 
     /** {@code progress} receives the item count of each segment, from any thread. */
     public static Audit scanTables(
-            BlockingClient client,
-            Dataset dataset,
-            int runTag,
-            Generator generator,
-            int concurrency,
-            LongConsumer progress) {
+            ShardClients shards, Dataset dataset, int runTag, int concurrency, LongConsumer progress) {
         List<Dataset.Table> tables = dataset.listTables();
-        int segmentCount = Math.max(MIN_SEGMENT_COUNT, MIN_SEGMENTS_PER_GENERATOR * generator.count());
+        List<Integer> ownedShards = shards.getOwnedShards();
+        int segmentsPerShard = Math.ceilDiv(MIN_SEGMENT_COUNT, shards.getShardCount());
         Audit total = Audit.createEmpty();
-        Parallel.runTasks(generator.countOwned(segmentCount) * tables.size(), concurrency, task -> {
+        Parallel.runTasks((long) ownedShards.size() * segmentsPerShard * tables.size(), concurrency, task -> {
+            int shard = ownedShards.get((int) (task % ownedShards.size()));
+            int shardTask = (int) (task / ownedShards.size());
+            BlockingClient client = shards.getClient(shard);
             Map<String, Object> request = new HashMap<>(Map.of(
                     "TableName",
-                    tables.get((int) (task % tables.size())).name(),
+                    tables.get(shardTask % tables.size()).name(),
                     "Segment",
-                    generator.getOwnedIndex(task / tables.size()),
+                    shard * segmentsPerShard + shardTask / tables.size(),
                     "TotalSegments",
-                    segmentCount,
+                    segmentsPerShard * shards.getShardCount(),
                     "ConsistentRead",
                     true,
                     "ProjectionExpression",

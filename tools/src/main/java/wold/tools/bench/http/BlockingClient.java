@@ -30,6 +30,17 @@ public final class BlockingClient implements AutoCloseable {
                 .toList();
     }
 
+    private BlockingClient(BlockingClient original, int site) {
+        clients = original.clients;
+        policy = original.policy;
+        sites = new int[] {site};
+    }
+
+    /** Returns a client that shares this one's connections and sends to {@code site}. */
+    public BlockingClient withSite(int site) {
+        return new BlockingClient(this, site);
+    }
+
     /** Sends one request, without retries. */
     public Reply send(String operation, byte[] body, boolean hasInvocationId) {
         ThreadLocalRandom random = ThreadLocalRandom.current();

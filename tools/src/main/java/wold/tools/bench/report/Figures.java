@@ -55,6 +55,35 @@ public final class Figures {
         }
     }
 
+    /** Adds a line for each part of the measured period, which is divided at {@code endSeconds}. */
+    public static void addPhases(Report report, Timeline timeline, Schedule schedule, List<Integer> endSeconds) {
+        long startMillis = schedule.warmupMillis();
+        for (int index = 0; index <= endSeconds.size(); index++) {
+            long endMillis = index < endSeconds.size()
+                    ? schedule.warmupMillis() + 1000L * endSeconds.get(index)
+                    : schedule.getEndMillis();
+            Interval sum = timeline.sumIntervals(startMillis, endMillis);
+            Timeline.ShardGaps gaps = timeline.measureShardGaps(startMillis, endMillis);
+            report.addLine("phase_" + (index + 1))
+                    .add("seconds", (endMillis - startMillis) / 1000)
+                    .addDecimal(
+                            "goodput_per_s",
+                            1000.0 * (double) (sum.arrivalCount - sum.lateCount) / (double) (endMillis - startMillis),
+                            0)
+                    .addDecimal("within_1s_pct", 100 - 100.0 * sum.lateCount / sum.arrivalCount, 3)
+                    .addDecimal("hot_within_1s_pct", 100 - 100.0 * sum.hotLateCount / sum.hotArrivalCount, 3)
+                    .add("p50_ms", sum.latencyMillis.getValueAtPercentile(50))
+                    .add("p99_ms", sum.latencyMillis.getValueAtPercentile(99))
+                    .add("p999_ms", sum.latencyMillis.getValueAtPercentile(99.9))
+                    .add("failed", sum.failureCount)
+                    .add("shard_gap_p50_ms", gaps.getPercentileMillis(50))
+                    .add("shard_gap_p99_ms", gaps.getPercentileMillis(99))
+                    .add("shard_gap_max_ms", gaps.getPercentileMillis(100))
+                    .add("open_gap_ms", gaps.openMillis());
+            startMillis = endMillis;
+        }
+    }
+
     private static void addSeries(Report report, String name, Series series) {
         if (series.countArrivals() > 0) {
             report.addLine(name)

@@ -1,8 +1,12 @@
 package wold.tools.bench.report;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.zip.DataFormatException;
+import java.util.Base64;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.PackedHistogram;
 import tools.jackson.core.JsonGenerator;
@@ -13,13 +17,12 @@ import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
-import wold.tools.bench.BenchException;
 import wold.tools.bench.audit.Audit;
 
 /** One generator's part of a run, or the sum of several parts. */
 public record RunResult(Measurements measurements, Audit audit, ResourceUsage usage) {
     /** Generators compare this before they start, since they exchange results in this encoding. */
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 2;
 
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .addModule(new SimpleModule()
@@ -27,12 +30,16 @@ public record RunResult(Measurements measurements, Audit audit, ResourceUsage us
                     .addDeserializer(Histogram.class, new HistogramDeserializer()))
             .build();
 
-    public static RunResult decode(byte[] json) {
-        return MAPPER.readValue(json, RunResult.class);
+    public static RunResult decode(String text) {
+        var compressed = new ByteArrayInputStream(Base64.getDecoder().decode(text));
+        return MAPPER.readValue(new InflaterInputStream(compressed), RunResult.class);
     }
 
-    public byte[] encode() {
-        return MAPPER.writeValueAsBytes(this);
+    /** Returns compressed JSON in Base64. */
+    public String encode() {
+        var compressed = new ByteArrayOutputStream();
+        MAPPER.writeValue(new DeflaterOutputStream(compressed), this);
+        return Base64.getEncoder().encodeToString(compressed.toByteArray());
     }
 
     /** Returns the sum, which shares and changes this result's measurements and audit. */
@@ -46,7 +53,7 @@ public record RunResult(Measurements measurements, Audit audit, ResourceUsage us
         @Override
         public void serialize(Histogram histogram, JsonGenerator generator, SerializationContext context) {
             ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
-            int length = histogram.encodeIntoCompressedByteBuffer(buffer);
+            int length = histogram.encodeIntoByteBuffer(buffer);
             generator.writeBinary(Arrays.copyOf(buffer.array(), length));
         }
     }
@@ -54,11 +61,7 @@ public record RunResult(Measurements measurements, Audit audit, ResourceUsage us
     private static final class HistogramDeserializer extends ValueDeserializer<Histogram> {
         @Override
         public Histogram deserialize(JsonParser parser, DeserializationContext context) {
-            try {
-                return PackedHistogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(parser.getBinaryValue()), 0);
-            } catch (DataFormatException e) {
-                throw new BenchException("a generator's result holds a malformed histogram", e);
-            }
+            return PackedHistogram.decodeFromByteBuffer(ByteBuffer.wrap(parser.getBinaryValue()), 0);
         }
     }
 }

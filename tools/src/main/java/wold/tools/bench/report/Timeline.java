@@ -1,5 +1,6 @@
 package wold.tools.bench.report;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
@@ -8,6 +9,32 @@ public record Timeline(List<Interval> intervals) {
     public static final int INTERVAL_MILLIS = 100;
 
     private static final int INTERVALS_PER_SECOND = 1000 / INTERVAL_MILLIS;
+
+    /**
+     * The times without a commit in a period, in whole intervals.
+     *
+     * @param longestMillis each range of token hashes' longest gap, in ascending order
+     * @param openMillis the longest gap that had not ended when the period did
+     */
+    record ShardGaps(long[] longestMillis, long openMillis) {
+        long getPercentileMillis(int percent) {
+            return longestMillis[Math.ceilDiv(percent * longestMillis.length, 100) - 1];
+        }
+    }
+
+    ShardGaps measureShardGaps(long startMillis, long endMillis) {
+        long[] longestMillis = new long[Interval.TOKEN_RANGE_COUNT];
+        long[] currentMillis = new long[Interval.TOKEN_RANGE_COUNT];
+        for (long timeMillis = startMillis; timeMillis < endMillis; timeMillis += INTERVAL_MILLIS) {
+            Interval interval = getInterval(timeMillis);
+            for (int range = 0; range < longestMillis.length; range++) {
+                currentMillis[range] = interval.hasCommittedRange(range) ? 0 : currentMillis[range] + INTERVAL_MILLIS;
+                longestMillis[range] = Math.max(longestMillis[range], currentMillis[range]);
+            }
+        }
+        Arrays.sort(longestMillis);
+        return new ShardGaps(longestMillis, Arrays.stream(currentMillis).max().orElseThrow());
+    }
 
     public Interval getInterval(long timeMillis) {
         int index = (int) (timeMillis / INTERVAL_MILLIS);

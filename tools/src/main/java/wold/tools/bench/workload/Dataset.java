@@ -46,6 +46,11 @@ public record Dataset(
                 : new Table(qualifyName(entity.tableName), entity.keyNames);
     }
 
+    /** Returns the table of the filler rows, which transactions and the audit do not touch. */
+    public Table getHistoryTable() {
+        return new Table(qualifyName("event_history"), Entity.EVENT.keyNames);
+    }
+
     public List<Table> listTables() {
         return Arrays.stream(Entity.values()).map(this::getTable).distinct().toList();
     }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
+import wold.item.KeySchema;
 
 /** A reusable buffer for request bodies. Everything appended is ASCII that needs no escaping. */
 final class JsonBuffer {
@@ -69,6 +70,13 @@ final class JsonBuffer {
         byte[] value = new byte[byteCount];
         random.nextBytes(value);
         return appendBase64(value);
+    }
+
+    /** Returns the hash of the content as a partition key of type string, and empties the buffer. */
+    int takePartitionHash() {
+        int hash = KeySchema.hashPartitionKey(bytes, 0, length);
+        length = 0;
+        return hash;
     }
 
     /** Returns the content and empties the buffer. */

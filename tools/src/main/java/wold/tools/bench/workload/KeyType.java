@@ -4,6 +4,8 @@ import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.Locale;
 import java.util.UUID;
+import wold.item.KeySchema;
+import wold.item.Value;
 
 /** The attribute type of member, merchant and event ids, with the text form of each. */
 public enum KeyType {
@@ -40,6 +42,19 @@ public enum KeyType {
             case NUMBER -> buffer.appendNumber(index);
             case BINARY ->
                 buffer.appendBase64(ByteBuffer.allocate(8).putLong(index).array());
+        };
+    }
+
+    /** Returns the hash that selects the shard of the id that {@link #appendId} writes. {@code buffer} is empty. */
+    int hashId(JsonBuffer buffer, byte[] prefix, int index) {
+        return switch (this) {
+            case STRING -> appendId(buffer, prefix, index).takePartitionHash();
+            case NUMBER -> {
+                Value value = Value.ofNumber(index);
+                yield KeySchema.hashPartitionKey(value.getArray(), value.getPayloadOffset(), value.getPayloadLength());
+            }
+            case BINARY ->
+                KeySchema.hashPartitionKey(ByteBuffer.allocate(8).putLong(index).array(), 0, 8);
         };
     }
 

@@ -49,6 +49,8 @@ public final class RequestWriter {
     private static final byte[] ZERO_COUNTER = createFragment(",'purchase_count':{'N':'0'},'points_total':{'N':'0");
     private static final byte[] END_BATCH = createFragment("]}}");
 
+    private static final int MAX_HISTORY_AMOUNT = 1000;
+
     private final Dataset dataset;
     private final KeyType keyType;
     private final JsonBuffer buffer = new JsonBuffer();
@@ -150,11 +152,11 @@ public final class RequestWriter {
         return buffer.append('}').takeBytes();
     }
 
-    /** Returns a BatchWriteItem body that puts the opening state of the items from {@code start} until {@code end}. */
-    public byte[] writeOpeningState(Entity entity, int start, int end, RandomGenerator random) {
+    /** Returns a BatchWriteItem body that puts the opening state of the items with {@code indexes}. */
+    public byte[] writeOpeningState(Entity entity, int[] indexes, RandomGenerator random) {
         buffer.append(createFragment("{'RequestItems':{'" + getName(entity) + "':["));
-        for (int index = start; index < end; index++) {
-            if (index > start) {
+        for (int index : indexes) {
+            if (index != indexes[0]) {
                 buffer.append(',');
             }
             buffer.append(START_PUT_REQUEST);
@@ -178,6 +180,40 @@ public final class RequestWriter {
             buffer.append(END_UPDATE);
         }
         return buffer.append(END_BATCH).takeBytes();
+    }
+
+    /** Returns a BatchWriteItem body that puts new rows of {@code member}, shaped like events, into the history table. */
+    public byte[] writeHistory(int member, int rowCount, RandomGenerator random) {
+        buffer.append(
+                createFragment("{'RequestItems':{'" + dataset.getHistoryTable().name() + "':["));
+        for (int row = 0; row < rowCount; row++) {
+            if (row > 0) {
+                buffer.append(',');
+            }
+            buffer.append(START_PUT_REQUEST);
+            appendIdAttribute(Entity.ACCOUNT, member);
+            keyType.appendEventId(buffer.append(eventId), random.nextLong(), random.nextLong())
+                    .append(END_VALUE);
+            buffer.append(AMOUNT)
+                    .appendNumber(random.nextInt(-MAX_HISTORY_AMOUNT, MAX_HISTORY_AMOUNT))
+                    .append(END_VALUE)
+                    .append(',');
+            appendIdAttribute(Entity.MERCHANT, random.nextInt(dataset.merchantCount()));
+            buffer.append(CREATED_AT).appendNumber(System.currentTimeMillis());
+            buffer.append(DETAIL)
+                    .appendRandomBase64(dataset.getDetailBytes(), random)
+                    .append(END_UPDATE);
+        }
+        return buffer.append(END_BATCH).takeBytes();
+    }
+
+    /** Returns the hash that selects the shard of an account, merchant or counter. */
+    public int hashPartitionKey(Entity entity, int index) {
+        return dataset.singleTable()
+                ? buffer.append(createFragment(entity.name() + "#"))
+                        .appendNumber(index)
+                        .takePartitionHash()
+                : keyType.hashId(buffer, entity == Entity.ACCOUNT ? MEMBER_PREFIX : MERCHANT_PREFIX, index);
     }
 
     private void appendKey(Entity entity, int index) {

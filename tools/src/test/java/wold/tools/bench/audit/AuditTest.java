@@ -39,7 +39,8 @@ class AuditTest {
         for (Entity entity : List.of(Entity.ACCOUNT, Entity.MERCHANT, Entity.COUNTER)) {
             int count = entity == Entity.ACCOUNT ? 600 : 300;
             String table = dataset.getTable(entity).name();
-            for (JsonNode put : JSON.readTree(writer.writeOpeningState(entity, 0, count, random))
+            for (JsonNode put : JSON.readTree(writer.writeOpeningState(
+                            entity, IntStream.range(0, count).toArray(), random))
                     .get("RequestItems")
                     .get(table)) {
                 putItem(table, put.at("/PutRequest/Item"));

@@ -2,6 +2,7 @@ package wold.tools.bench.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,30 @@ class RunResultTest {
         interval.recordCommit(timeMillis);
         interval.latencyMillis.recordValue(latencyMillis);
         return new RunResult(measurements, Audit.createEmpty(), new ResourceUsage(Map.of("a", 50e-6), 0, 1, 0));
+    }
+
+    @Test
+    void reportsEachPhaseWithTheGapsOfItsShards() {
+        var timeline = new Timeline(new ArrayList<>());
+        for (long timeMillis = 0; timeMillis < 3000; timeMillis += Timeline.INTERVAL_MILLIS) {
+            Interval interval = timeline.getInterval(timeMillis);
+            interval.recordArrival(true, timeMillis >= 2000);
+            for (int range = 0; range < Interval.TOKEN_RANGE_COUNT; range++) {
+                boolean stalled =
+                        (range == 7 && timeMillis >= 1200 && timeMillis < 2000) || (range == 9 && timeMillis >= 2700);
+                if (!stalled) {
+                    interval.recordCommittedRange(range);
+                }
+            }
+        }
+        var report = new Report();
+        Figures.addPhases(report, timeline, new Schedule(1, 0, 3000, 0, 1), List.of(1));
+        assertThat(report.formatText().lines())
+                .satisfiesExactly(
+                        first -> assertThat(first)
+                                .contains("goodput_per_s=10 within_1s_pct=100.000", "shard_gap_max_ms=0"),
+                        second -> assertThat(second)
+                                .contains("within_1s_pct=50.000", "p99_ms=0 shard_gap_max_ms=800 open_gap_ms=300"));
     }
 
     @Test
