@@ -10,6 +10,7 @@ import wold.placement.Membership;
 import wold.placement.PlacementHost;
 import wold.raft.RaftHost;
 import wold.raft.ReplicaStatus;
+import wold.routing.ForwardingTable;
 import wold.routing.LocalReplicas;
 import wold.routing.ShardRouter;
 import wold.routing.Topology;
@@ -22,6 +23,7 @@ import wold.storage.NodeStorage;
 import wold.transaction.Database;
 import wold.transaction.TransactionHost;
 import wold.transaction.Watermarks;
+import wold.transport.Forwarder;
 import wold.transport.LoopTransport;
 import wold.transport.Transport;
 
@@ -45,6 +47,8 @@ public final class NodeLoop {
     private final LoopTransport transport;
     private final NodeStorage nodeStorage;
     private final LoopStorage storage;
+    private final MapCache cache;
+    private final ForwardingTable routes;
     private final ShardRouter router;
     private final TransactionHost transactions;
     private final RaftHost raft;
@@ -60,14 +64,17 @@ public final class NodeLoop {
             AtomicIntegerArray leaderIdByShard,
             Watermarks watermarks) {
         this.context = context;
+        this.cache = cache;
         this.leaderIdByShard = leaderIdByShard;
         this.nodeStorage = nodeStorage;
         transport = nodeTransport.getLoop(context.loopIndex());
         storage = nodeStorage.getLoopStorage(context.loopIndex());
         PeerStatus peers = nodeTransport.getPeerStatus();
         Topology topology = cache.getMap().topology();
-        router = new ShardRouter(identity.self(), topology, context.clock(), peers, localReplicas);
-        transactions = new TransactionHost(context, transport, router, storage, watermarks, settings.transaction());
+        routes = new ForwardingTable(identity.self(), topology, settings.forwarding(), nodeTransport::isHopSuspected);
+        Forwarder forwarder = transport.createForwarder(routes);
+        router = new ShardRouter(identity.self(), topology, context.clock(), forwarder::isSuspected, localReplicas);
+        transactions = new TransactionHost(context, forwarder, router, storage, watermarks, settings.transaction());
         raft = new RaftHost(
                 context,
                 transport,
@@ -95,6 +102,7 @@ public final class NodeLoop {
 
     public void tick() {
         transport.tick();
+        routes.setTopology(cache.getMap().topology());
         nodeStorage.tick(context.loopIndex());
         placement.tick();
         raft.tick();

@@ -2,6 +2,7 @@ package wold.node;
 
 import wold.placement.PlacementSettings;
 import wold.raft.RaftSettings;
+import wold.routing.ForwardingSettings;
 import wold.storage.StorageSettings;
 import wold.transaction.TransactionSettings;
 import wold.transport.TransportSettings;
@@ -9,6 +10,7 @@ import wold.transport.TransportSettings;
 /** The timeouts and limits of each part of a node. They may differ between nodes and between starts. */
 public record NodeSettings(
         TransportSettings transport,
+        ForwardingSettings forwarding,
         StorageSettings storage,
         RaftSettings raft,
         TransactionSettings transaction,
@@ -16,6 +18,7 @@ public record NodeSettings(
 
     public static final NodeSettings DEFAULT = new NodeSettings(
             TransportSettings.DEFAULT,
+            ForwardingSettings.DEFAULT,
             StorageSettings.DEFAULT,
             RaftSettings.DEFAULT,
             TransactionSettings.DEFAULT,

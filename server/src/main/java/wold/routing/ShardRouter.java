@@ -6,9 +6,9 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.agrona.collections.IntHashSet;
 import wold.runtime.Clock;
-import wold.runtime.PeerStatus;
 
 /** Routes by the local replica's knowledge, then by hints from replies, then by the topology. One per loop. */
 public final class ShardRouter implements Router {
@@ -23,7 +23,7 @@ public final class ShardRouter implements Router {
 
     private final Member self;
     private final Clock clock;
-    private final PeerStatus peers;
+    private final IntPredicate isSuspected;
     private final LocalReplicas localReplicas;
     private final int[] hintByShard;
     private final int[] siteReplicaByShard;
@@ -41,10 +41,11 @@ public final class ShardRouter implements Router {
     private boolean majorityReachable = true;
     private long nextProbeRefreshNanos = Long.MIN_VALUE;
 
-    public ShardRouter(Member self, Topology topology, Clock clock, PeerStatus peers, LocalReplicas localReplicas) {
+    public ShardRouter(
+            Member self, Topology topology, Clock clock, IntPredicate isSuspected, LocalReplicas localReplicas) {
         this.self = self;
         this.clock = clock;
-        this.peers = peers;
+        this.isSuspected = isSuspected;
         this.localReplicas = localReplicas;
         this.topology = topology;
         int groupCount = topology.getShardCount() + 1;
@@ -103,13 +104,13 @@ public final class ShardRouter implements Router {
         }
         for (int nodeId : probeIds) {
             if (!reachable || refreshesProbes) {
-                reachable |= !peers.isSuspected(nodeId);
+                reachable |= !isSuspected.test(nodeId);
             }
         }
         majorityReachable = reachable;
         suspectedSinceNanosByNodeId
                 .keySet()
-                .removeIf(nodeId -> topology.hasState(nodeId, NodeEntry.State.REMOVED) || !peers.isSuspected(nodeId));
+                .removeIf(nodeId -> topology.hasState(nodeId, NodeEntry.State.REMOVED) || !isSuspected.test(nodeId));
     }
 
     @Override
@@ -124,7 +125,7 @@ public final class ShardRouter implements Router {
             return leaderId;
         }
         int hint = hintByShard[shard];
-        if (!peers.isSuspected(hint)) {
+        if (!isSuspected.test(hint)) {
             return hint;
         }
         // The hint moves on permanently: once the node returns, it needs time before it can serve or even redirect.
@@ -141,7 +142,7 @@ public final class ShardRouter implements Router {
     @Override
     public boolean isLeaderless(int shard) {
         int leaderId = localReplicas.getLeaderId(shard);
-        if (leaderId != NO_NODE && !peers.isSuspected(leaderId)) {
+        if (leaderId != NO_NODE && !isSuspected.test(leaderId)) {
             return false;
         }
         // A replica that the topology does not list is a leftover, and may never hear from a leader again.
@@ -158,7 +159,7 @@ public final class ShardRouter implements Router {
     @Override
     public int getSiteReplica(int shard) {
         int nodeId = siteReplicaByShard[shard];
-        return nodeId == NO_NODE || peers.isSuspected(nodeId) ? NO_NODE : nodeId;
+        return nodeId == NO_NODE || isSuspected.test(nodeId) ? NO_NODE : nodeId;
     }
 
     @Override
@@ -208,7 +209,7 @@ public final class ShardRouter implements Router {
         int leaderId = localReplicas.getLeaderId(shard);
         boolean unusable = leaderId == NO_NODE
                 || (leaderId == refutedIdByShard[shard] && clock.getNanos() < refutedUntilNanosByShard[shard])
-                || peers.isSuspected(leaderId);
+                || isSuspected.test(leaderId);
         return unusable ? NO_NODE : leaderId;
     }
 
@@ -223,7 +224,7 @@ public final class ShardRouter implements Router {
         int[] candidates = topology.getCandidates(shard);
         for (int offset = 0; offset < candidates.length; offset++) {
             int nodeId = candidates[(firstIndex + offset) % candidates.length];
-            if (!peers.isSuspected(nodeId)) {
+            if (!isSuspected.test(nodeId)) {
                 return nodeId;
             }
         }

@@ -39,6 +39,17 @@ final class FailureDetector implements PeerStatus {
 
     @Override
     public boolean isSuspected(int nodeId) {
+        if (!isPeer(nodeId)) {
+            return false;
+        }
+        PeerMonitor monitor = queryMonitor(nodeId);
+        if (!monitor.needsFrequentPings) {
+            monitor.needsFrequentPings = true;
+        }
+        return monitor.suspected;
+    }
+
+    boolean isHopSuspected(int nodeId) {
         return isPeer(nodeId) && queryMonitor(nodeId).suspected;
     }
 

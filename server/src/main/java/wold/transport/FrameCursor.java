@@ -15,6 +15,7 @@ public final class FrameCursor {
     private final ByteReader reader;
     private int type;
     private int address;
+    private int messageOffset;
     private int bodyOffset;
     private int bodyLength;
 
@@ -43,6 +44,7 @@ public final class FrameCursor {
         if (!reader.hasRemaining()) {
             return false;
         }
+        messageOffset = reader.getPosition();
         type = reader.readByte();
         int addressAndLength = reader.readInt();
         address = addressAndLength >>> 16;
@@ -60,6 +62,15 @@ public final class FrameCursor {
 
     public int getAddress() {
         return address;
+    }
+
+    public int getMessageOffset() {
+        return messageOffset;
+    }
+
+    /** Returns the length of the current message with its header. */
+    public int getMessageLength() {
+        return bodyOffset + bodyLength - messageOffset;
     }
 
     public ByteReader wrapBody(ByteReader body) {

@@ -1,7 +1,6 @@
 package wold.transport;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.ByteWriter;
@@ -26,8 +25,8 @@ final class FrameOutbox {
 
     private final Sink sink;
     private final Int2ObjectHashMap<Buffer> bufferByDestination = new Int2ObjectHashMap<>();
-    private final List<Buffer> buffers = new ArrayList<>();
-    private int usedBufferCount;
+    private final ArrayDeque<Buffer> usedBuffers = new ArrayDeque<>();
+    private final ArrayDeque<Buffer> freeBuffers = new ArrayDeque<>();
     private @Nullable Buffer openBuffer;
     private int openOffset;
     private int openAddress;
@@ -42,15 +41,7 @@ final class FrameOutbox {
                     "cannot begin message type=%d: address=%d, previousMessageOpen=%b",
                     type, address, openBuffer != null);
         }
-        Buffer buffer = bufferByDestination.get(destination);
-        if (buffer == null) {
-            if (usedBufferCount == buffers.size()) {
-                buffers.add(new Buffer());
-            }
-            buffer = buffers.get(usedBufferCount++);
-            buffer.destination = destination;
-            bufferByDestination.put(destination, buffer);
-        }
+        Buffer buffer = getBuffer(destination);
         openBuffer = buffer;
         openOffset = buffer.frame.getLength();
         openAddress = address;
@@ -80,21 +71,50 @@ final class FrameOutbox {
     }
 
     boolean hasMessages() {
-        return usedBufferCount > 0;
+        return !usedBuffers.isEmpty();
+    }
+
+    /** Adds the first {@code length} bytes of {@code array}, which are whole messages. */
+    void appendMessages(int destination, byte[] array, int length) {
+        Buffer buffer = getBuffer(destination);
+        if (buffer.frame.getLength() > 0 && buffer.frame.getLength() + length > TARGET_FRAME_BYTES) {
+            emitFrame(buffer);
+        }
+        buffer.frame.writeRaw(array, 0, length);
     }
 
     void flushFrames() {
+        while (hasMessages()) {
+            flushOldestFrame();
+        }
+    }
+
+    void flushOldestFrame() {
         if (openBuffer != null) {
             throw Invariants.createViolation("flush inside an open message to address=%d", openAddress);
         }
-        for (int i = 0; i < usedBufferCount; i++) {
-            Buffer buffer = buffers.get(i);
-            bufferByDestination.remove(buffer.destination);
-            if (buffer.frame.getLength() > 0) {
-                emitFrame(buffer);
-            }
+        Buffer buffer = usedBuffers.remove();
+        bufferByDestination.remove(buffer.destination);
+        if (buffer.frame.getLength() > 0) {
+            emitFrame(buffer);
         }
-        usedBufferCount = 0;
+        freeBuffers.push(buffer);
+    }
+
+    void discardFrames() {
+        usedBuffers.forEach(buffer -> buffer.frame.truncate(0));
+        flushFrames();
+    }
+
+    private Buffer getBuffer(int destination) {
+        Buffer buffer = bufferByDestination.get(destination);
+        if (buffer == null) {
+            buffer = freeBuffers.isEmpty() ? new Buffer() : freeBuffers.pop();
+            buffer.destination = destination;
+            bufferByDestination.put(destination, buffer);
+            usedBuffers.add(buffer);
+        }
+        return buffer;
     }
 
     private void emitFrame(Buffer buffer) {

@@ -1,7 +1,10 @@
 package wold.transport;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.runtime.ByteReader;
@@ -12,6 +15,7 @@ import wold.runtime.LoopContext;
 import wold.runtime.MessageHandler;
 import wold.runtime.Network;
 import wold.runtime.Outbox;
+import wold.runtime.Routes;
 
 /**
  * One loop's outbox and inbox. Frames from peers and from other loops arrive as tasks of the loop's executor. Each
@@ -24,7 +28,18 @@ public final class LoopTransport implements Outbox {
     /** Few enough that the state of the first is still in the cache when the last is handled. */
     private static final int PREFETCHED_MESSAGES = 32;
 
+    /**
+     * A loop that was stopped for this long drops the messages that it holds for other nodes. Otherwise a paused node could
+     * deliver a submit after the token's ledger entry has expired.
+     */
+    private static final long MAX_STALL_NANOS = SECONDS.toNanos(5);
+
+    /** Long enough to drain the sockets and task queues that filled during a stall. */
+    private static final long STALL_DRAIN_NANOS = SECONDS.toNanos(1);
+
     private final Transport transport;
+    private final Network network;
+    private final SharedLinks sharedLinks;
     private final LoopContext context;
     private final long maxInboxBytes;
     private final FrameOutbox peerOutbox;
@@ -37,6 +52,10 @@ public final class LoopTransport implements Outbox {
     @SuppressWarnings("UnusedVariable")
     private long prefetchSum;
 
+    private @Nullable Routes routes;
+    private @Nullable Forwarder forwarder;
+    private long lastFlushNanos;
+    private long drainEndNanos;
     private FrameOutbox openOutbox;
     private MessageHandler handler = (_, _, type, _) -> {
         throw Invariants.createViolation("message type=%d arrived before setHandler", type);
@@ -46,10 +65,11 @@ public final class LoopTransport implements Outbox {
         this.transport = transport;
         this.context = context;
         maxInboxBytes = settings.maxInboxBytes();
-        peerOutbox = new FrameOutbox((nodeId, frame) -> {
-            transport.getCounters().recordSentFrame(frame.getLength());
-            network.sendFrame(context.loopIndex(), nodeId, frame.getArray(), frame.getLength());
-        });
+        this.network = network;
+        lastFlushNanos = context.clock().getNanos();
+        drainEndNanos = lastFlushNanos;
+        peerOutbox = new FrameOutbox(this::dispatchFrame);
+        sharedLinks = new SharedLinks(this::sendFrame, settings.sharedFramesPerSecond() / context.loopCount());
         siblingOutbox = new FrameOutbox(
                 (loopIndex, frame) -> transport.getLoop(loopIndex).postLocalFrame(frame.toByteArray()));
         ownOutbox = new FrameOutbox((_, frame) -> ownFrames.add(frame.toByteArray()));
@@ -62,6 +82,13 @@ public final class LoopTransport implements Outbox {
      */
     public void setHandler(MessageHandler newHandler) {
         handler = newHandler;
+    }
+
+    /** Returns the outbox for the messages that follow {@code newRoutes}. Called once, before the loop runs. */
+    public Forwarder createForwarder(Routes newRoutes) {
+        routes = newRoutes;
+        forwarder = new Forwarder(context, this, newRoutes, transport);
+        return forwarder;
     }
 
     @Override
@@ -103,8 +130,20 @@ public final class LoopTransport implements Outbox {
 
     /** Sends the iteration's frames. Messages that remain for this loop post a task, so another iteration follows. */
     public void flush() {
+        long nowNanos = context.clock().getNanos();
+        long elapsedNanos = nowNanos - lastFlushNanos;
+        lastFlushNanos = nowNanos;
+        if (elapsedNanos > MAX_STALL_NANOS) {
+            drainEndNanos = nowNanos + STALL_DRAIN_NANOS;
+            peerOutbox.discardFrames();
+            sharedLinks.discardFrames();
+        }
+        if (forwarder != null) {
+            forwarder.advanceTime(elapsedNanos);
+        }
         siblingOutbox.flushFrames();
         peerOutbox.flushFrames();
+        sharedLinks.flushFrames(elapsedNanos);
         if (context.loopIndex() == 0) {
             transport.getDetector().flushProbes();
         }
@@ -126,18 +165,49 @@ public final class LoopTransport implements Outbox {
         });
     }
 
+    private void dispatchFrame(int nodeId, ByteWriter frame) {
+        if (routes == null || !routes.isSharedLink(nodeId)) {
+            sendFrame(nodeId, frame);
+            return;
+        }
+        // Both ends choose the same lane, so that TCP acknowledgements travel with data.
+        LoopTransport owner =
+                transport.getLoop((int) ((Integer.toUnsignedLong(nodeId) + context.nodeId()) % context.loopCount()));
+        if (owner.context.loopIndex() == context.loopIndex()) {
+            sharedLinks.addFrame(nodeId, frame.getArray(), frame.getLength());
+            return;
+        }
+        byte[] copy = frame.toByteArray();
+        owner.context.executor().execute(() -> {
+            if (!owner.isDrainingStall()) {
+                owner.sharedLinks.addFrame(nodeId, copy, copy.length);
+            }
+        });
+    }
+
+    private void sendFrame(int nodeId, ByteWriter frame) {
+        transport.getCounters().recordSentFrame(frame.getLength());
+        network.sendFrame(context.loopIndex(), nodeId, frame.getArray(), frame.getLength());
+    }
+
+    private boolean isDrainingStall() {
+        long nowNanos = context.clock().getNanos();
+        return nowNanos - lastFlushNanos > MAX_STALL_NANOS || nowNanos - drainEndNanos < 0;
+    }
+
     private void postLocalFrame(byte[] frame) {
         context.executor().execute(() -> deliverFrame(context.nodeId(), frame));
     }
 
     private void deliverFrame(int senderId, byte[] frame) {
+        boolean isStale = isDrainingStall();
         FrameCursor cursor = new FrameCursor(frame);
         FrameCursor prefetchCursor = new FrameCursor(frame);
         for (int messageIndex = 0; cursor.advanceMessage(); messageIndex++) {
             if (messageIndex % PREFETCHED_MESSAGES == 0) {
                 prefetchMessages(prefetchCursor);
             }
-            if (!isAddressedHere(cursor)) {
+            if (!isAddressedHere(cursor) || (isStale && cursor.getType() == Forwarder.ENVELOPE)) {
                 continue;
             }
             try {
@@ -169,6 +239,8 @@ public final class LoopTransport implements Outbox {
     private void dispatchMessage(int senderId, int address, int type, ByteReader message) {
         if (type > Transport.MAX_TRANSPORT_TYPE) {
             handler.handleMessage(senderId, address, type, message);
+        } else if (type == Forwarder.ENVELOPE && forwarder != null) {
+            forwarder.handleEnvelope(address, message, handler);
         } else if (address == 0) {
             transport.getDetector().handleProbe(senderId, type, message);
         } else {

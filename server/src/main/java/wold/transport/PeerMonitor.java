@@ -18,6 +18,10 @@ final class PeerMonitor {
 
     final int nodeId;
     volatile boolean queried;
+
+    /** Whether the latest queries include one that elections depend on, and so must notice one-way loss quickly. */
+    volatile boolean needsFrequentPings;
+
     volatile boolean heard;
     volatile boolean suspected;
     volatile long incarnation;
@@ -81,11 +85,14 @@ final class PeerMonitor {
             silenceNanos = nowNanos - unansweredSinceNanos;
             suspected = suspected || isTimedOut(nowNanos);
         }
-        boolean urgent = lastQueryNanos > lastPingNanos || (waiting && !suspected);
+        boolean isSilent = nowNanos - lastHeardNanos >= settings.pingIntervalNanos();
+        boolean urgent =
+                (lastQueryNanos > lastPingNanos && (needsFrequentPings || isSilent)) || (waiting && !suspected);
         if (nowNanos - lastPingNanos < settings.pingIntervalNanos() * (urgent ? 1 : IDLE_PING_FACTOR)) {
             return false;
         }
         lastPingNanos = nowNanos;
+        needsFrequentPings = false;
         if (!waiting) {
             unansweredSinceNanos = nowNanos;
         }

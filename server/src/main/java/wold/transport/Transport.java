@@ -19,12 +19,14 @@ public final class Transport implements Network.Receiver {
     private final List<LoopTransport> loops = new ArrayList<>();
     private final TransportCounters counters = new TransportCounters();
     private final FailureDetector detector;
+    private final TransportSettings settings;
 
     /** Creates the transport for {@code contexts}, which holds every loop of the node in index order. */
     public Transport(List<LoopContext> contexts, Network network, TransportSettings settings) {
         if (contexts.size() > MAX_LOOP_COUNT) {
             throw Invariants.createViolation("loopCount=%d exceeds %d", contexts.size(), MAX_LOOP_COUNT);
         }
+        this.settings = settings;
         detector = new FailureDetector(contexts.getFirst(), network, settings);
         for (LoopContext context : contexts) {
             loops.add(new LoopTransport(this, context, network, settings));
@@ -45,25 +47,34 @@ public final class Transport implements Network.Receiver {
 
     @Override
     public void receiveFrame(int senderId, byte[] frame) {
-        long loopMask = 0;
+        byte[][] frameByLoop;
         try {
-            for (FrameCursor cursor = new FrameCursor(frame); cursor.advanceMessage(); ) {
-                loopMask |= 1L << (cursor.getAddress() % loops.size());
-            }
+            frameByLoop = FrameSplitter.splitFrame(frame, loops.size());
         } catch (DecodingException exception) {
             counters.malformedMessages().increment();
             LOG.error("dropped malformed frame from node={}: {}", senderId, exception.getMessage());
             return;
         }
         detector.recordFrame(senderId);
-        for (; loopMask != 0; loopMask &= loopMask - 1) {
-            loops.get(Long.numberOfTrailingZeros(loopMask)).postPeerFrame(senderId, frame);
+        for (int loopIndex = 0; loopIndex < frameByLoop.length; loopIndex++) {
+            if (frameByLoop[loopIndex] != null) {
+                loops.get(loopIndex).postPeerFrame(senderId, frameByLoop[loopIndex]);
+            }
         }
     }
 
     @Override
     public void onConnectionFailed(int nodeId) {
         detector.postConnectionFailure(nodeId);
+    }
+
+    /** Like {@link PeerStatus#isSuspected}, but with fewer pings while the node sends frames anyway. */
+    public boolean isHopSuspected(int nodeId) {
+        return detector.isHopSuspected(nodeId);
+    }
+
+    TransportSettings getSettings() {
+        return settings;
     }
 
     FailureDetector getDetector() {

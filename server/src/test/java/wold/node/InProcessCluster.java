@@ -35,6 +35,7 @@ final class InProcessCluster implements Clock, AutoCloseable {
     private static final long TIMEOUT_SECONDS = 60;
     private static final NodeSettings SETTINGS = new NodeSettings(
             NodeSettings.DEFAULT.transport(),
+            NodeSettings.DEFAULT.forwarding(),
             NodeSettings.DEFAULT.storage().withMemoryBytes(16 << 20),
             NodeSettings.DEFAULT.raft(),
             NodeSettings.DEFAULT.transaction(),

@@ -127,7 +127,7 @@ final class ControlPlaneCluster implements Clock {
                     FaultInjector.NONE);
             var files = new MapFiles(diskByNodeId.computeIfAbsent(self.id(), _ -> new FakeDisk()), Runnable::run);
             var cache = new MapCache(foundingMap, seeds, files, this);
-            var router = new ShardRouter(self, cache.getMap().topology(), clock, this, this);
+            var router = new ShardRouter(self, cache.getMap().topology(), clock, this::isSuspected, this);
             var collaborators = new PlacementHost.Collaborators(this, this, router, database, this::getLeaderStatus);
             host = new PlacementHost(self, seeds, loop, cache, collaborators, PlacementSettings.DEFAULT);
         }

@@ -11,14 +11,14 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import wold.runtime.Clock;
-import wold.runtime.PeerStatus;
 
 /** The router is on node 1. Shard 0 is on the nodes 1, 2 and 3; shard 3 is on 4, 5 and 6. */
-class ShardRouterTest implements Clock, PeerStatus, LocalReplicas {
+class ShardRouterTest implements Clock, LocalReplicas {
     private final Set<Integer> suspectedIds = new HashSet<>();
     private final Map<Integer, Integer> localLeaderByShard = new HashMap<>();
     private final Topology topology = Topologies.createTopology(2, 4, 3);
-    private final ShardRouter router = new ShardRouter(Topologies.createMember("a", 0), topology, this, this, this);
+    private final ShardRouter router =
+            new ShardRouter(Topologies.createMember("a", 0), topology, this, suspectedIds::contains, this);
     private long nowNanos = 1;
 
     @Test
@@ -126,21 +126,6 @@ class ShardRouterTest implements Clock, PeerStatus, LocalReplicas {
 
     @Override
     public long getWallMillis() {
-        return 0;
-    }
-
-    @Override
-    public boolean isSuspected(int nodeId) {
-        return suspectedIds.contains(nodeId);
-    }
-
-    @Override
-    public long getIncarnation(int nodeId) {
-        return 0;
-    }
-
-    @Override
-    public long getRoundTripNanos(int nodeId) {
         return 0;
     }
 

@@ -10,6 +10,7 @@ import wold.node.NodeLoop;
 import wold.node.NodeSettings;
 import wold.placement.PlacementSettings;
 import wold.raft.RaftSettings;
+import wold.routing.ForwardingSettings;
 import wold.storage.StorageSettings;
 import wold.transaction.TransactionSettings;
 import wold.transport.TransportSettings;
@@ -33,6 +34,7 @@ record SimulationSettings(
         double preemptionProbability,
         boolean hasSmallLimits,
         TransactionSettings transaction,
+        ForwardingSettings forwarding,
         long replacementDelayNanos) {
     static final long NEVER_NANOS = 24 * 3600 * SECOND;
 
@@ -54,6 +56,7 @@ record SimulationSettings(
                 0,
                 false,
                 TransactionSettings.DEFAULT,
+                ForwardingSettings.DEFAULT,
                 NEVER_NANOS);
     }
 
@@ -61,6 +64,7 @@ record SimulationSettings(
         int replicaCount = scheduler.drawChance(0.1) ? 5 : 3;
         int minNodeCount = replicaCount == 5 ? 2 : 1;
         int maxNodeCount = Math.max(minNodeCount, scheduler.drawElement(List.of(1, 2, 2, 3)));
+        TransactionSettings transaction = drawTransactionSettings(scheduler);
         long maxDelayNanos = scheduler.drawElement(List.of(2L, 10L, 40L, 40L, 80L)) * MILLISECOND;
         return new SimulationSettings(
                 scheduler.random.ints(3, minNodeCount, maxNodeCount + 1).boxed().toList(),
@@ -76,7 +80,8 @@ record SimulationSettings(
                 scheduler.drawLogUniform(20 * MICROSECOND, 4 * MILLISECOND),
                 scheduler.drawElement(List.of(0.0, 0.02, 0.3)),
                 scheduler.drawChance(0.8),
-                drawTransactionSettings(scheduler),
+                transaction,
+                drawForwardingSettings(scheduler, transaction),
                 replacesDeadNodes ? scheduler.drawLogUniform(SECOND, 4 * SECOND) : NEVER_NANOS);
     }
 
@@ -102,6 +107,7 @@ record SimulationSettings(
             var storage = new StorageSettings(1 << 20, 1 << 20, 60 * SECOND, 256 << 10, 64, 1 << 20, false);
             return new NodeSettings(
                     TransportSettings.DEFAULT,
+                    forwarding,
                     storage,
                     RaftSettings.DEFAULT,
                     transaction,
@@ -109,6 +115,7 @@ record SimulationSettings(
         }
         return new NodeSettings(
                 TransportSettings.DEFAULT,
+                forwarding,
                 drawStorageSettings(scheduler),
                 drawRaftSettings(scheduler),
                 transaction,
@@ -122,6 +129,13 @@ record SimulationSettings(
                         scheduler.random.nextInt(1, 4),
                         placement.expiryRowsPerSecond(),
                         placement.expiryPassIntervalNanos()));
+    }
+
+    /** The short token window allows for the delay of one hop only. */
+    private static ForwardingSettings drawForwardingSettings(Scheduler scheduler, TransactionSettings transaction) {
+        return transaction.tokenRetentionMillis() != SHORT_RETENTION_MILLIS && scheduler.drawChance(0.3)
+                ? new ForwardingSettings(2, scheduler.random.nextInt(2, 5))
+                : ForwardingSettings.DEFAULT;
     }
 
     private static TransactionSettings drawTransactionSettings(Scheduler scheduler) {

@@ -248,6 +248,7 @@ public final class Server {
         NodeSettings defaults = NodeSettings.DEFAULT;
         NodeSettings settings = new NodeSettings(
                 defaults.transport(),
+                defaults.forwarding(),
                 defaults.storage()
                         .withMemoryBytes(resources.getStorageBytes())
                         .withMaxCheckpointLogBytes(resources.getMaxCheckpointLogBytes())

@@ -1,0 +1,188 @@
+package wold.routing;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.Routes;
+
+/**
+ * Bounds the number of nodes that one node exchanges transaction messages with, so that they batch.
+ *
+ * <p>A message for another site crosses to a replica peer there, on a link that carries the log anyway. Inside a large
+ * site it goes to the sender's relay, then to the destination's relay. A suspected hop is skipped. Nodes need not agree
+ * on the hops, because every node forwards whatever it receives.
+ */
+public final class ForwardingTable implements Routes {
+    private static final int ENTRY_NODE_COUNT = 3;
+    private static final int RELAY_CANDIDATE_COUNT = 3;
+
+    private final Member self;
+    private final ForwardingSettings settings;
+    private final IntPredicate isSuspected;
+
+    /** For a node of another site, the nodes through which messages enter that site, in order of preference. */
+    private final Int2ObjectHashMap<int[]> entryIdsByNodeId = new Int2ObjectHashMap<>();
+
+    /** For a node of the own site, its relays in order of preference. */
+    private final Int2ObjectHashMap<int[]> relayIdsByNodeId = new Int2ObjectHashMap<>();
+
+    private final IntHashSet sharedLinkIds = new IntHashSet();
+    private int[] ownRelayIds = {};
+    private boolean hasRelays;
+    private @Nullable Topology currentTopology;
+
+    public ForwardingTable(Member self, Topology topology, ForwardingSettings settings, IntPredicate isSuspected) {
+        this.self = self;
+        this.settings = settings;
+        this.isSuspected = isSuspected;
+        setTopology(topology);
+    }
+
+    /** Does nothing if {@code topology} is the current one. */
+    @SuppressWarnings("ReferenceEquality") // A topology is immutable.
+    public void setTopology(Topology topology) {
+        if (topology == currentTopology) {
+            return;
+        }
+        currentTopology = topology;
+        entryIdsByNodeId.clear();
+        relayIdsByNodeId.clear();
+        sharedLinkIds.clear();
+        hasRelays = false;
+        Int2IntCounterMap shardCountByPeerId = countCommonShards(topology);
+        for (String site : topology.getSites()) {
+            List<Member> members = topology.getNodes().stream()
+                    .filter(node -> node.getSite().equals(site) && node.state() != NodeEntry.State.REMOVED)
+                    .map(NodeEntry::member)
+                    .toList();
+            if (members.size() < settings.minForwardingNodeCount()) {
+                continue;
+            }
+            members.forEach(member -> sharedLinkIds.add(member.id()));
+            int[] relayIds = selectRelays(members);
+            hasRelays |= relayIds.length > 0;
+            if (site.equals(self.site())) {
+                assignRelays(members, relayIds);
+            } else {
+                assignEntryNodes(topology, members, shardCountByPeerId);
+            }
+        }
+        ownRelayIds = relayIdsByNodeId.getOrDefault(self.id(), new int[0]);
+        shardCountByPeerId.forEach((peerId, _) -> {
+            entryIdsByNodeId.remove(peerId);
+            relayIdsByNodeId.remove(peerId);
+            sharedLinkIds.remove(peerId);
+        });
+    }
+
+    @Override
+    public int getNextHop(int nodeId) {
+        if (sharedLinkIds.isEmpty() || nodeId == self.id()) {
+            return nodeId;
+        }
+        int[] entryIds = entryIdsByNodeId.get(nodeId);
+        if (entryIds != null) {
+            // If the site is cut off, dialing each of its nodes would only flood the network.
+            return findUnsuspected(entryIds, entryIds[0]);
+        }
+        int[] relayIds = relayIdsByNodeId.get(nodeId);
+        if (relayIds == null) {
+            return nodeId;
+        }
+        int hopId = findUnsuspected(ownRelayIds, self.id());
+        if (hopId == self.id()) {
+            hopId = findUnsuspected(relayIds, self.id());
+        }
+        return hopId == self.id() ? nodeId : hopId;
+    }
+
+    @Override
+    public boolean isSharedLink(int nodeId) {
+        return sharedLinkIds.contains(nodeId);
+    }
+
+    @Override
+    public boolean hasRelays() {
+        return hasRelays;
+    }
+
+    private int findUnsuspected(int[] nodeIds, int defaultId) {
+        for (int nodeId : nodeIds) {
+            if (!isSuspected.test(nodeId)) {
+                return nodeId;
+            }
+        }
+        return defaultId;
+    }
+
+    /** Returns, for each replica peer, the number of shards that it and this node both hold. */
+    private Int2IntCounterMap countCommonShards(Topology topology) {
+        Int2IntCounterMap shardCountByPeerId = new Int2IntCounterMap(0);
+        for (int shard = 0; shard <= topology.getShardCount(); shard++) {
+            if (topology.isCandidate(shard, self.id())) {
+                Arrays.stream(topology.getCandidates(shard)).forEach(shardCountByPeerId::incrementAndGet);
+            }
+        }
+        return shardCountByPeerId;
+    }
+
+    /** Takes one gateway-only node per host, because the nodes of a host share its cores and its packet rate. */
+    private int[] selectRelays(List<Member> members) {
+        Set<String> hosts = new HashSet<>();
+        int[] configuredIds = members.stream()
+                .filter(member ->
+                        member.gatewayOnly() && hosts.add(member.peerAddress().replaceFirst(":\\d+$", "")))
+                .mapToInt(Member::id)
+                .toArray();
+        if (configuredIds.length > 0 || members.size() < settings.minRelayingNodeCount()) {
+            return configuredIds;
+        }
+        // A relay has a link to each other relay and to each of its own nodes. The square root minimizes the sum.
+        int relayCount = (int) Math.ceil(Math.sqrt(members.size()));
+        return IntStream.range(0, relayCount)
+                .map(index -> members.get(index * members.size() / relayCount).id())
+                .toArray();
+    }
+
+    private void assignRelays(List<Member> members, int[] relayIds) {
+        int[][] candidatesByGroup = new int[relayIds.length][];
+        for (int group = 0; group < relayIds.length; group++) {
+            candidatesByGroup[group] = IntStream.range(group, group + Math.min(RELAY_CANDIDATE_COUNT, relayIds.length))
+                    .map(index -> relayIds[index % relayIds.length])
+                    .toArray();
+            relayIdsByNodeId.put(relayIds[group], candidatesByGroup[group]);
+        }
+        int leafCount = 0;
+        for (Member member : members) {
+            if (relayIds.length > 0 && !relayIdsByNodeId.containsKey(member.id())) {
+                relayIdsByNodeId.put(member.id(), candidatesByGroup[leafCount++ % relayIds.length]);
+            }
+        }
+    }
+
+    private void assignEntryNodes(Topology topology, List<Member> members, Int2IntCounterMap shardCountByPeerId) {
+        IntStream replicaPeerIds = members.stream()
+                .map(Member::id)
+                .filter(shardCountByPeerId::containsKey)
+                .sorted(Comparator.comparingInt(peerId -> -shardCountByPeerId.get((int) peerId)))
+                .mapToInt(Integer::intValue);
+        int[] counterpartIds =
+                topology.selectCounterparts(self, members.getFirst().site(), ENTRY_NODE_COUNT);
+        int[] entryIds = IntStream.concat(replicaPeerIds, Arrays.stream(counterpartIds))
+                .distinct()
+                .limit(ENTRY_NODE_COUNT)
+                .toArray();
+        if (entryIds.length > 0) {
+            members.forEach(member -> entryIdsByNodeId.put(member.id(), entryIds));
+            Arrays.stream(counterpartIds).forEach(entryIdsByNodeId::remove);
+        }
+    }
+}

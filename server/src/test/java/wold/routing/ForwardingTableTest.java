@@ -1,0 +1,87 @@
+package wold.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ForwardingTableTest {
+    private final Set<Integer> suspectedIds = new HashSet<>();
+    private final Map<Integer, ForwardingTable> tableByNodeId = new HashMap<>();
+
+    @ParameterizedTest
+    @CsvSource({"3, 1, 8", "8, 2, 17", "100, 4, 29"})
+    void boundsHopsAndLinks(int nodesPerSite, int maxHopCount, int maxLinkCount) {
+        createTables(Topologies.createMembers(nodesPerSite));
+        tableByNodeId.forEach((sourceId, table) -> {
+            Set<Integer> linkIds = new HashSet<>();
+            for (int destinationId : tableByNodeId.keySet()) {
+                assertThat(findPath(sourceId, destinationId).size()).isLessThanOrEqualTo(maxHopCount);
+                linkIds.add(table.getNextHop(destinationId));
+            }
+            linkIds.remove(sourceId);
+            assertThat(linkIds.size()).isLessThanOrEqualTo(maxLinkCount);
+        });
+    }
+
+    @Test
+    void reachesEveryLiveNodeAroundEachSuspectedOne() {
+        createTables(Topologies.createMembers(20));
+        for (int suspectedId : tableByNodeId.keySet()) {
+            suspectedIds.clear();
+            suspectedIds.add(suspectedId);
+            List<Integer> liveIds = tableByNodeId.keySet().stream()
+                    .filter(nodeId -> nodeId != suspectedId)
+                    .toList();
+            for (int sourceId : liveIds) {
+                for (int destinationId : liveIds) {
+                    assertThat(findPath(sourceId, destinationId).contains(suspectedId))
+                            .isFalse();
+                }
+            }
+        }
+    }
+
+    @Test
+    void relaysThroughOneGatewayOnlyNodePerHost() {
+        List<Member> members = Topologies.createMembers(6);
+        members.add(new Member(101, "r0", "a", "first:7000", "http://first:8000", true));
+        members.add(new Member(102, "r1", "a", "first:7001", "http://first:8001", true));
+        members.add(new Member(103, "r2", "a", "second:7000", "http://second:8000", true));
+        createTables(members);
+        assertThat(findPath(1, 4)).containsExactly(101, 103, 4);
+        assertThat(findPath(1, 7)).containsExactly(101, 7);
+        assertThat(findPath(2, 13)).containsExactly(1, 101, 13);
+        suspectedIds.addAll(List.of(101, 103));
+        assertThat(findPath(1, 4)).containsExactly(4);
+    }
+
+    private void createTables(List<Member> members) {
+        Topology topology = Topology.createFounding(members, 1024, 3);
+        for (Member member : members) {
+            tableByNodeId.put(
+                    member.id(),
+                    new ForwardingTable(
+                            member,
+                            topology,
+                            ForwardingSettings.DEFAULT,
+                            nodeId -> nodeId != member.id() && suspectedIds.contains(nodeId)));
+        }
+    }
+
+    private List<Integer> findPath(int sourceId, int destinationId) {
+        List<Integer> path = new ArrayList<>();
+        for (int nodeId = sourceId; nodeId != destinationId; path.add(nodeId)) {
+            nodeId = tableByNodeId.get(nodeId).getNextHop(destinationId);
+            assertThat(path.contains(nodeId)).as("cycle in path=%s", path).isFalse();
+        }
+        return path;
+    }
+}

@@ -1,0 +1,176 @@
+package wold.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.transport.TransportPair.MILLISECOND;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import wold.runtime.Clock;
+import wold.runtime.FaultInjector;
+import wold.runtime.LoopContext;
+import wold.runtime.Network;
+import wold.runtime.Routes;
+
+/** Nodes 1, 2 and 3 have two loops each and form a line, so node 2 forwards between the others. */
+class ForwarderTest implements Clock {
+    private static final int LOOP_COUNT = 2;
+    private static final int TYPE = 48;
+
+    private record Delivery(int loopIndex, int senderId, int address, int value) {}
+
+    private long nowNanos;
+    private final Endpoint first = new Endpoint(1);
+    private final Endpoint middle = new Endpoint(2);
+    private final Endpoint last = new Endpoint(3);
+    private final List<Endpoint> endpoints = List.of(first, middle, last);
+
+    @Test
+    void deliversToAddressedLoopWithOriginalSender() {
+        first.sendValue(0, 3, 7, 42);
+        last.sendValue(1, 1, 4, 43);
+        advanceTime(10 * MILLISECOND, () -> {});
+        assertThat(last.deliveries).containsExactly(new Delivery(1, 1, 7, 42));
+        assertThat(first.deliveries).containsExactly(new Delivery(0, 3, 4, 43));
+        assertThat(middle.deliveries).isEmpty();
+    }
+
+    @Test
+    void mergesMessagesOfAllLoopsWithinFrameBudget() {
+        advanceTime(1000 * MILLISECOND, () -> {
+            first.sendValue(0, 3, 0, 0);
+            first.sendValue(1, 3, 1, 0);
+        });
+        advanceTime(10 * MILLISECOND, () -> {});
+        assertThat(last.deliveries).hasSize(20_000);
+        assertThat(first.dataFrameCount).isLessThan(TransportSettings.DEFAULT.sharedFramesPerSecond());
+    }
+
+    @Test
+    void suspectsSilentNodeBehindLiveHopUntilItAnswers() {
+        Runnable query = () -> first.forwarders.getLast().isSuspected(3);
+        advanceTime(
+                1000 * MILLISECOND,
+                () -> assertThat(first.forwarders.getLast().isSuspected(3)).isFalse());
+        last.paused = true;
+        advanceTime(320 * MILLISECOND, query);
+        assertThat(first.forwarders.getLast().isSuspected(3)).isTrue();
+        assertThat(first.forwarders.getLast().isSuspected(2)).isFalse();
+        last.paused = false;
+        advanceTime(10 * MILLISECOND, query);
+        assertThat(first.forwarders.getLast().isSuspected(3)).isFalse();
+    }
+
+    @Test
+    void dropsMessagesThatWaitedAtStalledHop() {
+        middle.paused = true;
+        first.sendValue(0, 3, 0, 1);
+        advanceTime(6000 * MILLISECOND, () -> {});
+        middle.paused = false;
+        advanceTime(1100 * MILLISECOND, () -> {});
+        first.sendValue(0, 3, 0, 2);
+        advanceTime(10 * MILLISECOND, () -> {});
+        assertThat(last.deliveries).extracting(Delivery::value).containsExactly(2);
+    }
+
+    @Test
+    void dropsMessageThatTravelsInCycle() {
+        first.sendValue(0, 4, 0, 1);
+        advanceTime(100 * MILLISECOND, () -> {});
+        assertThat(endpoints.stream()
+                        .mapToLong(node ->
+                                node.transport.getCounters().droppedFrames().sum())
+                        .sum())
+                .isEqualTo(1);
+    }
+
+    private void advanceTime(long durationNanos, Runnable eachStep) {
+        for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; nowNanos += MILLISECOND / 10) {
+            eachStep.run();
+            endpoints.stream().filter(endpoint -> !endpoint.paused).forEach(Endpoint::runIteration);
+        }
+    }
+
+    @Override
+    public long getNanos() {
+        return nowNanos;
+    }
+
+    @Override
+    public long getWallMillis() {
+        return 0;
+    }
+
+    private final class Endpoint implements Network, Routes {
+        final int nodeId;
+        final Transport transport;
+        final List<Forwarder> forwarders = new ArrayList<>();
+        final List<Delivery> deliveries = new ArrayList<>();
+        final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+        boolean paused;
+        int dataFrameCount;
+
+        Endpoint(int nodeId) {
+            this.nodeId = nodeId;
+            List<LoopContext> contexts = IntStream.range(0, LOOP_COUNT)
+                    .mapToObj(index -> new LoopContext(
+                            nodeId,
+                            index,
+                            LOOP_COUNT,
+                            ForwarderTest.this,
+                            new SplittableRandom(nodeId),
+                            tasks::add,
+                            FaultInjector.NONE))
+                    .toList();
+            transport = new Transport(contexts, this, TransportSettings.DEFAULT);
+            for (LoopContext context : contexts) {
+                LoopTransport loop = transport.getLoop(context.loopIndex());
+                forwarders.add(loop.createForwarder(this));
+                loop.setHandler((senderId, address, _, body) ->
+                        deliveries.add(new Delivery(context.loopIndex(), senderId, address, body.readInt())));
+            }
+        }
+
+        void sendValue(int loopIndex, int destinationId, int address, int value) {
+            forwarders.get(loopIndex).beginMessage(destinationId, address, TYPE).writeInt(value);
+            forwarders.get(loopIndex).endMessage();
+        }
+
+        void runIteration() {
+            while (!tasks.isEmpty()) {
+                tasks.remove().run();
+            }
+            transport.getLoop(0).tick();
+            IntStream.range(0, LOOP_COUNT)
+                    .forEach(index -> transport.getLoop(index).flush());
+        }
+
+        @Override
+        public int getNextHop(int destinationId) {
+            return nodeId == 2 ? Math.min(destinationId, 3) : 2;
+        }
+
+        @Override
+        public boolean isSharedLink(int peerId) {
+            return true;
+        }
+
+        @Override
+        public boolean hasRelays() {
+            return false;
+        }
+
+        @Override
+        public void sendFrame(int lane, int receiverId, byte[] array, int length) {
+            dataFrameCount += lane == PROBE_LANE ? 0 : 1;
+            endpoints.get(receiverId - 1).transport.receiveFrame(nodeId, Arrays.copyOf(array, length));
+        }
+
+        @Override
+        public void registerPeer(int peerId, String address) {}
+    }
+}
