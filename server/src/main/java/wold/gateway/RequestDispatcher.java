@@ -1,5 +1,6 @@
 package wold.gateway;
 
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.AsciiString;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +23,7 @@ import wold.runtime.LoopContext;
 
 /** Takes each HTTP request to a page, or through admission and authentication to the API, and counts the responses. */
 final class RequestDispatcher implements RequestHandler {
+    private static final AsciiString API_PATH = AsciiString.cached("/");
     private static final AsciiString INVOCATION_ID = AsciiString.cached("amz-sdk-invocation-id");
     private static final AsciiString SDK_REQUEST = AsciiString.cached("amz-sdk-request");
 
@@ -62,8 +64,8 @@ final class RequestDispatcher implements RequestHandler {
 
     @Override
     public void handleRequest(Exchange exchange) {
-        if (!AsciiString.contentEquals(exchange.getMethod(), "POST")
-                || !AsciiString.contentEquals(exchange.getPath(), "/")) {
+        if (!exchange.getMethod().equals(HttpMethod.POST.asciiName())
+                || !exchange.getPath().equals(API_PATH)) {
             servePage(exchange);
             return;
         }

@@ -88,6 +88,15 @@ public final class ByteWriter {
         return this;
     }
 
+    /** Writes the low byte of each character, without a length prefix. */
+    @SuppressWarnings("deprecation") // The only method of String that copies into an existing byte array.
+    public ByteWriter writeAscii(String text) {
+        ensureCapacity(text.length());
+        text.getBytes(0, text.length(), array, length);
+        length += text.length();
+        return this;
+    }
+
     /** Writes bytes after their length. */
     public ByteWriter writeBytes(byte[] value) {
         return writeVarint(value.length).writeRaw(value, 0, value.length);

@@ -1,6 +1,7 @@
 package wold.gateway.api;
 
-import io.netty.util.AsciiString;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 import wold.gateway.http.Response;
@@ -39,6 +40,10 @@ public enum ApiError {
 
     private final int status;
     private final String type;
+
+    @SuppressWarnings("ImmutableEnumChecker") // Never modified.
+    private final byte[] typeBytes;
+
     private final String messageMember;
 
     private static final class Namespace {
@@ -49,12 +54,15 @@ public enum ApiError {
     ApiError(int status, String type, String messageMember) {
         this.status = status;
         this.type = type;
+        typeBytes = type.getBytes(StandardCharsets.US_ASCII);
         this.messageMember = messageMember;
     }
 
     /** Returns whether {@link #toResponse} of this type built {@code response}. */
     public boolean isTypeOf(Response response) {
-        return new AsciiString(response.body(), false).regionMatches(TYPE_OFFSET, type, 0, type.length());
+        int end = TYPE_OFFSET + typeBytes.length;
+        return response.body().length >= end
+                && Arrays.equals(response.body(), TYPE_OFFSET, end, typeBytes, 0, typeBytes.length);
     }
 
     public Response toResponse(String message) {

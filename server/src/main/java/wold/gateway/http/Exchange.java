@@ -1,9 +1,11 @@
 package wold.gateway.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
-import java.util.Iterator;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.http.RequestHandler.Failure;
 import wold.gateway.signature.SignatureVerifier;
@@ -18,6 +20,8 @@ public abstract class Exchange implements SignatureVerifier.Headers {
 
     private final HttpServer server;
     private final long startNanos;
+    private final boolean isHead;
+    private @Nullable HeaderList headers;
     private byte[] body = NO_BYTES;
     private int bodyLength;
     /** The share of the memory budget. After {@link #releaseRequest}, it stands for what the handler keeps. */
@@ -31,35 +35,39 @@ public abstract class Exchange implements SignatureVerifier.Headers {
         FINISHED
     }
 
-    Exchange(HttpServer server) {
+    /** The exchange releases {@code headers}. */
+    Exchange(HttpServer server, HeaderList headers) {
         this.server = server;
+        this.headers = headers;
         startNanos = server.getNanos();
+        isHead = HttpMethod.HEAD.asciiName().equals(getMethod());
     }
-
-    public abstract CharSequence getMethod();
-
-    /** Returns the request target, with its query. */
-    public abstract CharSequence getPath();
-
-    abstract Iterator<? extends CharSequence> iterateHeaderValues(AsciiString lowercaseName);
-
-    abstract void releaseHeaders();
 
     abstract void writeResponse(Response response);
 
+    public final AsciiString getMethod() {
+        return Objects.requireNonNullElse(getHeader(HeaderList.METHOD), AsciiString.EMPTY_STRING);
+    }
+
+    /** Returns the request target, with its query. */
+    public final AsciiString getPath() {
+        return Objects.requireNonNullElse(getHeader(HeaderList.PATH), AsciiString.EMPTY_STRING);
+    }
+
+    /** The value is valid until {@link #releaseRequest} or the response. */
     @Override
-    public @Nullable CharSequence getHeader(AsciiString lowercaseName) {
-        Iterator<? extends CharSequence> values = iterateHeaderValues(lowercaseName);
-        if (!values.hasNext()) {
+    public final @Nullable AsciiString getHeader(AsciiString lowercaseName) {
+        if (headers == null) {
             return null;
         }
-        CharSequence first = values.next();
-        if (!values.hasNext()) {
-            return first;
-        }
-        var joined = new StringBuilder(first);
-        values.forEachRemaining(value -> joined.append(',').append(value));
-        return joined.toString();
+        AsciiString value = headers.findValue(lowercaseName);
+        return value == null && lowercaseName.equals(HttpHeaderNames.HOST)
+                ? headers.findValue(HeaderList.AUTHORITY)
+                : value;
+    }
+
+    final boolean isHead() {
+        return isHead;
     }
 
     /** Returns an array whose first {@link #getBodyLength} bytes are the body. The caller must not keep it. */
@@ -95,7 +103,10 @@ public abstract class Exchange implements SignatureVerifier.Headers {
     public final void releaseRequest() {
         body = NO_BYTES;
         bodyLength = 0;
-        releaseHeaders();
+        if (headers != null) {
+            server.releaseHeaders(headers);
+            headers = null;
+        }
     }
 
     public final void sendResponse(Response response) {
@@ -177,7 +188,7 @@ public abstract class Exchange implements SignatureVerifier.Headers {
     private void finishExchange() {
         state = State.FINISHED;
         setBody(NO_BYTES, 0);
-        bodyLength = 0;
+        releaseRequest();
     }
 
     private void setBody(byte[] newBody, int newReservedBytes) {

@@ -3,14 +3,14 @@ package wold.gateway.http;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps for a second the encoded headers of the responses that repeat: a commit's, and the latest short error's. */
+/** Keeps for a second the encoded headers of the response instances that repeat: a commit's, and short errors'. */
 final class HeadCache {
     private static final int MAX_ERROR_BYTES = 256;
+    private static final int SLOT_COUNT = 31;
 
     private final ResponseHeaders headers;
     private final Function<Response, byte[]> encoder;
-    private @Nullable Entry commit;
-    private @Nullable Entry error;
+    private final @Nullable Entry[] entries = new Entry[SLOT_COUNT];
 
     private record Entry(Response response, long second, byte[] head) {}
 
@@ -19,23 +19,18 @@ final class HeadCache {
         this.encoder = encoder;
     }
 
+    @SuppressWarnings("ReferenceEquality") // Another instance only costs an encoding.
     byte[] getHead(Response response) {
-        if (response.equals(Response.EMPTY_JSON)) {
-            commit = refreshEntry(commit, response);
-            return commit.head();
+        int length = response.body().length;
+        if (response != Response.EMPTY_JSON && (response.status() < 400 || length > MAX_ERROR_BYTES)) {
+            return encoder.apply(response);
         }
-        if (response.status() >= 400 && response.body().length <= MAX_ERROR_BYTES) {
-            error = refreshEntry(error, response);
-            return error.head();
+        int slot = Math.floorMod(length + response.retryAfterMillis(), SLOT_COUNT);
+        Entry entry = entries[slot];
+        if (entry == null || entry.response() != response || entry.second() != headers.getSecond()) {
+            entry = new Entry(response, headers.getSecond(), encoder.apply(response));
+            entries[slot] = entry;
         }
-        return encoder.apply(response);
-    }
-
-    private Entry refreshEntry(@Nullable Entry entry, Response response) {
-        return entry != null
-                        && entry.second() == headers.getSecond()
-                        && entry.response().equals(response)
-                ? entry
-                : new Entry(response, headers.getSecond(), encoder.apply(response));
+        return entry.head();
     }
 }

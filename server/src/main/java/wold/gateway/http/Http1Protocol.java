@@ -3,25 +3,20 @@ package wold.gateway.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.http.RequestHandler.Failure;
 
@@ -35,7 +30,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
 
     private final Connection connection;
     private final HttpServer server;
-    private final HeadCache heads;
+
     private final ArrayDeque<Http1Exchange> exchanges = new ArrayDeque<>();
     private @Nullable Http1Exchange receiving;
 
@@ -50,7 +45,6 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     private Http1Protocol(Connection connection) {
         this.connection = connection;
         server = connection.getServer();
-        heads = new HeadCache(server.getResponseHeaders(), this::encodeHead);
     }
 
     static Protocol installHandlers(Connection connection, ChannelHandlerContext predecessor) {
@@ -71,9 +65,12 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
         }
     }
 
+    /** Handles the parts of a request that Netty decodes. */
     private void handleMessage(HttpObject message) {
         if (message instanceof HttpRequest request) {
-            receiving = addExchange(request);
+            receiving = addExchange(copyHeaders(request));
+            receiving.closesConnection =
+                    !HttpUtil.isKeepAlive(request) || !request.protocolVersion().isKeepAliveDefault();
         }
         Http1Exchange exchange = receiving;
         if (exchange == null) {
@@ -84,28 +81,42 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
                     Failure.MALFORMED,
                     "invalid HTTP request: " + message.decoderResult().cause().getMessage());
         } else if (message instanceof HttpContent content) {
-            exchange.appendBody(content.content(), content instanceof LastHttpContent);
-        } else {
-            exchange.checkContentLength(HttpUtil.getContentLength(exchange.request, 0L));
-            if (HttpUtil.is100ContinueExpected(exchange.request)) {
+            receiveContent(exchange, content.content(), content instanceof LastHttpContent);
+        } else if (message instanceof HttpRequest request) {
+            exchange.checkContentLength(HttpUtil.getContentLength(request, 0L));
+            if (HttpUtil.is100ContinueExpected(request)) {
                 exchange.expectsContinue = true;
                 connection.scheduleFlush();
             }
         }
-        if (message instanceof LastHttpContent && exchange.isReceiving()) {
+    }
+
+    private HeaderList copyHeaders(HttpRequest request) {
+        HeaderList headers = server.acquireHeaders();
+        headers.addHeader(HeaderList.METHOD, request.method().asciiName());
+        headers.addHeader(HeaderList.PATH, AsciiString.of(request.uri()));
+        request.headers()
+                .iteratorCharSequence()
+                .forEachRemaining(header -> headers.addHeader(
+                        AsciiString.of(header.getKey()).toLowerCase(), AsciiString.of(header.getValue())));
+        return headers;
+    }
+
+    private void receiveContent(Http1Exchange exchange, ByteBuf content, boolean isLast) {
+        exchange.appendBody(content, isLast);
+        if (isLast && exchange.isReceiving()) {
             receiving = null;
             receiveStartNanos = NEVER;
             exchange.expectsContinue = false;
-            if (!HttpUtil.isKeepAlive(exchange.request)
-                    || !exchange.request.protocolVersion().isKeepAliveDefault()) {
+            if (exchange.closesConnection) {
                 stopReceiving(exchange);
             }
             exchange.dispatchRequest();
         }
     }
 
-    private Http1Exchange addExchange(HttpRequest request) {
-        var exchange = new Http1Exchange(request);
+    private Http1Exchange addExchange(HeaderList headers) {
+        var exchange = new Http1Exchange(headers);
         exchanges.add(exchange);
         receiveStartNanos = Math.min(receiveStartNanos, exchange.getStartNanos());
         if (!canReceive()) {
@@ -134,10 +145,9 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
             }
             closing = first.closesConnection;
             server.addBufferedBytes(-response.body().length);
-            output.writeBytes(heads.getHead(response));
-            ByteBufUtil.writeAscii(output, server.getResponseHeaders().createRequestId());
+            output.writeBytes(server.createHttp1Head(response));
             output.writeBytes(closing ? CLOSING_HEAD_END : HEAD_END);
-            if (!first.request.method().equals(HttpMethod.HEAD)) {
+            if (!first.isHead()) {
                 output.writeBytes(response.body());
             }
         }
@@ -154,28 +164,11 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
         }
     }
 
-    /** Returns the status line and headers, up to the value of the request id. */
-    private byte[] encodeHead(Response response) {
-        var head = new StringBuilder(256).append("HTTP/1.1 ").append(HttpResponseStatus.valueOf(response.status()));
-        server.getResponseHeaders()
-                .listHeaders(
-                        response,
-                        (name, value) -> head.append("\r\n")
-                                .append(name.toString())
-                                .append(": ")
-                                .append(value));
-        return head.append("\r\n")
-                .append(ResponseHeaders.REQUEST_ID.toString())
-                .append(": ")
-                .toString()
-                .getBytes(US_ASCII);
-    }
-
     @Override
     public void expireRequests(long cutoffNanos) {
         if (receiveStartNanos < cutoffNanos) {
             if (receiving == null) {
-                receiving = addExchange(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/"));
+                receiving = addExchange(server.acquireHeaders());
             }
             receiving.failByTimeout();
         } else if (closingNanos < cutoffNanos && exchanges.isEmpty()) {
@@ -210,8 +203,11 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
         }
     }
 
-    /** Starts the timeout of a request at its first byte. */
+    /** Starts the timeout of a request at its first byte, and gives Netty what {@link Http1HeadParser} does not take. */
     private final class Decoder extends HttpRequestDecoder {
+        /** What is missing of the current body, or {@link Http1HeadParser#UNUSUAL} if Netty decodes the request. */
+        private int remainingBodyBytes;
+
         Decoder() {
             super(new HttpDecoderConfig()
                     .setMaxHeaderSize(HttpSettings.MAX_HEADER_BYTES)
@@ -225,44 +221,38 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
                 return;
             }
             if (receiveStartNanos == NEVER) {
-                receiveStartNanos = server.getNanos();
+                beginRequest(input);
             }
-            super.decode(context, input, output);
+            if (remainingBodyBytes == Http1HeadParser.UNUSUAL) {
+                super.decode(context, input, output);
+            } else {
+                int count = Math.min(remainingBodyBytes, input.readableBytes());
+                remainingBodyBytes -= count;
+                receiveContent(Objects.requireNonNull(receiving), input.readSlice(count), remainingBodyBytes == 0);
+            }
+        }
+
+        private void beginRequest(ByteBuf input) {
+            HeaderList headers = server.acquireHeaders();
+            remainingBodyBytes = Http1HeadParser.parseHead(input, headers);
+            if (remainingBodyBytes == Http1HeadParser.UNUSUAL) {
+                server.releaseHeaders(headers);
+                receiveStartNanos = server.getNanos();
+            } else {
+                receiving = addExchange(headers);
+            }
         }
     }
 
     private final class Http1Exchange extends Exchange {
-        final HttpRequest request;
-
         @Nullable
         Response response;
 
         boolean expectsContinue;
         boolean closesConnection;
 
-        Http1Exchange(HttpRequest request) {
-            super(Http1Protocol.this.server);
-            this.request = request;
-        }
-
-        @Override
-        public CharSequence getMethod() {
-            return request.method().asciiName();
-        }
-
-        @Override
-        public CharSequence getPath() {
-            return request.uri();
-        }
-
-        @Override
-        Iterator<? extends CharSequence> iterateHeaderValues(AsciiString lowercaseName) {
-            return request.headers().valueCharSequenceIterator(lowercaseName);
-        }
-
-        @Override
-        void releaseHeaders() {
-            request.headers().clear();
+        Http1Exchange(HeaderList headers) {
+            super(Http1Protocol.this.server, headers);
         }
 
         @Override

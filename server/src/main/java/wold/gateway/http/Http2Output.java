@@ -1,31 +1,18 @@
 package wold.gateway.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
-import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
-import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
-import io.netty.handler.codec.http2.Http2Headers;
-import io.netty.handler.codec.http2.Http2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2Settings;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Collects the outgoing HTTP/2 frames of one loop iteration in one buffer. Headers never use HPACK's dynamic table, so
- * their encoding depends on no connection and can be cached.
- */
+/** Collects the outgoing HTTP/2 frames of one loop iteration in one buffer. */
 final class Http2Output {
     private static final int TABLE_SIZE_ZERO = 0x20;
 
     private final Connection connection;
-    private final ResponseHeaders headers;
-    private final HeadCache heads;
-    private final Http2HeadersEncoder encoder = new DefaultHttp2HeadersEncoder(Http2HeadersEncoder.ALWAYS_SENSITIVE);
     private @Nullable ByteBuf buffer;
     private boolean tableSizeUpdateDue;
 
@@ -34,8 +21,6 @@ final class Http2Output {
 
     Http2Output(Connection connection) {
         this.connection = connection;
-        headers = connection.getServer().getResponseHeaders();
-        heads = new HeadCache(headers, this::encodeHead);
     }
 
     void writeSettings(Http2Settings settings) {
@@ -69,15 +54,15 @@ final class Http2Output {
     }
 
     void writeHeaders(int streamId, Response response, boolean endOfStream) {
-        byte[] head = heads.getHead(response);
-        int length = (tableSizeUpdateDue ? 1 : 0) + head.length + ResponseHeaders.REQUEST_ID_CHARS;
+        byte[] head = connection.getServer().createHttp2Head(response);
+        int length = (tableSizeUpdateDue ? 1 : 0) + head.length;
         int flags = Http2Flags.END_HEADERS | (endOfStream ? Http2Flags.END_STREAM : 0);
         ByteBuf frame = beginFrame(length, Http2FrameTypes.HEADERS, flags, streamId);
         if (tableSizeUpdateDue) {
             tableSizeUpdateDue = false;
             frame.writeByte(TABLE_SIZE_ZERO);
         }
-        ByteBufUtil.writeAscii(frame.writeBytes(head), headers.createRequestId());
+        frame.writeBytes(head);
     }
 
     /** Writes the body from {@code offset} to {@code end}, and ends the stream if that is the end of the body. */
@@ -111,21 +96,5 @@ final class Http2Output {
         return buffer.writeInt(payloadLength << Byte.SIZE | type)
                 .writeByte(flags)
                 .writeInt(streamId);
-    }
-
-    /** Returns the header block up to the value of the request id, which is too short for Huffman coding. */
-    private byte[] encodeHead(Response response) {
-        Http2Headers fields = new DefaultHttp2Headers(false).status(Integer.toString(response.status()));
-        headers.listHeaders(response, fields::add);
-        fields.add(ResponseHeaders.REQUEST_ID, "0".repeat(ResponseHeaders.REQUEST_ID_CHARS));
-        ByteBuf block = Unpooled.buffer();
-        try {
-            encoder.encodeHeaders(0, fields, block);
-            return ByteBufUtil.getBytes(block, 0, block.writerIndex() - ResponseHeaders.REQUEST_ID_CHARS);
-        } catch (Http2Exception e) {
-            throw new AssertionError("cannot encode the response headers " + fields, e);
-        } finally {
-            block.release();
-        }
     }
 }

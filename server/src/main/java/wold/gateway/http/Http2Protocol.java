@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
+import io.netty.handler.codec.http2.EmptyHttp2Headers;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -14,9 +15,11 @@ import io.netty.handler.codec.http2.Http2FrameReader;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An HTTP/2 connection. Netty parses and validates frames and decodes headers; {@link Http2Streams} replaces its stream
+ * An HTTP/2 connection. Netty parses and validates frames; {@link Http2Streams} replaces its stream
  * objects, promises and per-frame buffers (journal/gateway.md has the measurement).
  */
 final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
@@ -26,8 +29,8 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
     private final Connection connection;
     private final Http2Output output;
     private final Http2Streams streams;
-    private final Http2FrameReader reader =
-            new DefaultHttp2FrameReader(new DefaultHttp2HeadersDecoder(true, HttpSettings.MAX_HEADER_BYTES));
+    private final HeadersDecoder headersDecoder = new HeadersDecoder();
+    private final Http2FrameReader reader = new DefaultHttp2FrameReader(headersDecoder);
     private final Listener listener = new Listener();
     private int unacknowledgedBytes;
     private State state = State.AWAITING_PREFACE;
@@ -124,12 +127,33 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
         reader.close();
     }
 
+    /** Gives the frame reader its limits, and keeps the decoded list for the listener, whose argument is empty. */
+    private final class HeadersDecoder extends DefaultHttp2HeadersDecoder {
+        private final HpackDecoder decoder = new HpackDecoder();
+        private @Nullable HeaderList headers;
+
+        HeadersDecoder() {
+            super(false, HttpSettings.MAX_HEADER_BYTES);
+        }
+
+        @Override
+        public Http2Headers decodeHeaders(int streamId, ByteBuf block) throws Http2Exception {
+            headers = connection.getServer().acquireHeaders();
+            decoder.decodeBlock(streamId, block, headers);
+            return EmptyHttp2Headers.INSTANCE;
+        }
+
+        HeaderList getHeaders() {
+            return Objects.requireNonNull(headers);
+        }
+    }
+
     private final class Listener extends Http2FrameAdapter {
         @Override
         public void onHeadersRead(
                 ChannelHandlerContext context, int streamId, Http2Headers headers, int padding, boolean endOfStream)
                 throws Http2Exception {
-            streams.receiveHeaders(streamId, headers, endOfStream);
+            streams.receiveHeaders(streamId, headersDecoder.getHeaders(), endOfStream);
         }
 
         @Override
@@ -143,7 +167,7 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
                 int padding,
                 boolean endOfStream)
                 throws Http2Exception {
-            streams.receiveHeaders(streamId, headers, endOfStream);
+            streams.receiveHeaders(streamId, headersDecoder.getHeaders(), endOfStream);
         }
 
         @Override

@@ -2,14 +2,11 @@ package wold.gateway.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http2.EmptyHttp2Headers;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.AsciiString;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.SequencedSet;
@@ -45,7 +42,7 @@ final class Http2Streams {
         return streams.isEmpty();
     }
 
-    void receiveHeaders(int streamId, Http2Headers headers, boolean endOfStream) throws Http2Exception {
+    void receiveHeaders(int streamId, HeaderList headers, boolean endOfStream) throws Http2Exception {
         if (streamId % 2 == 0) {
             throw Http2Exception.connectionError(Http2Error.PROTOCOL_ERROR, "a client cannot open stream %d", streamId);
         }
@@ -64,7 +61,16 @@ final class Http2Streams {
         if (endOfStream) {
             stream.endRequest();
         } else {
-            stream.checkContentLength(headers.getLong(HttpHeaderNames.CONTENT_LENGTH, 0));
+            stream.checkContentLength(parseLength(headers.findValue(HttpHeaderNames.CONTENT_LENGTH)));
+        }
+    }
+
+    /** The frames delimit the body, so an invalid length only loses the early refusal of a large one. */
+    private static long parseLength(@Nullable AsciiString text) {
+        try {
+            return text == null ? 0 : text.parseLong();
+        } catch (NumberFormatException e) {
+            return 0;
         }
     }
 
@@ -86,7 +92,7 @@ final class Http2Streams {
     void failStream(Http2Exception.StreamException error) {
         int streamId = error.streamId();
         if (streamId > lastStreamId && streamId % 2 == 1) {
-            Stream stream = openStream(streamId, EmptyHttp2Headers.INSTANCE);
+            Stream stream = openStream(streamId, server.acquireHeaders());
             if (stream != null) {
                 stream.fail(Failure.MALFORMED, "invalid HTTP request: " + error.getMessage());
             }
@@ -96,7 +102,7 @@ final class Http2Streams {
         }
     }
 
-    private @Nullable Stream openStream(int streamId, Http2Headers headers) {
+    private @Nullable Stream openStream(int streamId, HeaderList headers) {
         lastStreamId = streamId;
         if (streams.size() >= server.getSettings().maxStreamsPerConnection()) {
             output.writeReset(streamId, Http2Error.REFUSED_STREAM);
@@ -165,8 +171,7 @@ final class Http2Streams {
 
     private final class Stream extends Exchange {
         final int id;
-        final boolean isHead;
-        Http2Headers headers;
+
         boolean requestEnded;
         boolean closed;
         long windowIncrease;
@@ -174,11 +179,9 @@ final class Http2Streams {
         byte @Nullable [] blockedBody;
         long progressNanos;
 
-        Stream(int id, Http2Headers headers) {
-            super(Http2Streams.this.server);
+        Stream(int id, HeaderList headers) {
+            super(Http2Streams.this.server, headers);
             this.id = id;
-            this.headers = headers;
-            isHead = AsciiString.contentEquals(headers.method(), "HEAD");
         }
 
         void endRequest() {
@@ -187,37 +190,11 @@ final class Http2Streams {
         }
 
         @Override
-        public CharSequence getMethod() {
-            return Objects.requireNonNullElse(headers.method(), "");
-        }
-
-        @Override
-        public CharSequence getPath() {
-            return Objects.requireNonNullElse(headers.path(), "");
-        }
-
-        @Override
-        public @Nullable CharSequence getHeader(AsciiString lowercaseName) {
-            CharSequence value = super.getHeader(lowercaseName);
-            return value == null && lowercaseName.equals(HttpHeaderNames.HOST) ? headers.authority() : value;
-        }
-
-        @Override
-        Iterator<? extends CharSequence> iterateHeaderValues(AsciiString lowercaseName) {
-            return headers.valueIterator(lowercaseName);
-        }
-
-        @Override
-        void releaseHeaders() {
-            headers = EmptyHttp2Headers.INSTANCE;
-        }
-
-        @Override
         void writeResponse(Response response) {
             if (closed) {
                 return;
             }
-            boolean headersOnly = response.body().length == 0 || isHead;
+            boolean headersOnly = response.body().length == 0 || isHead();
             output.writeHeaders(id, response, headersOnly);
             if (headersOnly) {
                 endResponse();

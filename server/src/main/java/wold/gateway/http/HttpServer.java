@@ -18,11 +18,16 @@ public final class HttpServer {
 
     private static final int SHARED_BODY_BYTES = 16 << 10;
     private static final int SWEEPS_PER_TRANSFER_TIMEOUT = 20;
+    private static final int MAX_FREE_HEADER_LISTS = 256;
 
     private final Clock clock;
     private final HttpSettings settings;
     private final RequestHandler handler;
     private final ResponseHeaders responseHeaders;
+    private final HeadCache http1Heads;
+    private final HeadCache http2Heads;
+    private final SharedReceiveBuffer receiveBuffer = new SharedReceiveBuffer();
+    private final ArrayDeque<HeaderList> freeHeaderLists = new ArrayDeque<>();
     private final Set<Connection> connections = new LinkedHashSet<>();
     private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
     /** Stays in the CPU cache, which a new array for each request would not be in. */
@@ -37,6 +42,8 @@ public final class HttpServer {
         this.settings = settings;
         this.handler = handler;
         responseHeaders = new ResponseHeaders(firstRequestId, clock.getWallMillis());
+        http1Heads = new HeadCache(responseHeaders, responseHeaders::encodeHttp1Head);
+        http2Heads = new HeadCache(responseHeaders, responseHeaders::encodeHttp2Head);
     }
 
     public ChannelInitializer<Channel> createChannelInitializer(@Nullable SslContext sslContext) {
@@ -49,6 +56,7 @@ public final class HttpServer {
                     return;
                 }
                 connections.add(connection);
+                channel.config().setRecvByteBufAllocator(receiveBuffer);
                 if (sslContext != null) {
                     channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
                 }
@@ -135,7 +143,25 @@ public final class HttpServer {
         return handler;
     }
 
-    ResponseHeaders getResponseHeaders() {
-        return responseHeaders;
+    HeaderList acquireHeaders() {
+        HeaderList headers = freeHeaderLists.pollLast();
+        return headers == null ? new HeaderList() : headers;
+    }
+
+    void releaseHeaders(HeaderList headers) {
+        if (freeHeaderLists.size() < MAX_FREE_HEADER_LISTS) {
+            headers.clear();
+            freeHeaderLists.addLast(headers);
+        }
+    }
+
+    /** Returns the status line and headers, which end with a new request id. The next call may overwrite them. */
+    byte[] createHttp1Head(Response response) {
+        return responseHeaders.assignRequestId(http1Heads.getHead(response));
+    }
+
+    /** Returns the header block, which ends with a new request id. The next call may overwrite it. */
+    byte[] createHttp2Head(Response response) {
+        return responseHeaders.assignRequestId(http2Heads.getHead(response));
     }
 }

@@ -1,7 +1,6 @@
 package wold.gateway.http;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.util.AsciiString;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -9,23 +8,32 @@ import java.util.HexFormat;
 import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.zip.CRC32;
+import wold.runtime.ByteWriter;
 
 /** The headers that responses carry in every HTTP version. */
 final class ResponseHeaders {
-    static final AsciiString REQUEST_ID = AsciiString.cached("x-amzn-requestid");
-    static final int REQUEST_ID_CHARS = 16;
-
-    private static final AsciiString CRC_32 = AsciiString.cached("x-amz-crc32");
-    private static final AsciiString RETRY_AFTER = AsciiString.cached("x-amz-retry-after");
+    private static final Name CONTENT_TYPE = new Name("content-type", 31);
+    private static final Name CONTENT_LENGTH = new Name("content-length", 28);
+    private static final Name DATE = new Name("date", 33);
+    private static final Name CRC_32 = new Name("x-amz-crc32", 0);
+    private static final Name RETRY_AFTER = new Name("x-amz-retry-after", 0);
+    private static final Name REQUEST_ID = new Name("x-amzn-requestid", 0);
+    private static final Name STATUS = new Name(":status", 8);
+    private static final int REQUEST_ID_CHARS = 16;
+    private static final String BLANK_REQUEST_ID = "0".repeat(REQUEST_ID_CHARS);
     private static final HexFormat HEX = HexFormat.of();
     private static final DateTimeFormatter DATE_FORMAT = DateTimeFormatter.ofPattern(
                     "EEE, dd MMM uuuu HH:mm:ss 'GMT'", Locale.US)
             .withZone(ZoneOffset.UTC);
 
     private final CRC32 crc = new CRC32();
+    private final ByteWriter head = new ByteWriter(256);
     private long nextRequestId;
     private long second = Long.MIN_VALUE;
     private String date = "";
+
+    /** {@code staticIndex} is the name's index in HPACK's static table, or 0. */
+    private record Name(String text, int staticIndex) {}
 
     ResponseHeaders(long firstRequestId, long wallMillis) {
         nextRequestId = firstRequestId;
@@ -44,20 +52,62 @@ final class ResponseHeaders {
         return second;
     }
 
-    String createRequestId() {
-        return HEX.toHexDigits(nextRequestId++);
+    /** Overwrites the end of {@code encodedHead} with the next request id. */
+    byte[] assignRequestId(byte[] encodedHead) {
+        long id = nextRequestId++;
+        for (int count = 1; count <= REQUEST_ID_CHARS; count++, id >>>= 4) {
+            encodedHead[encodedHead.length - count] = (byte) HEX.toLowHexDigit((int) id);
+        }
+        return encodedHead;
     }
 
-    /** Lists every header but the request id. They depend only on {@code response} and {@link #getSecond}. */
-    void listHeaders(Response response, BiConsumer<AsciiString, String> sink) {
+    byte[] encodeHttp1Head(Response response) {
+        head.truncate(0)
+                .writeAscii("HTTP/1.1 ")
+                .writeAscii(HttpResponseStatus.valueOf(response.status()).toString());
+        listHeaders(
+                response,
+                (name, value) -> head.writeAscii("\r\n")
+                        .writeAscii(name.text())
+                        .writeAscii(": ")
+                        .writeAscii(value));
+        return head.toByteArray();
+    }
+
+    /** Does not use HPACK's dynamic table, so the block is valid on every connection. */
+    byte[] encodeHttp2Head(Response response) {
+        head.truncate(0);
+        writeLiteral(STATUS, Integer.toString(response.status()));
+        listHeaders(response, this::writeLiteral);
+        return head.toByteArray();
+    }
+
+    /** RFC 7541, section 6.2.2. */
+    private void writeLiteral(Name name, String value) {
+        writeInteger(name.staticIndex(), 0x0F);
+        if (name.staticIndex() == 0) {
+            writeInteger(name.text().length(), 0x7F).writeAscii(name.text());
+        }
+        writeInteger(value.length(), 0x7F).writeAscii(value);
+    }
+
+    private ByteWriter writeInteger(int value, int prefixMask) {
+        return value < prefixMask
+                ? head.writeByte(value)
+                : head.writeByte(prefixMask).writeVarint(value - prefixMask);
+    }
+
+    /** The headers depend only on {@code response} and {@link #getSecond}. The last one is a blank request id. */
+    private void listHeaders(Response response, BiConsumer<Name, String> sink) {
         crc.reset();
         crc.update(response.body());
-        sink.accept(HttpHeaderNames.CONTENT_TYPE, response.contentType());
-        sink.accept(HttpHeaderNames.CONTENT_LENGTH, Integer.toString(response.body().length));
-        sink.accept(HttpHeaderNames.DATE, date);
+        sink.accept(CONTENT_TYPE, response.contentType());
+        sink.accept(CONTENT_LENGTH, Integer.toString(response.body().length));
+        sink.accept(DATE, date);
         sink.accept(CRC_32, Long.toString(crc.getValue()));
         if (response.retryAfterMillis() >= 0) {
             sink.accept(RETRY_AFTER, Integer.toString(response.retryAfterMillis()));
         }
+        sink.accept(REQUEST_ID, BLANK_REQUEST_ID);
     }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
+import wold.runtime.AsciiScans;
 
 /**
  * The tokens of a JSON text, read in place. A string of plain ASCII is a slice of the input; Jackson decodes all others.
@@ -23,8 +24,6 @@ final class JsonScanner {
 
     private static final VarHandle LONG_VIEW =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final long ONES = 0x0101010101010101L;
-    private static final long HIGH_BITS = 0x8080808080808080L;
     private static final int SYMBOL_SLOT_BITS = 10;
     private static final int MAX_SYMBOL_BYTES = 256;
     private static final int MAX_INTEGER_DIGITS = 18;
@@ -102,7 +101,7 @@ final class JsonScanner {
      */
     @Nullable
     String scanString() {
-        int end = findSpecialByte(position);
+        int end = AsciiScans.findSpecialByte(input, position, limit);
         if (end >= limit || input[end] != '"') {
             return decodeString(end);
         }
@@ -154,26 +153,6 @@ final class JsonScanner {
 
     MalformedJsonException createError(String problem) {
         return new MalformedJsonException("Invalid JSON at byte " + position + ": " + problem);
-    }
-
-    /** Returns the offset of the first quote, backslash, control or non-ASCII byte, or at least {@code limit}. */
-    private int findSpecialByte(int start) {
-        byte[] bytes = input;
-        int offset = start;
-        for (; offset + Long.BYTES <= limit; offset += Long.BYTES) {
-            // A subtraction sets the high bit of each byte that it takes below zero. Its borrow can mark only later
-            // bytes.
-            long word = (long) LONG_VIEW.get(bytes, offset);
-            long marks = (word | (word - ONES * ' ') | ((word ^ ONES * '"') - ONES) | ((word ^ ONES * '\\') - ONES))
-                    & HIGH_BITS;
-            if (marks != 0) {
-                return offset + Long.numberOfTrailingZeros(marks) / Byte.SIZE;
-            }
-        }
-        while (offset < limit && bytes[offset] >= ' ' && bytes[offset] != '"' && bytes[offset] != '\\') {
-            offset++;
-        }
-        return offset;
     }
 
     private String decodeString(int firstSpecialOffset) {

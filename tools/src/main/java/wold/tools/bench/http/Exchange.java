@@ -27,6 +27,12 @@ final class Exchange {
     @Nullable
     AsciiString invocationId;
 
+    /** The HTTP/2 stream, or 0 until the request is written. */
+    int streamId;
+
+    /** Tells the connection that holds this request that it has timed out. */
+    Consumer<Exchange> timeoutListener = _ -> {};
+
     Exchange(
             AsciiString target,
             byte[] requestBody,
@@ -40,6 +46,10 @@ final class Exchange {
         this.deadlineNanos = deadlineNanos;
         this.node = node;
         this.callback = callback;
+    }
+
+    int getRequestLength() {
+        return requestBody.length;
     }
 
     /** Hands over the body, so that a request in flight does not keep it from being collected. */

@@ -131,6 +131,7 @@ public final class LoopClient implements AutoCloseable {
             Exchange exchange = exchanges.remove();
             if (!exchange.isComplete()) {
                 exchange.node.recordTimeout(nowNanos);
+                exchange.timeoutListener.accept(exchange);
                 exchange.complete(Reply.TIMEOUT);
             }
         }

@@ -1,0 +1,103 @@
+package wold.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.util.AsciiString;
+import java.util.Arrays;
+import wold.runtime.AsciiScans;
+
+/**
+ * Parses the usual head of an API request: {@code POST /}, complete in the input, with printable ASCII headers, one
+ * {@code Content-Length}, and nothing that affects the connection. Netty's decoder takes every other head.
+ */
+final class Http1HeadParser {
+    static final int UNUSUAL = -1;
+
+    private static final byte[] REQUEST_LINE =
+            AsciiString.of("POST / HTTP/1.1\r\n").toByteArray();
+    private static final AsciiString ROOT_PATH = AsciiString.cached("/");
+    private static final int MAX_HEAD_BYTES = 2048;
+
+    /** A length of so many digits is below {@link HttpSettings#MAX_BODY_BYTES}. */
+    private static final int MAX_LENGTH_DIGITS = 7;
+
+    private Http1HeadParser() {}
+
+    /** Consumes the head and returns the length of the body, or consumes nothing and returns {@link #UNUSUAL}. */
+    static int parseHead(ByteBuf input, HeaderList headers) {
+        int limit = Math.min(input.readableBytes(), MAX_HEAD_BYTES);
+        byte[] text = headers.loadText(input, limit);
+        int position = REQUEST_LINE.length;
+        if (!Arrays.equals(text, 0, Math.min(position, limit), REQUEST_LINE, 0, position)) {
+            return UNUSUAL;
+        }
+        headers.addHeader(HeaderList.METHOD, HttpMethod.POST.asciiName());
+        headers.addHeader(HeaderList.PATH, ROOT_PATH);
+        while (true) {
+            int lineEnd = AsciiScans.findSpecialByte(text, position, limit);
+            if (lineEnd + 1 >= limit || text[lineEnd] != '\r' || text[lineEnd + 1] != '\n') {
+                return UNUSUAL;
+            }
+            if (lineEnd == position) {
+                break;
+            }
+            if (!parseHeader(text, position, lineEnd, headers)) {
+                return UNUSUAL;
+            }
+            position = lineEnd + 2;
+        }
+        int bodyLength = findBodyLength(headers);
+        if (bodyLength != UNUSUAL) {
+            input.skipBytes(position + 2);
+        }
+        return bodyLength;
+    }
+
+    /** Converts the name to lowercase in place. The byte at {@code end} is a carriage return. */
+    private static boolean parseHeader(byte[] text, int start, int end, HeaderList headers) {
+        int colon = start;
+        for (byte next; (next = text[colon]) != ':'; colon++) {
+            int lowercase = next | 0x20;
+            if (lowercase >= 'a' && lowercase <= 'z') {
+                text[colon] = (byte) lowercase;
+            } else if (next != '-' && !isDigit(next)) {
+                return false;
+            }
+        }
+        int valueStart = colon + 1;
+        while (text[valueStart] == ' ') {
+            valueStart++;
+        }
+        headers.addHeader(
+                new AsciiString(text, start, colon - start, false),
+                new AsciiString(text, valueStart, end - valueStart, false));
+        return colon > start && text[end - 1] != ' ';
+    }
+
+    private static int findBodyLength(HeaderList headers) {
+        AsciiString digits = headers.findValue(HttpHeaderNames.CONTENT_LENGTH);
+        AsciiString connection = headers.findValue(HttpHeaderNames.CONNECTION);
+        if (digits == null
+                || digits.isEmpty()
+                || digits.length() > MAX_LENGTH_DIGITS
+                || (connection != null && !connection.contentEqualsIgnoreCase(HttpHeaderValues.KEEP_ALIVE))
+                || headers.findValue(HttpHeaderNames.TRANSFER_ENCODING) != null
+                || headers.findValue(HttpHeaderNames.EXPECT) != null) {
+            return UNUSUAL;
+        }
+        int length = 0;
+        for (int index = 0; index < digits.length(); index++) {
+            if (!isDigit(digits.byteAt(index))) {
+                return UNUSUAL;
+            }
+            length = length * 10 + digits.byteAt(index) - '0';
+        }
+        return length;
+    }
+
+    private static boolean isDigit(byte character) {
+        return character >= '0' && character <= '9';
+    }
+}

@@ -1,0 +1,41 @@
+package wold.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads all of a loop's client sockets into one buffer, which stays in the CPU cache and takes a socket's input in one
+ * system call. While a decoder keeps that buffer for an incomplete message, reads use buffers from the pool.
+ */
+final class SharedReceiveBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
+    private static final int SHARED_BYTES = 64 << 10;
+    private static final int POOLED_BYTES = 16 << 10;
+    private static final int MAX_READS_PER_POLL = 16;
+
+    private @Nullable ByteBuf shared;
+
+    SharedReceiveBuffer() {
+        super(MAX_READS_PER_POLL);
+    }
+
+    @Override
+    @SuppressWarnings("deprecation") // The interface declares this return type.
+    public Handle newHandle() {
+        return new MaxMessageHandle() {
+            @Override
+            public ByteBuf allocate(ByteBufAllocator allocator) {
+                if (shared == null) {
+                    shared = allocator.ioBuffer(SHARED_BYTES);
+                }
+                return shared.refCnt() == 1 ? shared.clear().retain() : super.allocate(allocator);
+            }
+
+            @Override
+            public int guess() {
+                return POOLED_BYTES;
+            }
+        };
+    }
+}
