@@ -1,6 +1,8 @@
 package wold.gateway;
 
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.api.ApiError;
 import wold.gateway.api.Failures;
@@ -19,8 +21,20 @@ final class Admission {
     /** When most answers take this long, work is queued where no loop lags, as on a saturated link between sites. */
     private static final long SLOW_ANSWER_NANOS = 500_000_000;
 
-    private static final Response OVERLOADED =
-            ApiError.THROTTLING.toResponse(Failures.NOT_STARTED + "the node is overloaded");
+    /** The counts of recent arrivals and refusals shrink by this factor on each tick, so they cover about a second. */
+    private static final double DECAY_PER_TICK = 0.995;
+
+    /**
+     * By the recent share of refusals, in steps of 5%. The retry hint reaches 1 s when half of all requests are refused:
+     * earlier retries would be refused again, and would multiply the refusals (journal/overload.md).
+     */
+    private static final List<Response> OVERLOADED = IntStream.rangeClosed(0, 10)
+            .mapToObj(step -> ApiError.THROTTLING.toResponse(
+                    Failures.NOT_STARTED + "the node is overloaded",
+                    step == 0 ? Response.NO_RETRY_HINT : 100 * step,
+                    _ -> {}))
+            .toList();
+
     private static final Response DRAINING =
             ApiError.UNAVAILABLE.toResponse(Failures.NOT_STARTED + "the node is shutting down");
 
@@ -33,6 +47,8 @@ final class Admission {
     private int refusalCount;
     private int slowAnswerCount;
     private boolean draining;
+    private double recentArrivalCount;
+    private double recentRefusalCount;
 
     Admission(GatewaySettings settings) {
         limit = new ConcurrencyLimit(settings.maxInFlightRequests());
@@ -47,8 +63,10 @@ final class Admission {
         if (starting) {
             return STARTING;
         }
+        recentArrivalCount++;
         if (limit.isReached(RETRY_LIMIT_PERCENT) && (limit.isReached(100) || isRetry.getAsBoolean())) {
-            return OVERLOADED;
+            int step = (int) (20 * recentRefusalCount++ / recentArrivalCount);
+            return OVERLOADED.get(Math.min(step, OVERLOADED.size() - 1));
         }
         return null;
     }
@@ -73,6 +91,8 @@ final class Admission {
         limit.recordTick(
                 nanos,
                 refusalCount * 100 > answerCount * DOWNSTREAM_REFUSAL_PERCENT || slowAnswerCount * 2 > answerCount);
+        recentArrivalCount *= DECAY_PER_TICK;
+        recentRefusalCount *= DECAY_PER_TICK;
         slowAnswerCount = 0;
         answerCount = 0;
         refusalCount = 0;

@@ -23,6 +23,21 @@ class AdmissionTest {
         assertThat(admission.findRefusal(() -> false)).isNull();
     }
 
+    @Test
+    void lengthensTheRetryHintWithTheShareOfRefusals() {
+        IntStream.range(0, 900).forEach(_ -> admission.findRefusal(() -> false));
+        IntStream.range(0, GatewaySettings.DEFAULT.maxInFlightRequests()).forEach(_ -> admission.admitRequest());
+        assertThat(refuseRequests(1)).isEqualTo(Response.NO_RETRY_HINT);
+        assertThat(refuseRequests(110)).isEqualTo(200);
+        assertThat(refuseRequests(2_000)).isEqualTo(1_000);
+    }
+
+    /** Returns the last retry hint. */
+    private int refuseRequests(int count) {
+        IntStream.range(1, count).forEach(_ -> admission.findRefusal(() -> false));
+        return admission.findRefusal(() -> false).retryAfterMillis();
+    }
+
     /** Keeps 2,000 requests in flight, and answers ten of them in each tick. */
     private void runTicks(int slowAnswerCount) {
         IntStream.range(0, 2_000).forEach(_ -> admission.admitRequest());
