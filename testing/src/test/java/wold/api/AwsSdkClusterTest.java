@@ -100,6 +100,39 @@ class AwsSdkClusterTest {
     }
 
     @Test
+    void replaysTokenResentWithAnotherJsonMemberOrder() throws Exception {
+        openAccount("order");
+        String original = """
+                {"ClientRequestToken": "order-1", "TransactItems": [
+                  {"Update": {"TableName": "members", "Key": {"pk": {"S": "order"}, "sk": {"S": "account"}},
+                    "UpdateExpression": "SET #b = #b - :n, #d = :d",
+                    "ExpressionAttributeNames": {"#b": "balance", "#d": "detail"},
+                    "ExpressionAttributeValues": {":n": {"N": "30"}, ":d": {"M": {"x": {"N": "1"}, "y": {"N": "2"}}}}}},
+                  {"Put": {"TableName": "members", "Item": {"pk": {"S": "order"}, "sk": {"S": "event"}},
+                    "ConditionExpression": "attribute_not_exists(pk)"}}]}""";
+        String reordered = """
+                {"TransactItems": [
+                  {"Update": {
+                    "ExpressionAttributeValues": {":d": {"M": {"y": {"N": "2"}, "x": {"N": "1"}}}, ":n": {"N": "30"}},
+                    "ExpressionAttributeNames": {"#d": "detail", "#b": "balance"},
+                    "UpdateExpression": "SET #b = #b - :n, #d = :d",
+                    "Key": {"sk": {"S": "account"}, "pk": {"S": "order"}}, "TableName": "members"}},
+                  {"Put": {"ConditionExpression": "attribute_not_exists(pk)",
+                    "Item": {"sk": {"S": "event"}, "pk": {"S": "order"}}, "TableName": "members"}}],
+                 "ClientRequestToken": "order-1"}""";
+        assertThat(sendTransaction("a0", original)).isEqualTo("{}");
+        assertThat(readBalance(siteB, "order")).isEqualTo(70);
+        assertThat(sendTransaction("b0", reordered)).isEqualTo("{}");
+        assertThat(sendTransaction("c0", reordered.replace("30", "31")))
+                .contains("IdempotentParameterMismatchException");
+        assertThat(readBalance(siteC, "order")).isEqualTo(70);
+    }
+
+    private static String sendTransaction(String node, String body) throws IOException, InterruptedException {
+        return sendBody(node, "TransactWriteItems", body.getBytes(UTF_8)).body();
+    }
+
+    @Test
     void cancelsOnFailedConditionAndReplaysTheReasons() throws Exception {
         openAccount("declined");
         for (DynamoDbClient site : List.of(siteB, siteC)) {
@@ -401,9 +434,17 @@ class AwsSdkClusterTest {
     /** Calls one of the operations that the SDK lacks, at site b. */
     private static JsonNode callOperation(String operation, Map<String, String> members)
             throws IOException, InterruptedException {
-        URI endpoint = URI.create(file.getNode("b0").endpoint());
+        HttpResponse<String> response =
+                sendBody("b0", operation, JsonMapper.shared().writeValueAsBytes(members));
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+        return JsonMapper.shared().readTree(response.body());
+    }
+
+    private static HttpResponse<String> sendBody(String node, String operation, byte[] body)
+            throws IOException, InterruptedException {
+        URI endpoint = URI.create(file.getNode(node).endpoint());
         String target = SignatureHeaders.TARGET_PREFIX + operation;
-        byte[] body = JsonMapper.shared().writeValueAsBytes(members);
+
         RequestSigner.Signature signature = new RequestSigner(file.accessKeyId(), file.secretAccessKey(), file.region())
                 .sign(endpoint.getAuthority(), target, body, 0, body.length, System.currentTimeMillis());
         HttpRequest request = HttpRequest.newBuilder(endpoint.resolve("/"))
@@ -416,9 +457,7 @@ class AwsSdkClusterTest {
                 .POST(HttpRequest.BodyPublishers.ofByteArray(body))
                 .build();
         try (HttpClient http = HttpClient.newHttpClient()) {
-            HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString(UTF_8));
-            assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
-            return JsonMapper.shared().readTree(response.body());
+            return http.send(request, HttpResponse.BodyHandlers.ofString(UTF_8));
         }
     }
 }
