@@ -43,6 +43,11 @@ public final class ExpressionCompiler {
                 storesAttributes ? action.attributes : NO_ATTRIBUTES);
     }
 
+    /** Returns whether a valid {@code action} could become invalid with other small values of the same types. */
+    public boolean checksValueContent(WriteAction action) {
+        return getTemplate(createSource(action), action.names, action.values).checksValueContent();
+    }
+
     /** Returns the part of the old or new {@code item} that the action's ReturnValues selects, which may be empty. */
     public byte[] projectReturnValues(WriteAction action, byte[] item) {
         if (action.returnValues != ReturnValues.UPDATED_OLD && action.returnValues != ReturnValues.UPDATED_NEW) {

@@ -92,13 +92,17 @@ final class Template {
         return nonKeyAttributes;
     }
 
+    boolean checksValueContent() {
+        return binder.checksValueContent();
+    }
+
     Value[] bindValues(byte @Nullable [] valueMap) {
         return binder.bindValues(valueMap);
     }
 
     /** Returns a program in the format that {@link ProgramReader} describes. */
     byte[] createProgram(int flags, int actionCount, Value[] values, byte[] attributes) {
-        int length = 2 + preamble.length + attributes.length + code.length;
+        int length = WritePrograms.HEADER_BYTES + preamble.length + attributes.length + code.length;
         for (Value value : values) {
             length += value.getEncodedLength();
         }

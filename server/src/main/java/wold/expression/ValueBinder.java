@@ -1,5 +1,6 @@
 package wold.expression;
 
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -24,6 +25,11 @@ final class ValueBinder {
 
     int getValueCount() {
         return sortedSlots.length;
+    }
+
+    /** Returns false if only the types of the values decide whether they are valid. */
+    boolean checksValueContent() {
+        return !Arrays.stream(checks).allMatch(ValueCheck.OperandType.class::isInstance);
     }
 
     /** Returns the values by value index. */

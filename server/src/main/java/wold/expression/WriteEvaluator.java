@@ -28,7 +28,7 @@ public final class WriteEvaluator {
     private Evaluation runProgram(byte[] program, byte @Nullable [] item) {
         reader.open(program, item);
         Kind kind = WritePrograms.getKind(program);
-        boolean hasAttributes = kind == Kind.PUT || kind == Kind.UPDATE;
+        boolean hasAttributes = WritePrograms.hasAttributes(program);
         int attributesOffset = hasAttributes ? reader.skipValue() : 0;
         if (WritePrograms.hasFlag(program, WritePrograms.HAS_CONDITION) && !conditions.evaluateCondition()) {
             return WritePrograms.hasFlag(program, WritePrograms.RETURNS_OLD_ITEM_ON_FAILURE)

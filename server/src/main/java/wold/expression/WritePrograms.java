@@ -14,6 +14,9 @@ public final class WritePrograms {
     private static final int RETURNS_NEW_ITEM = 0x20;
     static final int RETURNS_OLD_ITEM_ON_FAILURE = 0x40;
 
+    /** The flags and the count of actions. */
+    static final int HEADER_BYTES = 2;
+
     private static final Kind[] KINDS = Kind.values();
 
     private WritePrograms() {}
@@ -44,6 +47,16 @@ public final class WritePrograms {
 
     public static boolean returnsNewItem(byte[] program) {
         return hasFlag(program, RETURNS_NEW_ITEM);
+    }
+
+    /** Sets the number of actions in the request, from 1 to 255, in a program that nobody has read yet. */
+    public static void setActionCount(byte[] program, int actionCount) {
+        program[1] = (byte) actionCount;
+    }
+
+    /** Returns whether the item, or the key attributes of a new one, follow the values. */
+    static boolean hasAttributes(byte[] program) {
+        return getKind(program) == Kind.PUT || getKind(program) == Kind.UPDATE;
     }
 
     static int encodeFlags(WriteAction action) {

@@ -48,6 +48,11 @@ public final class ItemWriter {
         return this;
     }
 
+    /** Returns the backing array, which the next write may replace. */
+    byte[] getArray() {
+        return array;
+    }
+
     public int getLength() {
         return length;
     }

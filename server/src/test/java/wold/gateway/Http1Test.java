@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wold.gateway.http.HttpSettings;
 import wold.gateway.signature.RequestSigner;
 import wold.placement.AccessKey;
@@ -61,6 +63,38 @@ class Http1Test {
                 .startsWith("HTTP/1.1 200 OK")
                 .contains("x-amz-crc32: 2745614147", "date: Wed, 06 Jan 2027", "x-amzn-requestid: ")
                 .endsWith("\r\n\r\n{}");
+    }
+
+    @Test
+    void acceptsRequestsSplitAtEveryOffset() throws IOException {
+        socket.setTcpNoDelay(true);
+        String request = formatRequest("Scan", SCAN);
+        for (int offset = 1; offset < request.length(); offset++) {
+            // The response shows that the server has read the first part.
+            assertThat(exchange(request + request.substring(0, offset))).endsWith(SCAN_RESULT);
+            assertThat(exchange(request.substring(offset))).endsWith(SCAN_RESULT);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Content-Length: 2\r\nContent-Length: 3",
+                "Content-Length: -2",
+                "Content-Length: 2x",
+                "Content-Length:",
+                "Content-Length : 2",
+                "Content-Length: 2\r\n: x",
+                "Content-Length: 2\r\nA: x\ry"
+            })
+    void refusesAmbiguousHeaders(String headers) throws IOException {
+        assertRefusedAndClosed("POST / HTTP/1.1\r\n" + headers + "\r\n\r\n{}", "MalformedHttpRequestException");
+    }
+
+    @Test
+    void closesAfterResponseIfTheClientAsks() throws IOException {
+        assertRefusedAndClosed(
+                formatRequest("Scan", SCAN).replaceFirst("\r\n", "\r\nConnection: close\r\n"), SCAN_RESULT);
     }
 
     @Test

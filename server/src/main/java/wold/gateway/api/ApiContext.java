@@ -15,7 +15,8 @@ record ApiContext(
         Tables tables,
         ExpressionCompiler compiler,
         RequestDigests digests,
-        JsonReader json) {
+        JsonReader json,
+        ActionPatterns actionPatterns) {
 
     static ApiContext create(Database database, Catalog catalog, String region, LoopContext loop) {
         return new ApiContext(
@@ -26,6 +27,7 @@ record ApiContext(
                 new Tables(catalog),
                 new ExpressionCompiler(),
                 new RequestDigests(),
-                new JsonReader());
+                new JsonReader(),
+                new ActionPatterns());
     }
 }

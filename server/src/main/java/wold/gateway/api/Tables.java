@@ -44,6 +44,12 @@ final class Tables {
         return schema;
     }
 
+    /** Returns whether {@link #resolveTable} would return an equal schema. */
+    @SuppressWarnings("ReferenceEquality") // Another instance only costs a new schema.
+    boolean isCurrent(KeySchema schema) {
+        return catalog.getTable(schema.getTable().name()) == schema.getTable();
+    }
+
     static String parseName(@Nullable String nameOrArn) {
         Matcher matcher = NAME_OR_ARN.matcher(Parameters.require(nameOrArn, "TableName"));
         if (!matcher.matches()) {

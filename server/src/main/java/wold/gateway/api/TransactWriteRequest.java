@@ -2,7 +2,6 @@ package wold.gateway.api;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WritePrograms;
@@ -20,9 +19,6 @@ final class TransactWriteRequest implements Runnable {
     static final String DUPLICATE_KEY = "Transaction request cannot include multiple operations on one item";
 
     private static final int MAX_PAYLOAD_BYTES = 4 << 20;
-    private static final Set<Parameter> PUT = WriteKind.PUT.listActionParameters();
-    private static final Set<Parameter> UPDATE = WriteKind.UPDATE.listActionParameters();
-    private static final Set<Parameter> DELETE_OR_CHECK = WriteKind.DELETE.listActionParameters();
 
     private final Call call;
     private final @Nullable Digest clientToken;
@@ -30,65 +26,61 @@ final class TransactWriteRequest implements Runnable {
     private List<Operation> operations;
     private @Nullable Response invalidKeyResponse;
 
-    private record Action(WriteKind kind, Parameters parameters) {}
-
     TransactWriteRequest(Call call) {
         this.call = call;
-        JsonReader json = call.getJson();
-        List<Action> actions = null;
+        ApiContext context = call.getContext();
+        JsonReader json = context.json();
+        List<TransactAction> actions = null;
         String tokenText = null;
         for (String name; (name = json.nextMember()) != null; ) {
             switch (name) {
                 case "TransactItems" ->
-                    actions =
-                            Parameters.readList(json, name, Parameters.MAX_KEY_COUNT, TransactWriteRequest::readAction);
+                    actions = Parameters.readList(
+                            json,
+                            name,
+                            Parameters.MAX_KEY_COUNT,
+                            _ -> context.actionPatterns().readAction(context));
                 case "ClientRequestToken" -> tokenText = json.readString();
                 default -> Parameters.readOption(json, name, Parameters.WRITE_OPTIONS);
             }
         }
         actions = Parameters.require(actions, "TransactItems");
-        clientToken = tokenText == null ? null : call.getContext().digests().digestToken(tokenText);
+        clientToken = tokenText == null ? null : context.digests().digestToken(tokenText);
         schemas = new KeySchema[actions.size()];
         operations = new ArrayList<>(actions.size());
         compileActions(actions);
     }
 
-    private static Action readAction(JsonReader json) {
-        return Parameters.readUnion(json, "ConditionCheck, Put, Update or Delete", name -> {
-            Action action = switch (name) {
-                case "Put" -> new Action(WriteKind.PUT, Parameters.readObject(json, PUT));
-                case "Update" -> new Action(WriteKind.UPDATE, Parameters.readObject(json, UPDATE));
-                case "Delete" -> new Action(WriteKind.DELETE, Parameters.readObject(json, DELETE_OR_CHECK));
-                case "ConditionCheck" ->
-                    new Action(WriteKind.CONDITION_CHECK, Parameters.readObject(json, DELETE_OR_CHECK));
-                default -> throw json.createUnsupportedError();
-            };
-            if (action.kind() == WriteKind.UPDATE) {
-                Parameters.require(action.parameters().update, "UpdateExpression");
-            }
-            return action;
-        });
-    }
-
-    private void compileActions(List<Action> actions) {
-        int payloadBytes = 0;
+    private void compileActions(List<TransactAction> actions) {
         for (int index = 0; index < actions.size(); index++) {
-            Action action = actions.get(index);
-            try {
-                ItemWrite write =
-                        ItemWrite.compile(call.getContext(), action.kind(), action.parameters(), actions.size());
-                operations.add(write.operation());
-                schemas[index] = write.schema();
-                payloadBytes += write.operation().program().length;
-            } catch (KeySchemaException e) {
-                recordInvalidKey(index, Tables.parseName(action.parameters().tableName), e);
+            switch (actions.get(index)) {
+                case TransactAction.Compiled(KeySchema schema, Operation operation) -> {
+                    WritePrograms.setActionCount(operation.program(), actions.size());
+                    operations.add(operation);
+                    schemas[index] = schema;
+                }
+                case TransactAction.Parsed parsed -> compileAction(index, parsed);
             }
+        }
+        int payloadBytes = 0;
+        for (int index = 0; index < operations.size(); index++) {
+            payloadBytes += operations.get(index).program().length;
         }
         if (payloadBytes > MAX_PAYLOAD_BYTES) {
             throw new ValidationException(
                     "Transaction request cannot be larger than 4 MB, got " + payloadBytes + " bytes");
         }
         Parameters.requireDistinctKeys(operations, Operation::key, DUPLICATE_KEY);
+    }
+
+    private void compileAction(int index, TransactAction.Parsed action) {
+        try {
+            ItemWrite write = ItemWrite.compile(call.getContext(), action.kind(), action.parameters(), schemas.length);
+            operations.add(write.operation());
+            schemas[index] = write.schema();
+        } catch (KeySchemaException e) {
+            recordInvalidKey(index, Tables.parseName(action.parameters().tableName), e);
+        }
     }
 
     /**

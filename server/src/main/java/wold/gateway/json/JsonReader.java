@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
 import wold.item.ItemWriter;
+import wold.item.ScalarList;
 import wold.item.ValidationException;
 import wold.item.ValueType;
 
@@ -26,10 +27,20 @@ public final class JsonReader {
     private final ItemWriter writer = new ItemWriter();
 
     private final char[] digits = new char[64];
+    private final JsonPattern.@Nullable Recorder recorder;
     private String memberName = "";
 
     /** Whether the next byte opens the object or array that the caller is about to iterate. */
     private boolean atContainerStart;
+
+    public JsonReader() {
+        recorder = null;
+    }
+
+    JsonReader(byte[] text, JsonPattern.Recorder recorder) {
+        this.recorder = recorder;
+        scanner.reset(text, text.length);
+    }
 
     /** Starts a body, which must be a JSON object. The caller then reads its members. */
     public void open(byte[] body, int length) {
@@ -133,9 +144,48 @@ public final class JsonReader {
         beginObject();
         writer.reset().beginContainer(ValueType.M);
         while (copyNextName()) {
-            copyString();
+            copyString(writer);
         }
         return writer.endContainer().toByteArray();
+    }
+
+    /** Skips white space and returns the offset of the next token. */
+    public int findNextToken() {
+        scanner.peek();
+        return scanner.getPosition();
+    }
+
+    public int getPosition() {
+        return scanner.getPosition();
+    }
+
+    /** Returns to the start of a value after {@link #matchPattern}. */
+    public void setPosition(int position) {
+        scanner.setPosition(position);
+    }
+
+    /** Returns a hash that is equal for all actions that match one pattern. */
+    public int hashNextBytes() {
+        return scanner.hashNextBytes();
+    }
+
+    /** Returns a recorder for the value that starts at {@code start} and has just been read. */
+    public JsonPattern.Recorder createRecorder(int start) {
+        return new JsonPattern.Recorder(Arrays.copyOfRange(scanner.getInput(), start, scanner.getPosition()));
+    }
+
+    /** Reads the current value into {@code variables} if it matches. Otherwise the position is somewhere within it. */
+    public boolean matchPattern(JsonPattern pattern, ScalarList variables) {
+        variables.clear();
+        int literalStart = 0;
+        for (int index = 0; index < pattern.variableOffsets.length; index++) {
+            if (!scanner.acceptExactly(pattern.literals, literalStart, pattern.variableOffsets[index])) {
+                return false;
+            }
+            literalStart = pattern.variableOffsets[index];
+            copyScalar(pattern.variableTypes[index], variables.beginValue());
+        }
+        return scanner.acceptExactly(pattern.literals, literalStart, pattern.literals.length);
     }
 
     /** Returns the error for the current member. A request is never executed without a part of it. */
@@ -217,14 +267,14 @@ public final class JsonReader {
                     "Supplied AttributeValue is empty, must contain exactly one of the supported datatypes");
         }
         switch (tag) {
-            case "S" -> copyString();
-            case "N" -> copyNumber();
-            case "B" -> copyBinary();
+            case "S" -> copyVariable(ValueType.S);
+            case "N" -> copyVariable(ValueType.N);
+            case "B" -> copyVariable(ValueType.B);
             case "BOOL" -> writer.writeBoolean(readBoolean());
             case "NULL" -> copyNull();
-            case "SS" -> copyArray(ValueType.SS, this::copyString);
-            case "NS" -> copyArray(ValueType.NS, this::copyNumber);
-            case "BS" -> copyArray(ValueType.BS, this::copyBinary);
+            case "SS" -> copyArray(ValueType.SS, () -> copyString(writer));
+            case "NS" -> copyArray(ValueType.NS, () -> copyNumber(writer));
+            case "BS" -> copyArray(ValueType.BS, () -> copyBinary(writer));
             case "L" -> copyArray(ValueType.L, this::copyAttributeValue);
             case "M" -> copyMap();
             default -> throw new ValidationException("Supplied AttributeValue has the unknown datatype " + tag);
@@ -235,29 +285,49 @@ public final class JsonReader {
         }
     }
 
-    private void copyString() {
-        String text = scanString();
-        if (text == null) {
-            writer.writeAsciiString(scanner.getInput(), scanner.getStringOffset(), scanner.getStringLength());
+    private void copyVariable(ValueType type) {
+        if (recorder == null) {
+            copyScalar(type, writer);
         } else {
-            writer.writeString(text);
+            int start = findNextToken();
+            scanString();
+            recorder.addVariable(type, start, scanner.getPosition(), writer);
         }
     }
 
-    private void copyNumber() {
+    private void copyScalar(ValueType type, ItemWriter target) {
+        if (type == ValueType.S) {
+            copyString(target);
+        } else if (type == ValueType.N) {
+            copyNumber(target);
+        } else {
+            copyBinary(target);
+        }
+    }
+
+    private void copyString(ItemWriter target) {
+        String text = scanString();
+        if (text == null) {
+            target.writeAsciiString(scanner.getInput(), scanner.getStringOffset(), scanner.getStringLength());
+        } else {
+            target.writeString(text);
+        }
+    }
+
+    private void copyNumber(ItemWriter target) {
         String text = scanString();
         int length = scanner.getStringLength();
         if (text != null || length > digits.length) {
-            writer.writeNumber(text == null ? scanner.createString() : text);
+            target.writeNumber(text == null ? scanner.createString() : text);
             return;
         }
         for (int index = 0; index < length; index++) {
             digits[index] = (char) scanner.getInput()[scanner.getStringOffset() + index];
         }
-        writer.writeNumber(digits, 0, length);
+        target.writeNumber(digits, 0, length);
     }
 
-    private void copyBinary() {
+    private void copyBinary(ItemWriter target) {
         String text = scanString();
         ByteBuffer encoded = text == null
                 ? ByteBuffer.wrap(scanner.getInput(), scanner.getStringOffset(), scanner.getStringLength())
@@ -271,7 +341,7 @@ public final class JsonReader {
         } catch (IllegalArgumentException e) {
             throw createTypeError("Base64");
         }
-        writer.writeBinary(decoded.array(), decoded.arrayOffset(), decoded.remaining());
+        target.writeBinary(decoded.array(), decoded.arrayOffset(), decoded.remaining());
     }
 
     private void copyNull() {

@@ -24,6 +24,11 @@ final class JsonScanner {
 
     private static final VarHandle LONG_VIEW =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    /** No attribute value starts earlier than in <code>{"Put":{"Item":{"k":{"S":"</code>. */
+    private static final int HASHED_BYTES = 24;
+
     private static final int SYMBOL_SLOT_BITS = 10;
     private static final int MAX_SYMBOL_BYTES = 256;
     private static final int MAX_INTEGER_DIGITS = 18;
@@ -74,6 +79,34 @@ final class JsonScanner {
         }
         position += literal.length;
         return true;
+    }
+
+    int getPosition() {
+        return position;
+    }
+
+    void setPosition(int newPosition) {
+        position = newPosition;
+    }
+
+    /** Consumes the next bytes, white space included, if they are those of {@code text} from {@code start} to {@code end}. */
+    boolean acceptExactly(byte[] text, int start, int end) {
+        int inputEnd = position + end - start;
+        if (inputEnd > limit || !Arrays.equals(input, position, inputEnd, text, start, end)) {
+            return false;
+        }
+        position = inputEnd;
+        return true;
+    }
+
+    /** Returns a hash of the next {@link #HASHED_BYTES} bytes, or of the whole words that remain. */
+    int hashNextBytes() {
+        long hash = 0;
+        int end = Math.min(limit, position + HASHED_BYTES);
+        for (int offset = position; offset + Long.BYTES <= end; offset += Long.BYTES) {
+            hash = (Long.rotateLeft(hash, 29) + (long) LONG_VIEW.get(input, offset)) * HASH_MULTIPLIER;
+        }
+        return (int) (hash >>> 40);
     }
 
     void skipToEnd() {
@@ -141,7 +174,7 @@ final class JsonScanner {
         for (; offset < stringEnd; offset++) {
             hash = hash * 31 + input[offset];
         }
-        int slot = (int) ((hash * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SYMBOL_SLOT_BITS));
+        int slot = (int) ((hash * HASH_MULTIPLIER) >>> (Long.SIZE - SYMBOL_SLOT_BITS));
         Symbol symbol = symbols[slot];
         if (symbol == null
                 || !Arrays.equals(input, stringOffset, stringEnd, symbol.bytes(), 0, symbol.bytes().length)) {

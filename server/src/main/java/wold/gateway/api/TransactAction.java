@@ -1,0 +1,36 @@
+package wold.gateway.api;
+
+import java.util.Set;
+import wold.gateway.json.JsonReader;
+import wold.item.KeySchema;
+import wold.transaction.Operation;
+
+/** One element of the list of TransactWriteItems, as it was read. */
+sealed interface TransactAction {
+    /** An action that matched one of the {@link ActionPatterns}. Its program still lacks the count of actions. */
+    record Compiled(KeySchema schema, Operation operation) implements TransactAction {}
+
+    /** An action whose table, key and expressions are not validated yet. */
+    record Parsed(WriteKind kind, Parameters parameters) implements TransactAction {
+        private static final Set<Parameter> PUT = WriteKind.PUT.listActionParameters();
+        private static final Set<Parameter> UPDATE = WriteKind.UPDATE.listActionParameters();
+        private static final Set<Parameter> DELETE_OR_CHECK = WriteKind.DELETE.listActionParameters();
+
+        static Parsed readAction(JsonReader json) {
+            return Parameters.readUnion(json, "ConditionCheck, Put, Update or Delete", name -> {
+                Parsed action = switch (name) {
+                    case "Put" -> new Parsed(WriteKind.PUT, Parameters.readObject(json, PUT));
+                    case "Update" -> new Parsed(WriteKind.UPDATE, Parameters.readObject(json, UPDATE));
+                    case "Delete" -> new Parsed(WriteKind.DELETE, Parameters.readObject(json, DELETE_OR_CHECK));
+                    case "ConditionCheck" ->
+                        new Parsed(WriteKind.CONDITION_CHECK, Parameters.readObject(json, DELETE_OR_CHECK));
+                    default -> throw json.createUnsupportedError();
+                };
+                if (action.kind() == WriteKind.UPDATE) {
+                    Parameters.require(action.parameters().update, "UpdateExpression");
+                }
+                return action;
+            });
+        }
+    }
+}

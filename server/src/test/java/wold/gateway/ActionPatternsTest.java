@@ -1,0 +1,128 @@
+package wold.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.management.ManagementFactory;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares a gateway that has learned the patterns of a request's actions with one that has never seen them. */
+class ActionPatternsTest {
+    private static final Pattern VALUE = Pattern.compile("(?<=\"[SNB]\":)\"[^\"]*\"");
+    private static final List<String> REPLACEMENTS = Stream.of(
+                    "'0'",
+                    "'-12.50'",
+                    " '7'",
+                    "'1e200'",
+                    "'x'",
+                    "'N'",
+                    "''",
+                    "'AAAA'",
+                    "'\\u0031'",
+                    "'é\\n'",
+                    "'\\ud800'",
+                    "null",
+                    "1",
+                    "'1','N':'2'",
+                    "'" + "A".repeat(200) + "'",
+                    "'" + "A".repeat(3_000) + "'",
+                    "'" + "A".repeat(410_000) + "'")
+            .map(text -> text.replace('\'', '"'))
+            .toList();
+    private static final String PURCHASE = new String(GatewayFixture.readPurchase(), UTF_8);
+
+    private final GatewayFixture trained = new GatewayFixture();
+
+    static Stream<String> listRequests() {
+        return Stream.concat(
+                Stream.of(PURCHASE),
+                Stream.of(
+                                "{'Put':{'Item':{'z':{'L':[{'N':'1'},{'M':{'b':{'S':'s'},'a':{'B':'AA=='}}},{'L':[]}]},"
+                                        + "'event_id':{'S':'e'},'t':{'BOOL':true},'s':{'NS':['2','1']},'member_id':{'S':'m'}},"
+                                        + "'TableName':'arn:aws:dynamodb:wold-1:0:table/events'}}",
+                                "{'Delete':{'TableName':'accounts','Key':{'member_id':{'S':'m'}},'Key':{'member_id':{'S':'n'}}}},"
+                                        + "{'Delete':{'TableName':'accounts','Key':{'member_id':{'S':'x'}}}}",
+                                "{'Update':{'TableName':'accounts','Key':{'member_id':{'S':'m'}},"
+                                        + "'UpdateExpression':'SET a = :z, b = :l, c = :z',"
+                                        + "'ExpressionAttributeValues':{':z':{'N':'1'},':l':{'L':[{'S':'1'}]}}}}",
+                                formatCheck("a BETWEEN :a AND :b", "':a':{'N':'1'},':b':{'N':'2'}"),
+                                formatCheck("attribute_type(a, :a)", "':a':{'S':'S'}"))
+                        .map(actions -> ("{'TransactItems':[" + actions + "]}").replace('\'', '"')));
+    }
+
+    private static String formatCheck(String condition, String values) {
+        return "{'ConditionCheck':{'TableName':'accounts','Key':{'member_id':{'S':'m'}},'ConditionExpression':'"
+                + condition + "','ExpressionAttributeValues':{" + values + "}}}";
+    }
+
+    @ParameterizedTest
+    @MethodSource("listRequests")
+    void givesTheSameOperationsAndErrorsForAnyValues(String request) {
+        repeatRequest(request);
+        var random = new SplittableRandom(5);
+        for (int round = 0; round < 500; round++) {
+            String changed = VALUE.matcher(request)
+                    .replaceAll(value -> Matcher.quoteReplacement(
+                            random.nextInt(4) > 0
+                                    ? value.group()
+                                    : REPLACEMENTS.get(random.nextInt(REPLACEMENTS.size()))));
+            assertThat(describeEffect(trained, changed))
+                    .as("%.2000s", changed)
+                    .isEqualTo(describeEffect(new GatewayFixture(), changed));
+        }
+    }
+
+    @Test
+    void usesTheKeysOfARecreatedTable() {
+        repeatRequest(PURCHASE);
+        var untrained = new GatewayFixture();
+        for (GatewayFixture fixture : List.of(trained, untrained)) {
+            fixture.catalog.deleteTable("accounts", _ -> {});
+            fixture.catalog.createTable(GatewayFixture.defineTable("accounts", "member_id", null), _ -> {});
+        }
+        assertThat(describeEffect(trained, PURCHASE)).isEqualTo(describeEffect(untrained, PURCHASE));
+    }
+
+    @Test
+    void allocatesLessForLearnedActions() {
+        describeEffect(trained, PURCHASE);
+        long parsedBytes = measureAllocation();
+        repeatRequest(PURCHASE);
+        assertThat(measureAllocation()).isLessThan(parsedBytes - 1_000);
+    }
+
+    private long measureAllocation() {
+        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        describeEffect(trained, PURCHASE);
+        return threads.getCurrentThreadAllocatedBytes() - startBytes;
+    }
+
+    private void repeatRequest(String request) {
+        for (int count = 0; count < 400; count++) {
+            describeEffect(trained, request);
+        }
+    }
+
+    /** Returns the keys and programs that reach the database, or else the error. */
+    private static String describeEffect(GatewayFixture fixture, String request) {
+        fixture.database.operations.clear();
+        String reply =
+                fixture.call("TransactWriteItems", request.getBytes(UTF_8)).getText();
+        HexFormat hex = HexFormat.of();
+        return fixture.database.operations.isEmpty()
+                ? reply
+                : fixture.database.operations.stream()
+                        .map(operation -> hex.formatHex(operation.key()) + "=" + hex.formatHex(operation.program()))
+                        .toList()
+                        .toString();
+    }
+}
