@@ -28,9 +28,9 @@ final class Http2Frames {
 
     /** Values that never repeat would evict the constant ones from the HPACK table. */
     private final Http2HeadersEncoder headersEncoder = new DefaultHttp2HeadersEncoder(
-            (name, _) -> HttpHeaderNames.AUTHORIZATION.equals(name)
-                    || HttpHeaderNames.CONTENT_LENGTH.equals(name)
-                    || RequestHeaders.INVOCATION_ID.equals(name),
+            (name, _) -> HttpHeaderNames.AUTHORIZATION.contentEquals(name)
+                    || HttpHeaderNames.CONTENT_LENGTH.contentEquals(name)
+                    || RequestHeaders.INVOCATION_ID.contentEquals(name),
             false);
 
     private @Nullable ByteBuf buffer;
