@@ -116,6 +116,11 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         }
     }
 
+    /** While the JVM is compiling the leader's code, busy leaders are as slow to move here as to a lagging loop. */
+    public void setWarmingUp(boolean isWarmingUp) {
+        loop.isWarmingUp = isWarmingUp;
+    }
+
     /** Returns whether the loop has recently been late or had a backlog of committed entries. */
     public boolean isLagging() {
         return loop.isLagging();

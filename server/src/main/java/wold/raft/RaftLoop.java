@@ -52,6 +52,7 @@ final class RaftLoop {
     long remainingApplyCount;
     boolean isDiskTrusted;
     boolean isShuttingDown;
+    boolean isWarmingUp;
     boolean isDiskStalled;
     long logBytes;
     long electionCount;

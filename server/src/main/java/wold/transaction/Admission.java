@@ -53,6 +53,11 @@ final class Admission {
         }
     }
 
+    /** The process has compiled the leader's code, so a first takeover needs no lower limit. */
+    void recordWarmUp() {
+        finishedCount += COLD_FINISHED_COUNT;
+    }
+
     long getRefusedCount() {
         return refusedCount;
     }

@@ -61,6 +61,11 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
         services.admission.recordLoopLag(nanos);
     }
 
+    /** Reports that the process has compiled the leader's code, although this loop may never have led. */
+    public void recordWarmUp() {
+        services.admission.recordWarmUp();
+    }
+
     @Override
     public StateMachine createStateMachine(Replica replica, ShardStore store) {
         int shard = replica.getShard();

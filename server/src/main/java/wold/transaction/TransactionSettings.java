@@ -34,6 +34,17 @@ public record TransactionSettings(
         return 5L * resendMillis;
     }
 
+    public TransactionSettings withRetentionAndAttempts(long newTokenRetentionMillis, int newMaxAttempts) {
+        return new TransactionSettings(
+                newTokenRetentionMillis,
+                requestTimeoutMillis,
+                resendMillis,
+                voteTimeoutMillis,
+                markWaitMillis,
+                newMaxAttempts,
+                maxLedgerBytes);
+    }
+
     public TransactionSettings withMaxLedgerBytes(long bytes) {
         return new TransactionSettings(
                 tokenRetentionMillis,

@@ -21,6 +21,7 @@ public record NodeConfig(
         Path markerDirectory,
         Resources resources,
         int loopPeriodMicros,
+        boolean warmUp,
         @Nullable TlsFiles tls) {
     private static final List<String> KEYS = Stream.concat(
                     MemberConfig.KEYS.stream(),
@@ -33,6 +34,7 @@ public record NodeConfig(
                             "loops",
                             "memory_mib",
                             "loop_period_micros",
+                            "warm_up",
                             "allow_plaintext",
                             "seeds",
                             "tls"))
@@ -61,7 +63,13 @@ public record NodeConfig(
             throw table.createError("endpoint", "must start with https:// if and only if there is a [tls] table");
         }
         boolean loopbackOnly = !table.getBoolean("allow_plaintext") && tls == null;
-        Resources share = Resources.computeShare(table.getInt("nodes_per_machine", 1, 1024, 1));
+        int nodesPerMachine = table.getInt("nodes_per_machine", 1, 1024, 1);
+        Resources share = Resources.computeShare(nodesPerMachine);
+        Resources resources = new Resources(
+                        table.getInt("loops", 1, Transport.MAX_LOOP_COUNT, share.loopCount()),
+                        table.getInt(
+                                "memory_mib", Resources.MIN_MEMORY_MIB, Resources.MAX_MEMORY_MIB, share.memoryMib()),
+                        share.sharesCore());
         return new NodeConfig(
                 cluster,
                 identity,
@@ -69,12 +77,9 @@ public record NodeConfig(
                 resolveListenAddress(table, "endpoint", MemberConfig.parseEndpoint(self.endpoint()), loopbackOnly),
                 table.getPath("data_directory"),
                 table.hasKey("marker_directory") ? table.getPath("marker_directory") : Path.of("/dev/shm"),
-                new Resources(
-                        table.getInt("loops", 1, Transport.MAX_LOOP_COUNT, share.loopCount()),
-                        table.getInt(
-                                "memory_mib", Resources.MIN_MEMORY_MIB, Resources.MAX_MEMORY_MIB, share.memoryMib()),
-                        share.sharesCore()),
+                resources,
                 table.getInt("loop_period_micros", 0, 5000, DEFAULT_LOOP_PERIOD_MICROS),
+ table.hasKey("warm_up") ? table.getBoolean("warm_up") : resources.canAffordWarmUp(nodesPerMachine),
                 tls);
     }
 

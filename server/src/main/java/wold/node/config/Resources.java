@@ -26,6 +26,9 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
     /** A second loop doubles the connections and halves the batches, which two cores do not repay (journal/scaling.md). */
     private static final int MAX_CORES_FOR_ONE_LOOP = 2;
 
+    private static final int MIN_WARM_UP_CORES = 2;
+    private static final int MIN_WARM_UP_MEMORY_MIB = 2048;
+
     public Resources(int loopCount, int memoryMib) {
         this(loopCount, memoryMib, false);
     }
@@ -42,6 +45,12 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
     /** Honours the limit of a container. */
     public static long getMachineMemoryMib() {
         return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    }
+
+    /** The warm-up would slow a smaller node for a minute or more, or crowd its heap (journal/failover.md). */
+    public boolean canAffordWarmUp(int nodesPerMachine) {
+        return Runtime.getRuntime().availableProcessors() / nodesPerMachine >= MIN_WARM_UP_CORES
+                && memoryMib >= MIN_WARM_UP_MEMORY_MIB;
     }
 
     public long getHeapBytes() {
@@ -82,6 +91,8 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+UseTransparentHugePages",
                 "-XX:+ExitOnOutOfMemoryError",
+                // Keeps compiled code that is unused, as the leader's is on a follower (journal/failover.md).
+                "-XX:NmethodSweepActivity=0",
                 // A memory-mapped statistics file can block a safepoint behind the disk.
                 "-XX:+PerfDisableSharedMem",
                 "-Dio.netty.leakDetection.level=disabled",

@@ -203,6 +203,7 @@ final class Metrics {
     private void addProcessMetrics(ProcessSnapshot snapshot) {
         TransportCounters transport = snapshot.transport();
         addGauge("ready", "1 if /ready answers 200", snapshot.findUnreadyReason() == null ? 1 : 0);
+        addGauge("warming_up", "1 until the JVM has compiled the code of a failover", snapshot.warmingUp() ? 1 : 0);
         addGauge(
                 "loop_lag_seconds",
                 "Recent mean lateness of the busiest loop",

@@ -18,6 +18,7 @@ public record ProcessSnapshot(
         NodeStatus status,
         List<GatewayStatistics> gateways,
         boolean starting,
+        boolean warmingUp,
         boolean draining,
         long loopIterationCount,
         long loopLagNanos,

@@ -26,7 +26,9 @@ import org.slf4j.LoggerFactory;
 import wold.gateway.Gateway;
 import wold.gateway.GatewaySettings;
 import wold.gateway.GatewayStatistics;
+import wold.node.LoopContexts;
 import wold.node.Node;
+import wold.node.warmup.WarmUp;
 import wold.node.NodeEnvironment;
 import wold.node.NodeLoop;
 import wold.node.NodeSettings;
@@ -69,6 +71,7 @@ public final class Server {
     private final TcpNetwork network;
     private final Node node;
     private volatile boolean starting = true;
+    private volatile boolean warmingUp;
     private volatile boolean draining;
     private int nextClientLoopIndex;
 
@@ -83,8 +86,8 @@ public final class Server {
         for (int i = 0; i < loopCount; i++) {
             LoopThread thread = new LoopThread("loop-" + i, MICROSECONDS.toNanos(config.loopPeriodMicros()));
             threads.add(thread);
-            var random = new SplittableRandom(new SecureRandom().nextLong());
-            contexts.add(new LoopContext(self.id(), i, loopCount, clock, random, thread, FaultInjector.NONE));
+            long seed = new SecureRandom().nextLong();
+            contexts.add(LoopContexts.createContext(self.id(), i, loopCount, clock, seed, thread));
         }
         network = new TcpNetwork(
                 new TcpSettings(
@@ -119,6 +122,9 @@ public final class Server {
         Thread.setDefaultUncaughtExceptionHandler(Server::haltProcess);
         LOG.info("starting {} with {}", config.identity().self(), config.resources());
         Server server = new Server(config, trustDisk);
+        if (config.warmUp() && !config.identity().self().gatewayOnly() && WarmUp.hasOptimizingCompiler()) {
+            server.startWarmUp();
+        }
         server.startServing();
         Thread.ofPlatform().name("startup").daemon().start(server::admitClientsAfterCatchUp);
         server.watchLoops();
@@ -138,6 +144,18 @@ public final class Server {
                 "listening for clients on {} and for peers on {}",
                 config.clientListenAddress(),
                 config.peerListenAddress());
+    }
+
+    private void startWarmUp() {
+        warmingUp = true;
+        loops.forEach(loop -> loop.thread.execute(() -> loop.components.getRaft().setWarmingUp(true)));
+        WarmUp.startWarmUp(config.identity().replicaCount(), () -> {
+            loops.forEach(loop -> loop.thread.execute(() -> {
+                loop.components.getRaft().setWarmingUp(false);
+                loop.components.getTransactions().recordWarmUp();
+            }));
+            warmingUp = false;
+        });
     }
 
     /** A node that applies a backlog with uncompiled code would delay or throttle clients that other nodes can serve. */
@@ -230,6 +248,7 @@ public final class Server {
                 status.join(),
                 gateways,
                 starting,
+                warmingUp,
                 draining,
                 loops.stream()
                         .mapToLong(loop -> loop.thread.getIterationCount())

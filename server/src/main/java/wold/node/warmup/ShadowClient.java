@@ -1,0 +1,111 @@
+package wold.node.warmup;
+
+import io.netty.util.AsciiString;
+import java.util.ArrayDeque;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import wold.gateway.api.ApiRequest;
+import wold.gateway.http.Response;
+import wold.node.warmup.ShadowRequests.Request;
+
+/** Sends requests to random loops of a {@link ShadowCluster}, and repeats some as a real client would. */
+final class ShadowClient {
+    private static final int MAX_QUEUED_COUNT = 4000;
+    private static final int REPEAT_PERCENT = 2;
+
+    private final ShadowCluster cluster;
+    private final ShadowRequests requests;
+    private final ArrayDeque<Request> queue = new ArrayDeque<>();
+    private long commitCount;
+    private long successCount;
+
+    ShadowClient(ShadowCluster cluster) {
+        this.cluster = cluster;
+        requests = new ShadowRequests(cluster.random);
+    }
+
+    /** Returns the number of transactions that were answered with success. */
+    long getCommitCount() {
+        return commitCount;
+    }
+
+    /** Returns the number of other requests that were answered with success. */
+    long getSuccessCount() {
+        return successCount;
+    }
+
+    void queueRecords() {
+        for (int record = 0; record < ShadowRequests.getRecordCount(); record++) {
+            queue.add(requests.createRecordRequest(record));
+        }
+    }
+
+    /** Sends {@code count} requests, the queued ones first. */
+    void sendRequests(int count) {
+        for (int index = 0; index < count; index++) {
+            Request request = queue.isEmpty() ? requests.createRandomRequest() : queue.remove();
+            sendRequest(request);
+            if (cluster.random.nextInt(200) == 0) {
+                // This copy arrives while the first one is running.
+                queueRepeat(request);
+            }
+        }
+    }
+
+    void sendRequest(Request request) {
+        ShadowNode node = cluster.getNode(cluster.random.nextInt(ShadowCluster.NODE_COUNT));
+        if (!node.isPaused) {
+            node.getApi(cluster.random.nextInt(ShadowNode.LOOP_COUNT))
+                    .execute(new AsciiString(request.target()), ShadowCluster.ACCESS_KEY, new Call(request));
+        }
+    }
+
+    private void queueRepeat(Request request) {
+        if (!request.token().isEmpty() && queue.size() < MAX_QUEUED_COUNT) {
+            queue.add(cluster.random.nextInt(8) == 0 ? requests.createTokenRequest(request.token()) : request);
+        }
+    }
+
+    private final class Call implements ApiRequest {
+        private final Request request;
+
+        Call(Request request) {
+            this.request = request;
+        }
+
+        @Override
+        public byte[] getBody() {
+            return request.body();
+        }
+
+        @Override
+        public int getBodyLength() {
+            return request.body().length;
+        }
+
+        @Override
+        public @Nullable CharSequence getInvocationId() {
+            return new AsciiString(new UUID(cluster.random.nextLong(), cluster.random.nextLong()).toString());
+        }
+
+        @Override
+        public boolean canBuffer(int byteCount) {
+            return true;
+        }
+
+        @Override
+        public void releaseInput() {}
+
+        @Override
+        public void sendResponse(Response response) {
+            if (response.status() == 200 && request.token().isEmpty()) {
+                successCount++;
+            } else if (response.status() == 200) {
+                commitCount++;
+            }
+            if (cluster.random.nextInt(100) < (response.status() == 200 ? REPEAT_PERCENT : 10 * REPEAT_PERCENT)) {
+                queueRepeat(request);
+            }
+        }
+    }
+}

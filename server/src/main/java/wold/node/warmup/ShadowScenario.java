@@ -1,0 +1,107 @@
+package wold.node.warmup;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import wold.runtime.Invariants;
+
+/** Takes a loaded {@link ShadowCluster} through every kind of failover and return, one per round. */
+final class ShadowScenario implements AutoCloseable {
+    private static final int REQUESTS_PER_STEP = 3;
+    private static final int BURST_REQUEST_COUNT = 300;
+    private static final int DOWN_MILLIS = 1300;
+    private static final int UP_MILLIS = 4200;
+    private static final int CONGESTION_MILLIS = 300;
+    private static final int TABLE_TIMEOUT_MILLIS = 3000;
+
+    enum Fault {
+        ISOLATE_SITE,
+        KILL_NODE,
+        PAUSE_NODE,
+        ISOLATE_NODE,
+        RESTART_NODE
+    }
+
+    private final ShadowCluster cluster;
+    private final ShadowClient client;
+    private int roundIndex;
+
+    ShadowScenario(long seed, int replicaCount) {
+        cluster = new ShadowCluster(seed, replicaCount);
+        client = new ShadowClient(cluster);
+    }
+
+    long getCommitCount() {
+        return client.getCommitCount();
+    }
+
+    void createTables() {
+        runSteps(TABLE_TIMEOUT_MILLIS, 0);
+        for (ShadowRequests.Request request : ShadowRequests.listTableRequests()) {
+            long successCount = client.getSuccessCount();
+            client.sendRequest(request);
+            for (int millis = 0; client.getSuccessCount() == successCount; millis += ShadowCluster.STEP_MILLIS) {
+                if (millis > TABLE_TIMEOUT_MILLIS) {
+                    throw Invariants.createViolation("the shadow cluster created no table in %d ms", millis);
+                }
+                cluster.runStep();
+            }
+        }
+        client.queueRecords();
+        runSteps(DOWN_MILLIS, 2 * REQUESTS_PER_STEP);
+    }
+
+    /** Injects the next fault into the leader site, repairs it, and runs until the leaders have returned. */
+    void runRound() {
+        Fault fault = Fault.values()[roundIndex++ % Fault.values().length];
+        int nodeIndex = cluster.random.nextInt(ShadowCluster.NODES_PER_SITE);
+        injectFault(fault, nodeIndex);
+        runSteps(DOWN_MILLIS, REQUESTS_PER_STEP);
+        for (int index = 0; index < ShadowCluster.NODES_PER_SITE; index++) {
+            ShadowNode node = cluster.getNode(index);
+            if (node.isIsolated && node.isPaused) {
+                cluster.restartNode(index);
+            }
+            node.isIsolated = false;
+            node.isPaused = false;
+        }
+        cluster.lagNanos = MILLISECONDS.toNanos(20);
+        runSteps(CONGESTION_MILLIS, REQUESTS_PER_STEP);
+        cluster.lagNanos = 0;
+        runSteps(UP_MILLIS, REQUESTS_PER_STEP);
+    }
+
+    @Override
+    public void close() {
+        cluster.close();
+    }
+
+    private void injectFault(Fault fault, int nodeIndex) {
+        // Fills the batches and queues whose limits a real failover reaches.
+        runSteps(2 * ShadowCluster.STEP_MILLIS, BURST_REQUEST_COUNT);
+        runSteps(cluster.random.nextInt(60), REQUESTS_PER_STEP);
+        switch (fault) {
+            case ISOLATE_SITE -> {
+                // The nodes fall silent one after the other, so that the other sites' logs differ.
+                for (int index = 0; index < ShadowCluster.NODES_PER_SITE; index++) {
+                    cluster.getNode(index).isIsolated = true;
+                    cluster.runStep();
+                }
+            }
+            case KILL_NODE -> cluster.killNode(nodeIndex);
+            case PAUSE_NODE -> cluster.getNode(nodeIndex).isPaused = true;
+            case ISOLATE_NODE -> cluster.getNode(nodeIndex).isIsolated = true;
+            case RESTART_NODE -> {
+                cluster.getNode(nodeIndex).beginShutdown();
+                runSteps(DOWN_MILLIS, REQUESTS_PER_STEP);
+                cluster.killNode(nodeIndex);
+            }
+        }
+    }
+
+    private void runSteps(int millis, int requestsPerStep) {
+        for (int elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += ShadowCluster.STEP_MILLIS) {
+            client.sendRequests(requestsPerStep);
+            cluster.runStep();
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package wold.node.warmup;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wold.storage.file.Libc;
+
+/**
+ * Makes the JVM compile the code of elections, leaders and recovery before the node needs it. Without that, a first
+ * failover runs in the interpreter, and also invalidates the follower's compiled code (journal/failover.md).
+ */
+public final class WarmUp {
+    private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+    private static final int NICENESS = 10;
+    /** The test runs this seed, so a node never runs a schedule that has not been tested. */
+    static final long SEED = 1;
+
+    static final int ROUND_COUNT = Integer.getInteger("rounds", 10);
+
+    private WarmUp() {}
+
+    /** With the first tier alone, a cold method is at its final speed within milliseconds. */
+    public static boolean hasOptimizingCompiler() {
+        return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("TieredStopAtLevel")
+                .getValue()
+                .equals("4");
+    }
+
+    /** Starts a thread that warms up and then calls {@code onFinished}, after a failure too. */
+    public static void startWarmUp(int replicaCount, Runnable onFinished) {
+        Thread thread = Thread.ofPlatform().name("warm-up").daemon().unstarted(() -> {
+            Libc.lowerThreadPriority(NICENESS);
+            runWarmUp(replicaCount);
+            onFinished.run();
+        });
+        thread.start();
+    }
+
+    private static void runWarmUp(int replicaCount) {
+        long startNanos = System.nanoTime();
+        PrintStream log = System.err;
+        System.setErr(muteCurrentThread(log));
+        long commitCount;
+        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        try (ShadowScenario scenario = new ShadowScenario(SEED, replicaCount)) {
+            scenario.createTables();
+            for (int round = 0; round < ROUND_COUNT; round++) {
+                scenario.runRound();
+                log.println("round " + round + " ms=" + (System.nanoTime() - startNanos) / 1000000 + " jit=" + compiler.getTotalCompilationTime() + " cpu=" + ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1000000 + " commits=" + scenario.getCommitCount());
+            }
+            commitCount = scenario.getCommitCount();
+        } catch (RuntimeException | AssertionError error) {
+            // The shadow cluster shares no state with the node, which is still correct.
+            System.setErr(log);
+            LOG.error("the warm-up failed, so this node's first failover will be slow", error);
+            return;
+        }
+        System.setErr(log);
+        LOG.info(
+                "warmed up in {} ms, with {} shadow transactions",
+                NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+                commitCount);
+    }
+
+    /** Operators would take the shadow nodes' log lines for those of real nodes with the same ids. */
+    private static PrintStream muteCurrentThread(PrintStream log) {
+        Thread mutedThread = Thread.currentThread();
+        return new PrintStream(new OutputStream() {
+            @Override
+            public void write(int value) {
+                write(new byte[] {(byte) value}, 0, 1);
+            }
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+                if (!Thread.currentThread().equals(mutedThread)) {
+                    log.write(bytes, offset, length);
+                }
+            }
+        }, false, log.charset());
+    }
+}
