@@ -66,10 +66,9 @@ public record NodeConfig(
         int nodesPerMachine = table.getInt("nodes_per_machine", 1, 1024, 1);
         Resources share = Resources.computeShare(nodesPerMachine);
         Resources resources = new Resources(
-                        table.getInt("loops", 1, Transport.MAX_LOOP_COUNT, share.loopCount()),
-                        table.getInt(
-                                "memory_mib", Resources.MIN_MEMORY_MIB, Resources.MAX_MEMORY_MIB, share.memoryMib()),
-                        share.sharesCore());
+                table.getInt("loops", 1, Transport.MAX_LOOP_COUNT, share.loopCount()),
+                table.getInt("memory_mib", Resources.MIN_MEMORY_MIB, Resources.MAX_MEMORY_MIB, share.memoryMib()),
+                share.sharesCore());
         return new NodeConfig(
                 cluster,
                 identity,
@@ -79,7 +78,7 @@ public record NodeConfig(
                 table.hasKey("marker_directory") ? table.getPath("marker_directory") : Path.of("/dev/shm"),
                 resources,
                 table.getInt("loop_period_micros", 0, 5000, DEFAULT_LOOP_PERIOD_MICROS),
- table.hasKey("warm_up") ? table.getBoolean("warm_up") : resources.canAffordWarmUp(nodesPerMachine),
+                table.hasKey("warm_up") ? table.getBoolean("warm_up") : resources.canAffordWarmUp(nodesPerMachine),
                 tls);
     }
 

@@ -14,7 +14,6 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.locks.LockSupport;
@@ -28,7 +27,6 @@ import wold.gateway.GatewaySettings;
 import wold.gateway.GatewayStatistics;
 import wold.node.LoopContexts;
 import wold.node.Node;
-import wold.node.warmup.WarmUp;
 import wold.node.NodeEnvironment;
 import wold.node.NodeLoop;
 import wold.node.NodeSettings;
@@ -38,9 +36,9 @@ import wold.node.config.NodeConfig;
 import wold.node.config.Resources;
 import wold.node.monitoring.OperatorApi;
 import wold.node.monitoring.ProcessSnapshot;
+import wold.node.warmup.WarmUp;
 import wold.routing.Member;
 import wold.runtime.Clock;
-import wold.runtime.FaultInjector;
 import wold.runtime.LoopContext;
 import wold.runtime.StorageException;
 import wold.storage.FileStorage;
@@ -148,7 +146,8 @@ public final class Server {
 
     private void startWarmUp() {
         warmingUp = true;
-        loops.forEach(loop -> loop.thread.execute(() -> loop.components.getRaft().setWarmingUp(true)));
+        loops.forEach(
+                loop -> loop.thread.execute(() -> loop.components.getRaft().setWarmingUp(true)));
         WarmUp.startWarmUp(config.identity().replicaCount(), () -> {
             loops.forEach(loop -> loop.thread.execute(() -> {
                 loop.components.getRaft().setWarmingUp(false);

@@ -27,6 +27,7 @@ final class ShadowCluster implements Clock, AutoCloseable {
     /** Small limits, so that checkpoints, cache misses, ledger expiry and refusals all occur within seconds. */
     static final NodeSettings SETTINGS = new NodeSettings(
             NodeSettings.DEFAULT.transport(),
+            NodeSettings.DEFAULT.forwarding(),
             new StorageSettings(4 << 20, 1 << 20, MILLISECONDS.toNanos(4000), 256 << 10, 512, 0, false),
             NodeSettings.DEFAULT.raft().withMaxLogBytes(4 << 20),
             NodeSettings.DEFAULT.transaction().withRetentionAndAttempts(4000, 400),
@@ -74,7 +75,9 @@ final class ShadowCluster implements Clock, AutoCloseable {
         for (Frame frame : frames) {
             ShadowNode target = nodes.get(frame.targetIndex);
             if (!target.isIsolated && !frame.sender.isIsolated) {
-                target.node.getTransport().receiveFrame(frame.sender.identity.self().id(), frame.bytes);
+                target.node
+                        .getTransport()
+                        .receiveFrame(frame.sender.identity.self().id(), frame.bytes);
             }
         }
         frames.clear();

@@ -72,9 +72,15 @@ final class ShadowNode implements Network, AutoCloseable {
         loops.forEach(loop -> loop.components.getRaft().beginShutdown());
     }
 
-    int getLeaderCount() {
+    int countLeaders() {
         return loops.stream()
                 .mapToInt(loop -> loop.components.getRaft().getLeaderCount())
+                .sum();
+    }
+
+    long countElections() {
+        return loops.stream()
+                .mapToLong(loop -> loop.components.getRaft().getStatistics().electionCount())
                 .sum();
     }
 

@@ -101,9 +101,8 @@ final class ShadowRequests {
         if (random.nextInt(3) == 0) {
             return "{'Delete':{'TableName':'entries','Key':" + key + "}}}";
         }
-        String condition = random.nextInt(4) == 0
-                ? ",'ConditionExpression':'attribute_not_exists(#id)'," + formatNames("id")
-                : "";
+        String condition =
+                random.nextInt(4) == 0 ? ",'ConditionExpression':'attribute_not_exists(#id)'," + formatNames("id") : "";
         return "{'Put':{'TableName':'entries','Item':" + key + ",'n':" + formatNumber() + ",'data':" + formatBinary()
                 + "}" + condition + "}}";
     }

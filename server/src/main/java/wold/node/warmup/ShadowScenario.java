@@ -2,6 +2,7 @@ package wold.node.warmup;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.stream.IntStream;
 import wold.runtime.Invariants;
 
 /** Takes a loaded {@link ShadowCluster} through every kind of failover and return, one per round. */
@@ -9,7 +10,8 @@ final class ShadowScenario implements AutoCloseable {
     private static final int REQUESTS_PER_STEP = 3;
     private static final int BURST_REQUEST_COUNT = 300;
     private static final int DOWN_MILLIS = 1300;
-    private static final int UP_MILLIS = 4200;
+    private static final int RETURN_TIMEOUT_MILLIS = 10_000;
+    private static final int POLL_MILLIS = 300;
     private static final int CONGESTION_MILLIS = 300;
     private static final int TABLE_TIMEOUT_MILLIS = 3000;
 
@@ -23,7 +25,6 @@ final class ShadowScenario implements AutoCloseable {
 
     private final ShadowCluster cluster;
     private final ShadowClient client;
-    private int roundIndex;
 
     ShadowScenario(long seed, int replicaCount) {
         cluster = new ShadowCluster(seed, replicaCount);
@@ -32,6 +33,13 @@ final class ShadowScenario implements AutoCloseable {
 
     long getCommitCount() {
         return client.getCommitCount();
+    }
+
+    /** Counts those of the second and third site, whose nodes never restart. */
+    long countElections() {
+        return IntStream.range(ShadowCluster.NODES_PER_SITE, ShadowCluster.NODE_COUNT)
+                .mapToLong(nodeIndex -> cluster.getNode(nodeIndex).countElections())
+                .sum();
     }
 
     void createTables() {
@@ -50,9 +58,8 @@ final class ShadowScenario implements AutoCloseable {
         runSteps(DOWN_MILLIS, 2 * REQUESTS_PER_STEP);
     }
 
-    /** Injects the next fault into the leader site, repairs it, and runs until the leaders have returned. */
-    void runRound() {
-        Fault fault = Fault.values()[roundIndex++ % Fault.values().length];
+    /** Injects {@code fault} into the leader site, repairs it, and runs until the leaders have returned. */
+    void runRound(Fault fault) {
         int nodeIndex = cluster.random.nextInt(ShadowCluster.NODES_PER_SITE);
         injectFault(fault, nodeIndex);
         runSteps(DOWN_MILLIS, REQUESTS_PER_STEP);
@@ -67,7 +74,15 @@ final class ShadowScenario implements AutoCloseable {
         cluster.lagNanos = MILLISECONDS.toNanos(20);
         runSteps(CONGESTION_MILLIS, REQUESTS_PER_STEP);
         cluster.lagNanos = 0;
-        runSteps(UP_MILLIS, REQUESTS_PER_STEP);
+        for (int millis = 0; millis < RETURN_TIMEOUT_MILLIS && !haveLeadersReturned(); millis += POLL_MILLIS) {
+            runSteps(POLL_MILLIS, REQUESTS_PER_STEP);
+        }
+        runSteps(POLL_MILLIS, REQUESTS_PER_STEP);
+    }
+
+    boolean haveLeadersReturned() {
+        return IntStream.range(ShadowCluster.NODES_PER_SITE, ShadowCluster.NODE_COUNT)
+                .allMatch(nodeIndex -> cluster.getNode(nodeIndex).countLeaders() == 0);
     }
 
     @Override

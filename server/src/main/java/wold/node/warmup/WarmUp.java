@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.OutputStream;
 import java.io.PrintStream;
-import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,10 +17,11 @@ import wold.storage.file.Libc;
 public final class WarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final int NICENESS = 10;
-    /** The test runs this seed, so a node never runs a schedule that has not been tested. */
+    /** Fixed, so that every node runs the schedule that the test runs. */
     static final long SEED = 1;
 
-    static final int ROUND_COUNT = Integer.getInteger("rounds", 10);
+    /** The first pass over the faults invalidates much of what it compiles, and the second compiles it again. */
+    private static final int PASS_COUNT = 2;
 
     private WarmUp() {}
 
@@ -48,12 +48,12 @@ public final class WarmUp {
         PrintStream log = System.err;
         System.setErr(muteCurrentThread(log));
         long commitCount;
-        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
         try (ShadowScenario scenario = new ShadowScenario(SEED, replicaCount)) {
             scenario.createTables();
-            for (int round = 0; round < ROUND_COUNT; round++) {
-                scenario.runRound();
-                log.println("round " + round + " ms=" + (System.nanoTime() - startNanos) / 1000000 + " jit=" + compiler.getTotalCompilationTime() + " cpu=" + ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1000000 + " commits=" + scenario.getCommitCount());
+            for (int pass = 0; pass < PASS_COUNT; pass++) {
+                for (ShadowScenario.Fault fault : ShadowScenario.Fault.values()) {
+                    scenario.runRound(fault);
+                }
             }
             commitCount = scenario.getCommitCount();
         } catch (RuntimeException | AssertionError error) {
@@ -72,18 +72,21 @@ public final class WarmUp {
     /** Operators would take the shadow nodes' log lines for those of real nodes with the same ids. */
     private static PrintStream muteCurrentThread(PrintStream log) {
         Thread mutedThread = Thread.currentThread();
-        return new PrintStream(new OutputStream() {
-            @Override
-            public void write(int value) {
-                write(new byte[] {(byte) value}, 0, 1);
-            }
+        return new PrintStream(
+                new OutputStream() {
+                    @Override
+                    public void write(int value) {
+                        write(new byte[] {(byte) value}, 0, 1);
+                    }
 
-            @Override
-            public void write(byte[] bytes, int offset, int length) {
-                if (!Thread.currentThread().equals(mutedThread)) {
-                    log.write(bytes, offset, length);
-                }
-            }
-        }, false, log.charset());
+                    @Override
+                    public void write(byte[] bytes, int offset, int length) {
+                        if (!Thread.currentThread().equals(mutedThread)) {
+                            log.write(bytes, offset, length);
+                        }
+                    }
+                },
+                false,
+                log.charset());
     }
 }

@@ -59,7 +59,8 @@ public final class LocalCluster implements AutoCloseable {
         directory.createConfig(
                 file, options.shardCount(), options.replicaCount(), options.profile(), Path.of(ISOLATION_FILE));
         for (ClusterFile.Node node : file.nodes()) {
-            cluster.writeNodeFiles(node, options.computeResources(), file.nodes().size(), List.of(), options.tls());
+            cluster.writeNodeFiles(
+                    node, options.computeResources(), file.nodes().size(), List.of(), options.tls());
         }
         cluster.endIsolation();
         file.write(directory.getClusterFilePath());
@@ -214,7 +215,12 @@ public final class LocalCluster implements AutoCloseable {
             ClusterFile.Node node = createNode(file, site, basePort);
             Resources resources =
                     NodeConfig.readFile(getConfigFile(template.name())).resources();
-            writeNodeFiles(node, resources, file.nodes().size() + 1, ClusterDirectory.selectSeeds(file), file.caFile() != null);
+            writeNodeFiles(
+                    node,
+                    resources,
+                    file.nodes().size() + 1,
+                    ClusterDirectory.selectSeeds(file),
+                    file.caFile() != null);
             addedName[0] = node.name();
             return file.withNode(node);
         });
@@ -262,7 +268,8 @@ public final class LocalCluster implements AutoCloseable {
                 false);
     }
 
-    private void writeNodeFiles(ClusterFile.Node node, Resources resources, int nodeCount, List<Member> seeds, boolean tls) {
+    private void writeNodeFiles(
+            ClusterFile.Node node, Resources resources, int nodeCount, List<Member> seeds, boolean tls) {
         Map<String, Object> settings = Map.of(
                 "cluster_file",
                 "../" + ClusterDirectory.CONFIG_FILE,
@@ -272,7 +279,8 @@ public final class LocalCluster implements AutoCloseable {
                 resources.loopCount(),
                 "memory_mib",
                 resources.memoryMib(),
-"warm_up", resources.canAffordWarmUp(nodeCount));
+                "warm_up",
+                resources.canAffordWarmUp(nodeCount));
         PrivateFiles.writeText(
                 getConfigFile(node.name()),
                 ConfigFiles.formatNode(ClusterDirectory.createMember(node), settings, seeds, tls));
