@@ -5,7 +5,10 @@ import java.util.List;
 
 /** A node's data directory: flat files and one engine. Any method may block or throw {@link StorageException}. */
 public interface Disk extends AutoCloseable {
-    /** Returns the names of all files in ascending order. */
+    /** The alignment of uncached writes. */
+int BLOCK_BYTES = 4096;
+
+/** Returns the names of all files in ascending order. */
     List<String> listFiles();
 
     /** Opens a file, after durably creating it empty if it does not exist. */
@@ -34,6 +37,14 @@ public interface Disk extends AutoCloseable {
 
         /** Writes the remaining bytes of {@code source}, extending the file if needed, and advances it. */
         void write(ByteBuffer source, long offset);
+
+        /**
+         * Like {@link #write}, but past the page cache if the offset and the length are multiples of {@link #BLOCK_BYTES}.
+         * A direct {@code source} starts at such a multiple in memory.
+         */
+        default void writeUncached(ByteBuffer source, long offset) {
+            write(source, offset);
+        }
 
         void sync();
 

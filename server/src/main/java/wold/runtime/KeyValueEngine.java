@@ -1,5 +1,6 @@
 package wold.runtime;
 
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +40,8 @@ public interface KeyValueEngine extends AutoCloseable {
 
     /** Collects rows in strictly ascending key order. */
     interface BulkWriter extends AutoCloseable {
-        /** Copies the remaining bytes of the buffers, and may advance them. A null {@code value} deletes the row. */
-        void put(ByteBuffer key, @Nullable ByteBuffer value);
+        /** Copies a key at {@code keyOffset} and the value after it. A {@code valueLength} of -1 deletes the row. */
+        void put(MemorySegment source, long keyOffset, int keyLength, int valueLength);
 
         /** Applies all rows atomically and durably. */
         void commit();

@@ -23,6 +23,10 @@ final class CachedShardStore implements ShardStore {
     private int generation;
     private int lastAllocatedGeneration;
     private byte[] prefix;
+
+/** Spares each get and put the cache miss on {@link #prefix}. */
+private long packedPrefix;
+
     private @Nullable ShardBuffer activeBuffer;
     private @Nullable ShardBuffer frozenBuffer;
 
@@ -37,6 +41,7 @@ final class CachedShardStore implements ShardStore {
         this.generation = generation;
         this.lastAllocatedGeneration = generation;
         this.prefix = EngineLayout.createPrefix(shard, generation);
+this.packedPrefix = EngineLayout.packPrefix(prefix);
     }
 
     @Override
@@ -60,14 +65,14 @@ final class CachedShardStore implements ShardStore {
 
     @Override
     public void announceRead(byte[] key) {
-        rows.announceRead(rows.filter.hashKey(prefix, key, 0, key.length));
+        rows.announceRead(rows.filter.hashKey(packedPrefix, key, 0, key.length));
     }
 
     /** Like {@link #get} without the engine. Leaves {@code key} in the loop's lookup key. */
     byte @Nullable [] findInMemory(byte[] key) {
         rows.updateCache();
         rows.prefetchAnnouncedReads();
-        LookupKey lookupKey = rows.lookupKey.setKey(prefix, key, 0, key.length);
+        LookupKey lookupKey = rows.lookupKey.setKey(packedPrefix, key, 0, key.length);
         if (rows.filter.excludesKey(lookupKey.getLongHash())) {
             return null;
         }
@@ -113,12 +118,12 @@ final class CachedShardStore implements ShardStore {
 
     @Override
     public void put(byte[] source, int keyOffset, int keyLength, int valueOffset, int valueLength) {
-        putRow(rows.lookupKey.setKey(prefix, source, keyOffset, keyLength), source, valueOffset, valueLength);
+        putRow(rows.lookupKey.setKey(packedPrefix, source, keyOffset, keyLength), source, valueOffset, valueLength);
     }
 
     @Override
     public void put(byte[] key, byte @Nullable [] value) {
-        LookupKey lookupKey = rows.lookupKey.setKey(prefix, key, 0, key.length);
+        LookupKey lookupKey = rows.lookupKey.setKey(packedPrefix, key, 0, key.length);
         putRow(lookupKey, value == null ? key : value, 0, value == null ? -1 : value.length);
     }
 
@@ -212,6 +217,7 @@ final class CachedShardStore implements ShardStore {
         discardGeneration(generation);
         generation = newGeneration;
         prefix = EngineLayout.createPrefix(shard, newGeneration);
+packedPrefix = EngineLayout.packPrefix(prefix);
         activeBuffer = null;
         frozenBuffer = null;
     }

@@ -1,5 +1,6 @@
 package wold.storage;
 
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -20,10 +21,10 @@ final class CheckpointWriter {
         long rowCount = 0;
         try (KeyValueEngine.BulkWriter writer = engine.beginBulkWrite()) {
             Row checkpointRow = EngineLayout.createCheckpointRow(checkpoint);
-            writer.put(ByteBuffer.wrap(checkpointRow.key()), ByteBuffer.wrap(checkpointRow.value()));
+            writer.put(MemorySegment.ofArray(EngineLayout.prependPrefix(checkpointRow.key(), checkpointRow.value())), 0, checkpointRow.key().length, checkpointRow.value().length);
             for (ShardBuffer shardBuffer : shardBuffers) {
                 SortedRun run = shardBuffer.captureRows().get();
-                writeRun(writer, shardBuffer.getWriteBuffer(), run);
+                writeRun(writer,  run);
                 rowCount += run.references().length;
             }
             writer.commit();
@@ -31,19 +32,10 @@ final class CheckpointWriter {
         return rowCount;
     }
 
-    private static void writeRun(KeyValueEngine.BulkWriter writer, WriteBuffer buffer, SortedRun run) {
+    private static void writeRun(KeyValueEngine.BulkWriter writer, SortedRun run) {
         BufferedRows rows = run.rows();
-
         for (long reference : run.references()) {
-            WriteBuffer.PageViews views = buffer.getPageViews(reference);
-            int keyOffset = BufferedRows.getKeyOffset(reference);
-            int valueOffset = keyOffset + rows.getKeyLength(reference);
-            int valueLength = rows.getValueLength(reference);
-            writer.put(
-                    views.key().limit(valueOffset).position(keyOffset),
-                    valueLength < 0
-                            ? null
-                            : views.value().limit(valueOffset + valueLength).position(valueOffset));
+            writer.put(rows.getPage(reference), BufferedRows.getKeyOffset(reference), rows.getKeyLength(reference), rows.getValueLength(reference));
         }
     }
 }

@@ -47,6 +47,12 @@ final class EngineLayout {
                 .array();
     }
 
+    /** Returns the first {@link #PREFIX_BYTES} of {@code engineKey} as a big-endian number. */
+    static long packPrefix(byte[] engineKey) {
+        ByteBuffer buffer = ByteBuffer.wrap(engineKey);
+        return (long) buffer.getChar(0) << Integer.SIZE | Integer.toUnsignedLong(buffer.getInt(Short.BYTES));
+    }
+
     static byte[] prependPrefix(byte[] prefix, byte[] key) {
         byte[] engineKey = Arrays.copyOf(prefix, prefix.length + key.length);
         System.arraycopy(key, 0, engineKey, prefix.length, key.length);

@@ -75,7 +75,7 @@ final class FrameWriter {
                 offset = 0;
             }
         }
-        file.write(frame.rewind(), offset);
+        file.writeUncached(frame.rewind(), offset);
         faults.reachFaultPoint("storage.frameWritten");
         syncFile();
         faults.reachFaultPoint("storage.frameSynced");

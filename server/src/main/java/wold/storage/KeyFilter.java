@@ -15,7 +15,7 @@ import wold.runtime.Row;
  * saturated, the engine's own filters decide. Any thread may call it.
  */
 final class KeyFilter {
-    private static final int BITS_PER_KEY = 5;
+    private static final int BITS_PER_KEY = 4;
     private static final int BIT_INDEX_BITS = 6;
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
     private static final int SCAN_STEP_ROW_COUNT = 4096;
@@ -41,16 +41,12 @@ final class KeyFilter {
     }
 
     long hashKey(byte[] engineKey) {
-        return hashKey(engineKey, engineKey, EngineLayout.PREFIX_BYTES, engineKey.length - EngineLayout.PREFIX_BYTES);
+        return hashKey(EngineLayout.packPrefix(engineKey), engineKey, EngineLayout.PREFIX_BYTES, engineKey.length - EngineLayout.PREFIX_BYTES);
     }
 
     /** Reads the key where it is, since loading bytes that were just copied stalls the processor. */
-    long hashKey(byte[] prefix, byte[] source, int offset, int length) {
-        long prefixValue = 0;
-        for (int i = 0; i < EngineLayout.PREFIX_BYTES; i++) {
-            prefixValue = prefixValue << Byte.SIZE | (prefix[i] & 0xFF);
-        }
-        return hasher.hashBytesToLong(source, offset, length) + prefixValue * GOLDEN_RATIO;
+    long hashKey(long packedPrefix, byte[] source, int offset, int length) {
+        return hasher.hashBytesToLong(source, offset, length) + packedPrefix * GOLDEN_RATIO;
     }
 
     /** Returns true only if no layer holds the key. */
@@ -68,7 +64,7 @@ final class KeyFilter {
         return sum;
     }
 
-    /** Returns whether a key that is not excluded almost always exists, so that asking the engine's filters is wasted. */
+    /** Returns whether a key that is not excluded usually exists, so that asking the engine's filters is wasted. */
     boolean isSelective() {
         return isComplete && !isSaturated;
     }
@@ -84,8 +80,8 @@ final class KeyFilter {
             newBitCount += Long.bitCount(mask & ~word);
         }
         setBitCount += newBitCount;
-        // With 5/8 of the bits set, about one absent key in nine would cost a disk read.
-        isSaturated = setBitCount > wordCount * Long.SIZE * 5 / 8;
+        // With 13/16 of the bits set, almost every second absent key would cost a load.
+isSaturated = setBitCount > wordCount * Long.SIZE * 13 / 16;
     }
 
     /** Adds the engine's keys from {@code startKey} on, in steps between which other maintenance runs. */

@@ -82,7 +82,7 @@ final class LogSegments {
         try {
 
             for (long offset = 0; offset < size; offset += zeros.capacity()) {
-                file.write(zeros.clear().limit((int) Math.min(zeros.capacity(), size - offset)), offset);
+                file.writeUncached(zeros.clear().limit((int) Math.min(zeros.capacity(), size - offset)), offset);
                 // Small steps, so that a log sync never queues behind a whole segment.
                 file.sync();
             }

@@ -1,5 +1,8 @@
 package wold.storage;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.lang.foreign.MemorySegment;
@@ -9,9 +12,12 @@ import java.util.Arrays;
 final class LookupKey {
     private static final int TABLE_ID_END = EngineLayout.PREFIX_BYTES + Integer.BYTES;
 
+    private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
     private final KeyFilter filter;
-    private byte[] array = new byte[0];
-    private byte[] comparisonArray = new byte[0];
+    private byte[] array = new byte[TABLE_ID_END];
+    private byte[] comparisonArray = new byte[TABLE_ID_END];
     private int length;
     private long hash;
 
@@ -19,11 +25,11 @@ final class LookupKey {
         this.filter = filter;
     }
 
-    LookupKey setKey(byte[] prefix, byte[] source, int offset, int keyLength) {
+    LookupKey setKey(long packedPrefix, byte[] source, int offset, int keyLength) {
         setLength(EngineLayout.PREFIX_BYTES + keyLength);
-        System.arraycopy(prefix, 0, array, 0, EngineLayout.PREFIX_BYTES);
+        LONG_VIEW.set(array, 0, packedPrefix << (Long.SIZE - EngineLayout.PREFIX_BYTES * Byte.SIZE));
         System.arraycopy(source, offset, array, EngineLayout.PREFIX_BYTES, keyLength);
-        hash = filter.hashKey(prefix, source, offset, keyLength);
+        hash = filter.hashKey(packedPrefix, source, offset, keyLength);
         return this;
     }
 
@@ -58,14 +64,12 @@ final class LookupKey {
         return hash;
     }
 
-    /** Returns whether the key belongs to table 0. */
+    int getTableId() {
+        return length < TABLE_ID_END ? 0 : (int) INT_VIEW.get(array, EngineLayout.PREFIX_BYTES);
+    }
+
     boolean isInternal() {
-        return length < TABLE_ID_END
-                || (array[TABLE_ID_END - 1]
-                                | array[TABLE_ID_END - 2]
-                                | array[TABLE_ID_END - 3]
-                                | array[TABLE_ID_END - 4])
-                        == 0;
+        return getTableId() == 0;
     }
 
     boolean matches(MemorySegment segment, long offset, int otherLength) {

@@ -33,7 +33,8 @@ final class RowCache {
     /** Bounds the work of one insertion when nearly every entry was used. */
     private static final int MAX_SECOND_CHANCE_COUNT = 32;
 
-    private final MemorySegment slots;
+    private final WriteAdmission admission = new WriteAdmission();
+private final MemorySegment slots;
     private final long slotCount;
     private final long maxEntryCount;
     private final MemorySegment ring;
@@ -58,6 +59,7 @@ final class RowCache {
 
     /** Returns the value, null if the row is known to be absent, or {@link ShardStore#NOT_CACHED}. */
     byte @Nullable [] findValue(LookupKey key) {
+admission.recordUse(key.getTableId());
         long entry = findEntry(key);
         if (entry < 0) {
             return ShardStore.NOT_CACHED;
@@ -78,12 +80,16 @@ final class RowCache {
      */
     boolean writeValue(LookupKey key, MemorySegment source, long valueOffset, int valueLength) {
         long entry = findEntry(key);
-        boolean existed = entry >= 0 && ring.get(JAVA_INT_UNALIGNED, entry + VALUE_LENGTH_OFFSET) >= 0;
+        
         if (entry < 0) {
-            if (!hasWrapped && valueLength >= 0) {
-                insertEntry(key, source, valueOffset, valueLength);
-            }
-        } else if (getEntryBytes(key, valueLength) <= ring.get(JAVA_INT_UNALIGNED, entry + SIZE_OFFSET)) {
+if (!hasWrapped && valueLength >= 0 && admission.admitInsert(key.getTableId())) {
+insertEntry(key, source, valueOffset, valueLength);
+}
+return false;
+}
+admission.recordUse(key.getTableId());
+boolean existed = ring.get(JAVA_INT_UNALIGNED, entry + VALUE_LENGTH_OFFSET) >= 0;
+if (getEntryBytes(key, valueLength) <= ring.get(JAVA_INT_UNALIGNED, entry + SIZE_OFFSET)) {
             ring.set(JAVA_INT_UNALIGNED, entry + STATE_OFFSET, key.getLength() | USED_FLAG);
             copyValue(entry, key, source, valueOffset, valueLength);
         } else {

@@ -40,10 +40,6 @@ final class ShardBuffer {
         return prefix;
     }
 
-    WriteBuffer getWriteBuffer() {
-        return writeBuffer;
-    }
-
     long appendRow(LookupKey key, byte[] valueSource, int valueOffset, int valueLength) {
         if (rowCount == references.length) {
             references = Arrays.copyOf(references, rowCount * 2);

@@ -76,14 +76,14 @@ public record StorageSettings(
     }
 
     long getWriteBufferBytes() {
-        return memoryBytes / 100 * 35;
+        return memoryBytes / 100 * 25;
     }
 
     long getEngineBytes() {
-        return memoryBytes / 100 * 10;
+        return memoryBytes / 100 * 15;
     }
 
     long getKeyFilterBytes() {
-        return memoryBytes / 100 * 5;
+        return memoryBytes / 100 * 10;
     }
 }

@@ -21,18 +21,15 @@ final class WriteBuffer {
     private static final int MAX_EXTENT_BYTES = 16384;
 
     private final PagePool pool;
-    private final List<PageViews> pageViews = new ArrayList<>();
     private final List<ShardBuffer> shardBuffers = new ArrayList<>();
     private final List<Consumer<KeyValueEngine>> deletions = new ArrayList<>();
     private BufferedRows rows = new BufferedRows(new MemorySegment[8]);
     private MemorySegment page = MemorySegment.NULL;
 
-    private int offset;
+    private int pageCount;
+private int offset;
     private int unchargedRowCount;
     private long chargedBytes;
-
-    /** Two buffers over one page, with which the checkpoint passes a row to the engine without a copy. */
-    record PageViews(ByteBuffer key, ByteBuffer value) {}
 
     WriteBuffer(PagePool pool) {
         this.pool = pool;
@@ -52,7 +49,7 @@ final class WriteBuffer {
     }
 
     boolean isEmpty() {
-        return pageViews.isEmpty() && deletions.isEmpty();
+        return pageCount == 0 && deletions.isEmpty();
     }
 
     ShardBuffer addShardBuffer(byte[] prefix) {
@@ -73,7 +70,7 @@ final class WriteBuffer {
             addPage(byteCount);
         }
         offset += byteCount;
-        return BufferedRows.createAddress(pageViews.size() - 1, offset - byteCount);
+        return BufferedRows.createAddress(pageCount - 1, offset - byteCount);
     }
 
     void writeRow(long reference, LookupKey key, byte[] valueSource, int valueOffset, int valueLength) {
@@ -88,20 +85,15 @@ final class WriteBuffer {
         unchargedRowCount++;
     }
 
-    PageViews getPageViews(long reference) {
-        return pageViews.get(BufferedRows.getPageIndex(reference));
-    }
-
     /** Returns the pages to the pool. No thread reads them any more. */
     void releasePages() {
-        for (int i = 0; i < pageViews.size(); i++) {
+        for (int i = 0; i < pageCount; i++) {
             pool.releasePage(rows.pages()[i]);
         }
         pool.addUsedBytes(-chargedBytes);
     }
 
     private void addPage(int minBytes) {
-        int pageCount = pageViews.size();
         if (pageCount == BufferedRows.MAX_PAGE_COUNT) {
             throw Invariants.createViolation("a write buffer exceeds pageCount=%d", pageCount);
         }
@@ -109,8 +101,7 @@ final class WriteBuffer {
             rows = new BufferedRows(Arrays.copyOf(rows.pages(), pageCount * 2));
         }
         page = pool.acquirePage(minBytes);
-        rows.pages()[pageCount] = page;
-        pageViews.add(new PageViews(page.asByteBuffer(), page.asByteBuffer()));
+        rows.pages()[pageCount++] = page;
         offset = 0;
         long byteCount = page.byteSize() + (long) unchargedRowCount * INDEX_BYTES_PER_ROW;
         unchargedRowCount = 0;

@@ -1,8 +1,14 @@
 package wold.storage;
 
+import java.lang.foreign.MemorySegment;
+import wold.runtime.KeyValueEngine;
+import wold.runtime.StorageException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import wold.storage.file.FileDisk;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +80,20 @@ class FileStorageTest implements Clock, LoopStorage.Listener {
                 absentCount += loop.getStore(0).get(createKey(row)) == null ? 1 : 0;
             }
             assertThat(absentCount).as("new keys need no disk read").isGreaterThan(ROW_COUNT * 95 / 100);
+        }
+    }
+
+    @Test
+    void reportsFailureOfPutFromNativeMemory(@TempDir Path root) {
+        try (Arena arena = Arena.ofConfined();
+                FileDisk disk = FileDisk.open(root, 0);
+                KeyValueEngine engine = disk.openEngine();
+                KeyValueEngine.BulkWriter writer = engine.beginBulkWrite()) {
+            MemorySegment rows = arena.allocateFrom("b1a2");
+            writer.put(rows, 0, 1, 1);
+            assertThatThrownBy(() -> writer.put(rows, 2, 1, 1))
+                    .isInstanceOf(StorageException.class)
+                    .hasMessageContaining("ascending order");
         }
     }
 

@@ -1,5 +1,7 @@
 package wold.simulation;
 
+import java.lang.foreign.MemorySegment;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -134,25 +136,19 @@ final class SimulatedEngine implements KeyValueEngine {
         }
     }
 
-    private static byte[] copyRemaining(ByteBuffer source) {
-        byte[] copy = new byte[source.remaining()];
-        source.get(copy);
-        return copy;
-    }
-
     private final class SimulatedBulkWriter implements BulkWriter {
         private final List<byte[]> keys = new ArrayList<>();
         private final List<byte @Nullable []> values = new ArrayList<>();
 
         @Override
-        public void put(ByteBuffer key, @Nullable ByteBuffer value) {
-            byte[] keyBytes = copyRemaining(key);
+        public void put(MemorySegment source, long keyOffset, int keyLength, int valueLength) {
+byte[] keyBytes = source.asSlice(keyOffset, keyLength).toArray(JAVA_BYTE);
             if (!keys.isEmpty() && Arrays.compareUnsigned(keys.getLast(), keyBytes) >= 0) {
                 throw new SimulationFailure("bulk key=" + Arrays.toString(keyBytes) + " is not ascending");
             }
             disk.checkFreeSpace();
             keys.add(keyBytes);
-            values.add(value == null ? null : copyRemaining(value));
+            values.add(valueLength < 0 ? null : source.asSlice(keyOffset + keyLength, valueLength).toArray(JAVA_BYTE));
         }
 
         @Override

@@ -1,5 +1,7 @@
 package wold.node.warmup;
 
+import java.lang.foreign.MemorySegment;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -59,12 +61,12 @@ final class MemoryEngine implements KeyValueEngine {
         List<Runnable> changes = new ArrayList<>();
         return new BulkWriter() {
             @Override
-            public void put(ByteBuffer key, @Nullable ByteBuffer value) {
-                byte[] keyBytes = copyRemaining(key);
-                if (value == null) {
+            public void put(MemorySegment source, long keyOffset, int keyLength, int valueLength) {
+byte[] keyBytes = source.asSlice(keyOffset, keyLength).toArray(JAVA_BYTE);
+if (valueLength < 0) {
                     changes.add(() -> rows.remove(keyBytes));
                 } else {
-                    byte[] valueBytes = copyRemaining(value);
+                    byte[] valueBytes = source.asSlice(keyOffset + keyLength, valueLength).toArray(JAVA_BYTE);
                     changes.add(() -> rows.put(keyBytes, valueBytes));
                 }
             }
@@ -81,10 +83,4 @@ final class MemoryEngine implements KeyValueEngine {
 
     @Override
     public void close() {}
-
-    private static byte[] copyRemaining(ByteBuffer source) {
-        byte[] copy = new byte[source.remaining()];
-        source.get(copy);
-        return copy;
-    }
 }

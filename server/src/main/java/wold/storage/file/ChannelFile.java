@@ -1,5 +1,7 @@
 package wold.storage.file;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.file.OpenOption;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -12,14 +14,17 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import wold.runtime.Disk;
 
-/** Positional reads and writes through the page cache. */
+/** Positional reads and writes, through the page cache or past it. */
 final class ChannelFile implements Disk.File {
     private final Path path;
     private final FileChannel channel;
+    private final FileChannel directChannel;
 
-    ChannelFile(Path path) throws IOException {
+    /** Without {@code directOption}, uncached writes use the page cache too. */
+    ChannelFile(Path path, @Nullable OpenOption directOption) throws IOException {
         this.path = path;
         this.channel = FileChannel.open(path, CREATE, READ, WRITE);
+        this.directChannel = directOption == null ? channel : FileChannel.open(path, READ, WRITE, directOption);
     }
 
     @Override
@@ -41,9 +46,18 @@ final class ChannelFile implements Disk.File {
 
     @Override
     public void write(ByteBuffer source, long offset) {
+        writeFully(channel, source, offset);
+    }
+
+    @Override
+    public void writeUncached(ByteBuffer source, long offset) {
+        writeFully((offset | source.remaining()) % Disk.BLOCK_BYTES == 0 ? directChannel : channel, source, offset);
+    }
+
+    private void writeFully(FileChannel target, ByteBuffer source, long offset) {
         performOperation("write", path, () -> {
             for (long origin = offset - source.position(); source.hasRemaining(); ) {
-                channel.write(source, origin + source.position());
+                target.write(source, origin + source.position());
             }
             return source;
         });
@@ -60,7 +74,8 @@ final class ChannelFile implements Disk.File {
     @Override
     public void close() {
         performOperation("close", path, () -> {
-            channel.close();
+            directChannel.close();
+channel.close();
 
             return path;
         });

@@ -1,5 +1,7 @@
 package wold.storage.file;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.file.OpenOption;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -26,6 +28,7 @@ public final class FileDisk implements Disk {
     private final Path dataDirectory;
     private final Path stateDirectory;
     private final long engineMemoryBytes;
+private final @Nullable OpenOption directOption;
     private final FileChannel lockChannel;
 
     interface FileOperation<T> {
@@ -38,7 +41,22 @@ public final class FileDisk implements Disk {
         this.engineMemoryBytes = engineMemoryBytes;
         syncDirectory(dataDirectory);
         syncDirectory(dataDirectory.resolve(".."));
+        this.directOption = findDirectOption(dataDirectory.resolve("direct-io-probe"));
         this.lockChannel = FileChannel.open(dataDirectory.resolve("lock"), CREATE, WRITE);
+    }
+
+    /** Returns the option for {@code O_DIRECT}, or null if the file system lacks it, as tmpfs does before Linux 6.6. */
+    private static @Nullable OpenOption findDirectOption(Path probeFile) throws IOException {
+        try {
+            // The compiler warns of any direct reference to this class, and the warning cannot be suppressed.
+            OpenOption option = (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+            FileChannel.open(probeFile, CREATE, WRITE, option).close();
+            return Disk.BLOCK_BYTES % Files.getFileStore(probeFile).getBlockSize() == 0 ? option : null;
+        } catch (ReflectiveOperationException | IOException | UnsupportedOperationException _) {
+            return null;
+        } finally {
+            Files.deleteIfExists(probeFile);
+        }
     }
 
     /** Locks the directory, creating it if needed. Throws {@link IllegalStateException} if another node uses it. */
@@ -75,7 +93,7 @@ public final class FileDisk implements Disk {
     public File openFile(String name) {
         Path path = stateDirectory.resolve(name);
         return performOperation("open", path, () -> {
-            File file = new ChannelFile(path);
+            File file = new ChannelFile(path, directOption);
             syncDirectory(stateDirectory);
             return file;
         });
@@ -100,7 +118,7 @@ public final class FileDisk implements Disk {
             Files.createDirectories(storeDirectory);
             return syncDirectory(stateDirectory);
         });
-        return new RocksEngine(storeDirectory, stagingDirectory, engineMemoryBytes);
+        return new RocksEngine(storeDirectory, stagingDirectory, engineMemoryBytes, directOption != null);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package wold.storage.file;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.lang.foreign.FunctionDescriptor;
@@ -11,7 +13,13 @@ import java.lang.invoke.MethodHandle;
 public final class Libc {
     private static final MethodHandle NICE = linkFunction("nice", JAVA_INT, JAVA_INT);
 
-    private Libc() {}
+    private static final MethodHandle FREE = Linker.nativeLinker().downcallHandle(Linker.nativeLinker().defaultLookup().findOrThrow("free"), FunctionDescriptor.ofVoid(ValueLayout.ADDRESS));
+
+private Libc() {}
+
+static void freeMemory(MemorySegment memory) {
+invokeFunction(FREE, memory);
+}
 
     /** Lowers the scheduling priority of the calling thread. On Linux the other threads keep theirs. */
     public static void lowerThreadPriority(int increment) {

@@ -1,5 +1,8 @@
 package wold.storage.file;
 
+import java.util.Objects;
+import java.lang.foreign.MemorySegment;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -18,30 +21,33 @@ import wold.runtime.KeyValueEngine;
 final class RocksBulkWriter implements KeyValueEngine.BulkWriter {
     private final RocksDB database;
     private final Path file;
-    private final EnvOptions envOptions =
-            new EnvOptions().setBytesPerSync(RocksOptions.SYNC_STEP_BYTES).setAllowFallocate(false);
+    private final CompactionTuner tuner;
     private final SstFileWriter writer;
+    private final NativeRowWriter nativeWriter;
     private boolean isOpen;
 
-    RocksBulkWriter(RocksDB database, Options options, Path stagingDirectory) {
+    RocksBulkWriter(RocksDB database, RocksOptions options, CompactionTuner tuner, Path stagingDirectory) {
         this.database = database;
+        this.tuner = tuner;
         this.file = stagingDirectory.resolve("checkpoint.sst");
-        this.writer = new SstFileWriter(envOptions, options);
+        this.writer = options.createFileWriter();
+        this.nativeWriter = new NativeRowWriter(writer);
     }
 
     @Override
-    public void put(ByteBuffer key, @Nullable ByteBuffer value) {
+    public void put(MemorySegment source, long keyOffset, int keyLength, int valueLength) {
         try {
             if (!isOpen) {
                 writer.open(file.toString());
                 isOpen = true;
             }
-            if (value == null) {
-                writer.delete(copyBytes(key));
-            } else if (key.isDirect() && value.isDirect()) {
-                writer.put(key, value);
+            if (valueLength < 0) {
+                writer.delete(copyBytes(source, keyOffset, keyLength));
+            } else if (source.isNative()) {
+                Objects.checkFromIndexSize(keyOffset, (long) keyLength + valueLength, source.byteSize());
+                nativeWriter.putRow(source.address() + keyOffset, keyLength, valueLength);
             } else {
-                writer.put(copyBytes(key), copyBytes(value));
+                writer.put(copyBytes(source, keyOffset, keyLength), copyBytes(source, keyOffset + keyLength, valueLength));
             }
         } catch (RocksDBException e) {
             throw RocksEngine.translateFailure(e);
@@ -55,6 +61,7 @@ final class RocksBulkWriter implements KeyValueEngine.BulkWriter {
         }
         try (IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions()) {
             writer.finish();
+tuner.recordFile(file.toFile().length());
             database.ingestExternalFile(List.of(file.toString()), ingestOptions.setMoveFiles(true));
         } catch (RocksDBException e) {
             throw RocksEngine.translateFailure(e);
@@ -63,8 +70,8 @@ final class RocksBulkWriter implements KeyValueEngine.BulkWriter {
 
     @Override
     public void close() {
-        writer.close();
-        envOptions.close();
+        nativeWriter.close();
+writer.close();
         try {
             Files.deleteIfExists(file);
         } catch (IOException e) {
@@ -72,9 +79,7 @@ final class RocksBulkWriter implements KeyValueEngine.BulkWriter {
         }
     }
 
-    private static byte[] copyBytes(ByteBuffer buffer) {
-        byte[] bytes = new byte[buffer.remaining()];
-        buffer.get(bytes);
-        return bytes;
+    private static byte[] copyBytes(MemorySegment source, long offset, int length) {
+        return source.asSlice(offset, length).toArray(JAVA_BYTE);
     }
 }

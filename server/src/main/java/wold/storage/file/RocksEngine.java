@@ -27,19 +27,21 @@ final class RocksEngine implements KeyValueEngine {
     private final Path stagingDirectory;
     private final RocksOptions options;
     private final RocksDB database;
+private final CompactionTuner tuner;
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     private final Set<RocksCursor> openCursors = ConcurrentHashMap.newKeySet();
 
-    RocksEngine(Path storeDirectory, Path stagingDirectory, long memoryBytes) {
+    RocksEngine(Path storeDirectory, Path stagingDirectory, long memoryBytes, boolean hasDirectIo) {
         this.stagingDirectory = stagingDirectory;
-        this.options = new RocksOptions(memoryBytes);
+        this.options = new RocksOptions(memoryBytes, hasDirectIo);
         try {
             this.database = RocksDB.open(options.getOptions(), storeDirectory.toString());
         } catch (RocksDBException e) {
             writeOptions.close();
             options.close();
-            throw translateFailure(e);
-        }
+throw translateFailure(e);
+}
+this.tuner = new CompactionTuner(database, options.getRateLimiter());
     }
 
     @Override
@@ -49,8 +51,9 @@ final class RocksEngine implements KeyValueEngine {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-        try {
-            return database.get(key);
+        tuner.recordRead();
+try {
+return database.get(key);
         } catch (RocksDBException e) {
             throw translateFailure(e);
         }
@@ -58,7 +61,8 @@ final class RocksEngine implements KeyValueEngine {
 
     @Override
     public Cursor openCursor(KeyRange range, boolean descending) {
-        RocksCursor cursor = new RocksCursor(range, descending);
+        tuner.recordRead();
+RocksCursor cursor = new RocksCursor(range, descending);
         openCursors.add(cursor);
         return cursor;
     }
@@ -67,6 +71,7 @@ final class RocksEngine implements KeyValueEngine {
     public void put(byte[] key, byte[] value) {
         try {
             database.put(writeOptions, key, value);
+tuner.recordPut(key.length + value.length);
         } catch (RocksDBException e) {
             throw translateFailure(e);
         }
@@ -101,7 +106,7 @@ final class RocksEngine implements KeyValueEngine {
         } catch (RocksDBException e) {
             throw translateFailure(e);
         }
-        return new RocksBulkWriter(database, options.getOptions(), stagingDirectory);
+        return new RocksBulkWriter(database, options, tuner, stagingDirectory);
     }
 
     @Override

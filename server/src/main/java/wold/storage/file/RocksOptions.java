@@ -8,6 +8,12 @@ import org.rocksdb.CompactionStopStyle;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RateLimiterMode;
+import org.rocksdb.SstFileWriter;
+import org.rocksdb.CompressionOptions;
+
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
@@ -16,11 +22,11 @@ import org.rocksdb.Priority;
 
 /** RocksDB's configuration; journal/item-store.md has the measurement behind each value. */
 final class RocksOptions implements AutoCloseable {
-    static final long SYNC_STEP_BYTES = 1 << 20;
-    static final long TARGET_FILE_BYTES = 256 << 20;
+    private static final int SYNC_STEP_BYTES = 1 << 20;
+    private static final long TARGET_FILE_BYTES = 256 << 20;
     private static final int BLOCK_BYTES = 8192;
-    private static final int FILTER_BITS_PER_KEY = 14;
-    private static final int COMPACTION_TRIGGER_RUN_COUNT = 24;
+    private static final int FILTER_BITS_PER_KEY = 12;
+    private static final long RATE_REFILL_MICROS = 10_000;
     private static final long MIN_MEMTABLE_BYTES = 1 << 20;
     private static final long MAX_MEMTABLE_BYTES = 64 << 20;
 
@@ -29,7 +35,14 @@ final class RocksOptions implements AutoCloseable {
     private final CompactionOptionsUniversal compaction = new CompactionOptionsUniversal();
     private final Options options = new Options();
 
-    RocksOptions(long memoryBytes) {
+    private final Options checkpointOptions;
+    private final EnvOptions checkpointFileOptions = new EnvOptions();
+
+    /** Only compaction reads are charged, so that flushes never wait. */
+    private final RateLimiter rateLimiter = new RateLimiter(
+            CompactionTuner.MIN_BYTES_PER_SECOND, RATE_REFILL_MICROS, RateLimiter.DEFAULT_FAIRNESS, RateLimiterMode.READS_ONLY);
+
+    RocksOptions(long memoryBytes, boolean hasDirectIo) {
         // Only snapshot installs fill memtables; two can exist at a time.
         long memtableBytes = Math.clamp(memoryBytes / 8, MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES);
         cache = new HyperClockCache(Math.max(MIN_MEMTABLE_BYTES, memoryBytes - 2 * memtableBytes), 0, -1, false);
@@ -50,12 +63,12 @@ final class RocksOptions implements AutoCloseable {
                 .setSizeRatio(100);
         options.setCreateIfMissing(true)
                 .setTableFormatConfig(table)
-                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setCompressionType( CompressionType.LZ4_COMPRESSION)
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
                 .setCompactionOptionsUniversal(compaction)
-                .setLevel0FileNumCompactionTrigger(COMPACTION_TRIGGER_RUN_COUNT)
-                .setLevel0SlowdownWritesTrigger(2 * COMPACTION_TRIGGER_RUN_COUNT)
-                .setLevel0StopWritesTrigger(3 * COMPACTION_TRIGGER_RUN_COUNT)
+                .setLevel0FileNumCompactionTrigger(CompactionTuner.WRITE_HEAVY_RUN_COUNT)
+                .setLevel0SlowdownWritesTrigger(2 * CompactionTuner.WRITE_HEAVY_RUN_COUNT)
+                .setLevel0StopWritesTrigger(3 * CompactionTuner.WRITE_HEAVY_RUN_COUNT)
                 .setSoftPendingCompactionBytesLimit(0)
                 .setHardPendingCompactionBytesLimit(0)
                 .setTargetFileSizeBase(TARGET_FILE_BYTES)
@@ -65,6 +78,7 @@ final class RocksOptions implements AutoCloseable {
                 .setBytesPerSync(SYNC_STEP_BYTES)
                 .setStrictBytesPerSync(true)
                 .setAllowFAllocate(false)
+.setRateLimiter(rateLimiter)
                 // Otherwise a loop's filter lookup can be the one that deletes obsolete files.
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setAvoidFlushDuringShutdown(true)
@@ -72,6 +86,9 @@ final class RocksOptions implements AutoCloseable {
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                 .setMaxLogFileSize(1 << 20)
                 .setKeepLogFileNum(2);
+        // Compression would add half to the CPU of a checkpoint, whose file lives only until the next compaction.
+checkpointOptions = new Options(options).setCompressionType( CompressionType.NO_COMPRESSION);
+        checkpointFileOptions.setUseDirectWrites(hasDirectIo).setBytesPerSync(SYNC_STEP_BYTES).setAllowFallocate(false).setWritableFileMaxBufferSize(SYNC_STEP_BYTES);
         Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW).lowerThreadPoolIOPriority(Priority.LOW);
     }
 
@@ -79,8 +96,19 @@ final class RocksOptions implements AutoCloseable {
         return options;
     }
 
+    RateLimiter getRateLimiter() {
+        return rateLimiter;
+    }
+
+    SstFileWriter createFileWriter() {
+        return new SstFileWriter(checkpointFileOptions, checkpointOptions);
+    }
+
     @Override
     public void close() {
+        checkpointFileOptions.close();
+        checkpointOptions.close();
+        rateLimiter.close();
         options.close();
         compaction.close();
         filter.close();
