@@ -6,9 +6,9 @@ import java.util.List;
 /** A node's data directory: flat files and one engine. Any method may block or throw {@link StorageException}. */
 public interface Disk extends AutoCloseable {
     /** The alignment of uncached writes. */
-int BLOCK_BYTES = 4096;
+    int BLOCK_BYTES = 4096;
 
-/** Returns the names of all files in ascending order. */
+    /** Returns the names of all files in ascending order. */
     List<String> listFiles();
 
     /** Opens a file, after durably creating it empty if it does not exist. */

@@ -1,7 +1,6 @@
 package wold.runtime;
 
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -24,8 +24,8 @@ final class CachedShardStore implements ShardStore {
     private int lastAllocatedGeneration;
     private byte[] prefix;
 
-/** Spares each get and put the cache miss on {@link #prefix}. */
-private long packedPrefix;
+    /** Spares each get and put the cache miss on {@link #prefix}. */
+    private long packedPrefix;
 
     private @Nullable ShardBuffer activeBuffer;
     private @Nullable ShardBuffer frozenBuffer;
@@ -41,7 +41,7 @@ private long packedPrefix;
         this.generation = generation;
         this.lastAllocatedGeneration = generation;
         this.prefix = EngineLayout.createPrefix(shard, generation);
-this.packedPrefix = EngineLayout.packPrefix(prefix);
+        this.packedPrefix = EngineLayout.packPrefix(prefix);
     }
 
     @Override
@@ -217,7 +217,7 @@ this.packedPrefix = EngineLayout.packPrefix(prefix);
         discardGeneration(generation);
         generation = newGeneration;
         prefix = EngineLayout.createPrefix(shard, newGeneration);
-packedPrefix = EngineLayout.packPrefix(prefix);
+        packedPrefix = EngineLayout.packPrefix(prefix);
         activeBuffer = null;
         frozenBuffer = null;
     }

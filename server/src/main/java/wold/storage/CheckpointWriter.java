@@ -1,7 +1,6 @@
 package wold.storage;
 
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -21,10 +20,14 @@ final class CheckpointWriter {
         long rowCount = 0;
         try (KeyValueEngine.BulkWriter writer = engine.beginBulkWrite()) {
             Row checkpointRow = EngineLayout.createCheckpointRow(checkpoint);
-            writer.put(MemorySegment.ofArray(EngineLayout.prependPrefix(checkpointRow.key(), checkpointRow.value())), 0, checkpointRow.key().length, checkpointRow.value().length);
+            writer.put(
+                    MemorySegment.ofArray(EngineLayout.prependPrefix(checkpointRow.key(), checkpointRow.value())),
+                    0,
+                    checkpointRow.key().length,
+                    checkpointRow.value().length);
             for (ShardBuffer shardBuffer : shardBuffers) {
                 SortedRun run = shardBuffer.captureRows().get();
-                writeRun(writer,  run);
+                writeRun(writer, run);
                 rowCount += run.references().length;
             }
             writer.commit();
@@ -35,7 +38,11 @@ final class CheckpointWriter {
     private static void writeRun(KeyValueEngine.BulkWriter writer, SortedRun run) {
         BufferedRows rows = run.rows();
         for (long reference : run.references()) {
-            writer.put(rows.getPage(reference), BufferedRows.getKeyOffset(reference), rows.getKeyLength(reference), rows.getValueLength(reference));
+            writer.put(
+                    rows.getPage(reference),
+                    BufferedRows.getKeyOffset(reference),
+                    rows.getKeyLength(reference),
+                    rows.getValueLength(reference));
         }
     }
 }

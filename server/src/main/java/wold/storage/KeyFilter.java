@@ -41,7 +41,11 @@ final class KeyFilter {
     }
 
     long hashKey(byte[] engineKey) {
-        return hashKey(EngineLayout.packPrefix(engineKey), engineKey, EngineLayout.PREFIX_BYTES, engineKey.length - EngineLayout.PREFIX_BYTES);
+        return hashKey(
+                EngineLayout.packPrefix(engineKey),
+                engineKey,
+                EngineLayout.PREFIX_BYTES,
+                engineKey.length - EngineLayout.PREFIX_BYTES);
     }
 
     /** Reads the key where it is, since loading bytes that were just copied stalls the processor. */
@@ -81,7 +85,7 @@ final class KeyFilter {
         }
         setBitCount += newBitCount;
         // With 13/16 of the bits set, almost every second absent key would cost a load.
-isSaturated = setBitCount > wordCount * Long.SIZE * 13 / 16;
+        isSaturated = setBitCount > wordCount * Long.SIZE * 13 / 16;
     }
 
     /** Adds the engine's keys from {@code startKey} on, in steps between which other maintenance runs. */

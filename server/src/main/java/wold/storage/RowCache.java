@@ -34,7 +34,7 @@ final class RowCache {
     private static final int MAX_SECOND_CHANCE_COUNT = 32;
 
     private final WriteAdmission admission = new WriteAdmission();
-private final MemorySegment slots;
+    private final MemorySegment slots;
     private final long slotCount;
     private final long maxEntryCount;
     private final MemorySegment ring;
@@ -59,7 +59,7 @@ private final MemorySegment slots;
 
     /** Returns the value, null if the row is known to be absent, or {@link ShardStore#NOT_CACHED}. */
     byte @Nullable [] findValue(LookupKey key) {
-admission.recordUse(key.getTableId());
+        admission.recordUse(key.getTableId());
         long entry = findEntry(key);
         if (entry < 0) {
             return ShardStore.NOT_CACHED;
@@ -80,16 +80,16 @@ admission.recordUse(key.getTableId());
      */
     boolean writeValue(LookupKey key, MemorySegment source, long valueOffset, int valueLength) {
         long entry = findEntry(key);
-        
+
         if (entry < 0) {
-if (!hasWrapped && valueLength >= 0 && admission.admitInsert(key.getTableId())) {
-insertEntry(key, source, valueOffset, valueLength);
-}
-return false;
-}
-admission.recordUse(key.getTableId());
-boolean existed = ring.get(JAVA_INT_UNALIGNED, entry + VALUE_LENGTH_OFFSET) >= 0;
-if (getEntryBytes(key, valueLength) <= ring.get(JAVA_INT_UNALIGNED, entry + SIZE_OFFSET)) {
+            if (!hasWrapped && valueLength >= 0 && admission.admitInsert(key.getTableId())) {
+                insertEntry(key, source, valueOffset, valueLength);
+            }
+            return false;
+        }
+        admission.recordUse(key.getTableId());
+        boolean existed = ring.get(JAVA_INT_UNALIGNED, entry + VALUE_LENGTH_OFFSET) >= 0;
+        if (getEntryBytes(key, valueLength) <= ring.get(JAVA_INT_UNALIGNED, entry + SIZE_OFFSET)) {
             ring.set(JAVA_INT_UNALIGNED, entry + STATE_OFFSET, key.getLength() | USED_FLAG);
             copyValue(entry, key, source, valueOffset, valueLength);
         } else {

@@ -4,7 +4,6 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +26,7 @@ final class WriteBuffer {
     private MemorySegment page = MemorySegment.NULL;
 
     private int pageCount;
-private int offset;
+    private int offset;
     private int unchargedRowCount;
     private long chargedBytes;
 

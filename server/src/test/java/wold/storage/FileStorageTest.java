@@ -1,14 +1,11 @@
 package wold.storage;
 
-import java.lang.foreign.MemorySegment;
-import wold.runtime.KeyValueEngine;
-import wold.runtime.StorageException;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import wold.storage.file.FileDisk;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,9 +20,12 @@ import org.junit.jupiter.api.io.TempDir;
 import wold.runtime.ByteReader;
 import wold.runtime.Clock;
 import wold.runtime.FaultInjector;
+import wold.runtime.KeyValueEngine;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.ShardStore;
+import wold.runtime.StorageException;
+import wold.storage.file.FileDisk;
 
 /** Runs the production environment, with its threads and native memory; the test's thread is the loop. */
 class FileStorageTest implements Clock, LoopStorage.Listener {

@@ -1,8 +1,8 @@
 package wold.simulation;
 
-import java.lang.foreign.MemorySegment;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import java.nio.ByteBuffer;
+
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -142,13 +142,16 @@ final class SimulatedEngine implements KeyValueEngine {
 
         @Override
         public void put(MemorySegment source, long keyOffset, int keyLength, int valueLength) {
-byte[] keyBytes = source.asSlice(keyOffset, keyLength).toArray(JAVA_BYTE);
+            byte[] keyBytes = source.asSlice(keyOffset, keyLength).toArray(JAVA_BYTE);
             if (!keys.isEmpty() && Arrays.compareUnsigned(keys.getLast(), keyBytes) >= 0) {
                 throw new SimulationFailure("bulk key=" + Arrays.toString(keyBytes) + " is not ascending");
             }
             disk.checkFreeSpace();
             keys.add(keyBytes);
-            values.add(valueLength < 0 ? null : source.asSlice(keyOffset + keyLength, valueLength).toArray(JAVA_BYTE));
+            values.add(
+                    valueLength < 0
+                            ? null
+                            : source.asSlice(keyOffset + keyLength, valueLength).toArray(JAVA_BYTE));
         }
 
         @Override

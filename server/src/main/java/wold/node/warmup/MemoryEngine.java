@@ -1,8 +1,8 @@
 package wold.node.warmup;
 
-import java.lang.foreign.MemorySegment;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import java.nio.ByteBuffer;
+
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,11 +62,12 @@ final class MemoryEngine implements KeyValueEngine {
         return new BulkWriter() {
             @Override
             public void put(MemorySegment source, long keyOffset, int keyLength, int valueLength) {
-byte[] keyBytes = source.asSlice(keyOffset, keyLength).toArray(JAVA_BYTE);
-if (valueLength < 0) {
+                byte[] keyBytes = source.asSlice(keyOffset, keyLength).toArray(JAVA_BYTE);
+                if (valueLength < 0) {
                     changes.add(() -> rows.remove(keyBytes));
                 } else {
-                    byte[] valueBytes = source.asSlice(keyOffset + keyLength, valueLength).toArray(JAVA_BYTE);
+                    byte[] valueBytes =
+                            source.asSlice(keyOffset + keyLength, valueLength).toArray(JAVA_BYTE);
                     changes.add(() -> rows.put(keyBytes, valueBytes));
                 }
             }

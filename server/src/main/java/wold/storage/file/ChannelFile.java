@@ -1,7 +1,5 @@
 package wold.storage.file;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.file.OpenOption;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -11,7 +9,9 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import wold.runtime.Disk;
 
 /** Positional reads and writes, through the page cache or past it. */
@@ -75,7 +75,7 @@ final class ChannelFile implements Disk.File {
     public void close() {
         performOperation("close", path, () -> {
             directChannel.close();
-channel.close();
+            channel.close();
 
             return path;
         });

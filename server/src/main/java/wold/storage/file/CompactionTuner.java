@@ -64,7 +64,9 @@ final class CompactionTuner {
         limiter.setBytesPerSecond((long) (Math.max(MIN_BYTES_PER_SECOND, WRITE_RATE_FACTOR * bytesPerSecond)
                 * Math.pow(2, Math.clamp(excessRunCount / RUNS_PER_RATE_DOUBLING, 0, 10))));
         if (runCount != triggerRunCount) {
-            database.setOptions(MutableColumnFamilyOptions.builder().setLevel0FileNumCompactionTrigger(runCount).build());
+            database.setOptions(MutableColumnFamilyOptions.builder()
+                    .setLevel0FileNumCompactionTrigger(runCount)
+                    .build());
             triggerRunCount = runCount;
         }
     }

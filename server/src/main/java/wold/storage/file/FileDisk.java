@@ -1,7 +1,5 @@
 package wold.storage.file;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.file.OpenOption;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -10,12 +8,14 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import wold.runtime.Disk;
 import wold.runtime.KeyValueEngine;
 import wold.runtime.StorageException;
@@ -28,7 +28,7 @@ public final class FileDisk implements Disk {
     private final Path dataDirectory;
     private final Path stateDirectory;
     private final long engineMemoryBytes;
-private final @Nullable OpenOption directOption;
+    private final @Nullable OpenOption directOption;
     private final FileChannel lockChannel;
 
     interface FileOperation<T> {
@@ -49,7 +49,9 @@ private final @Nullable OpenOption directOption;
     private static @Nullable OpenOption findDirectOption(Path probeFile) throws IOException {
         try {
             // The compiler warns of any direct reference to this class, and the warning cannot be suppressed.
-            OpenOption option = (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+            OpenOption option = (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
             FileChannel.open(probeFile, CREATE, WRITE, option).close();
             return Disk.BLOCK_BYTES % Files.getFileStore(probeFile).getBlockSize() == 0 ? option : null;
         } catch (ReflectiveOperationException | IOException | UnsupportedOperationException _) {

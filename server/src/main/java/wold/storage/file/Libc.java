@@ -1,25 +1,28 @@
 package wold.storage.file;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 
 /** Calls into the C library, for what the JDK does not offer. */
 public final class Libc {
     private static final MethodHandle NICE = linkFunction("nice", JAVA_INT, JAVA_INT);
 
-    private static final MethodHandle FREE = Linker.nativeLinker().downcallHandle(Linker.nativeLinker().defaultLookup().findOrThrow("free"), FunctionDescriptor.ofVoid(ValueLayout.ADDRESS));
+    private static final MethodHandle FREE = Linker.nativeLinker()
+            .downcallHandle(
+                    Linker.nativeLinker().defaultLookup().findOrThrow("free"),
+                    FunctionDescriptor.ofVoid(ValueLayout.ADDRESS));
 
-private Libc() {}
+    private Libc() {}
 
-static void freeMemory(MemorySegment memory) {
-invokeFunction(FREE, memory);
-}
+    static void freeMemory(MemorySegment memory) {
+        invokeFunction(FREE, memory);
+    }
 
     /** Lowers the scheduling priority of the calling thread. On Linux the other threads keep theirs. */
     public static void lowerThreadPriority(int increment) {

@@ -1,13 +1,13 @@
 package wold.storage.file;
 
-import java.lang.foreign.MemorySegment;
-import java.io.IOException;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import org.rocksdb.RocksDB;
@@ -34,7 +34,13 @@ final class NativeRowWriter implements AutoCloseable {
     /** The value follows the key in native memory at {@code keyAddress}. */
     void putRow(long keyAddress, long keyLength, long valueLength) {
         try {
-            PUT.invokeExact(handle.address(), keyAddress, keyLength, keyAddress + keyLength, valueLength, errorPointer.address());
+            PUT.invokeExact(
+                    handle.address(),
+                    keyAddress,
+                    keyLength,
+                    keyAddress + keyLength,
+                    valueLength,
+                    errorPointer.address());
         } catch (Throwable e) {
             throw new AssertionError("a native call cannot throw", e);
         }

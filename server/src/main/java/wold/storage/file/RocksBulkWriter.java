@@ -1,17 +1,14 @@
 package wold.storage.file;
 
-import java.util.Objects;
-import java.lang.foreign.MemorySegment;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.rocksdb.EnvOptions;
+import java.util.Objects;
 import org.rocksdb.IngestExternalFileOptions;
-import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
@@ -47,7 +44,8 @@ final class RocksBulkWriter implements KeyValueEngine.BulkWriter {
                 Objects.checkFromIndexSize(keyOffset, (long) keyLength + valueLength, source.byteSize());
                 nativeWriter.putRow(source.address() + keyOffset, keyLength, valueLength);
             } else {
-                writer.put(copyBytes(source, keyOffset, keyLength), copyBytes(source, keyOffset + keyLength, valueLength));
+                writer.put(
+                        copyBytes(source, keyOffset, keyLength), copyBytes(source, keyOffset + keyLength, valueLength));
             }
         } catch (RocksDBException e) {
             throw RocksEngine.translateFailure(e);
@@ -61,7 +59,7 @@ final class RocksBulkWriter implements KeyValueEngine.BulkWriter {
         }
         try (IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions()) {
             writer.finish();
-tuner.recordFile(file.toFile().length());
+            tuner.recordFile(file.toFile().length());
             database.ingestExternalFile(List.of(file.toString()), ingestOptions.setMoveFiles(true));
         } catch (RocksDBException e) {
             throw RocksEngine.translateFailure(e);
@@ -71,7 +69,7 @@ tuner.recordFile(file.toFile().length());
     @Override
     public void close() {
         nativeWriter.close();
-writer.close();
+        writer.close();
         try {
             Files.deleteIfExists(file);
         } catch (IOException e) {

@@ -27,7 +27,7 @@ final class RocksEngine implements KeyValueEngine {
     private final Path stagingDirectory;
     private final RocksOptions options;
     private final RocksDB database;
-private final CompactionTuner tuner;
+    private final CompactionTuner tuner;
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     private final Set<RocksCursor> openCursors = ConcurrentHashMap.newKeySet();
 
@@ -39,9 +39,9 @@ private final CompactionTuner tuner;
         } catch (RocksDBException e) {
             writeOptions.close();
             options.close();
-throw translateFailure(e);
-}
-this.tuner = new CompactionTuner(database, options.getRateLimiter());
+            throw translateFailure(e);
+        }
+        this.tuner = new CompactionTuner(database, options.getRateLimiter());
     }
 
     @Override
@@ -52,8 +52,8 @@ this.tuner = new CompactionTuner(database, options.getRateLimiter());
     @Override
     public byte @Nullable [] get(byte[] key) {
         tuner.recordRead();
-try {
-return database.get(key);
+        try {
+            return database.get(key);
         } catch (RocksDBException e) {
             throw translateFailure(e);
         }
@@ -62,7 +62,7 @@ return database.get(key);
     @Override
     public Cursor openCursor(KeyRange range, boolean descending) {
         tuner.recordRead();
-RocksCursor cursor = new RocksCursor(range, descending);
+        RocksCursor cursor = new RocksCursor(range, descending);
         openCursors.add(cursor);
         return cursor;
     }
@@ -71,7 +71,7 @@ RocksCursor cursor = new RocksCursor(range, descending);
     public void put(byte[] key, byte[] value) {
         try {
             database.put(writeOptions, key, value);
-tuner.recordPut(key.length + value.length);
+            tuner.recordPut(key.length + value.length);
         } catch (RocksDBException e) {
             throw translateFailure(e);
         }

@@ -9,16 +9,14 @@ import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
 import org.rocksdb.EnvOptions;
-import org.rocksdb.RateLimiter;
-import org.rocksdb.RateLimiterMode;
-import org.rocksdb.SstFileWriter;
-import org.rocksdb.CompressionOptions;
-
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RateLimiterMode;
+import org.rocksdb.SstFileWriter;
 
 /** RocksDB's configuration; journal/item-store.md has the measurement behind each value. */
 final class RocksOptions implements AutoCloseable {
@@ -40,7 +38,10 @@ final class RocksOptions implements AutoCloseable {
 
     /** Only compaction reads are charged, so that flushes never wait. */
     private final RateLimiter rateLimiter = new RateLimiter(
-            CompactionTuner.MIN_BYTES_PER_SECOND, RATE_REFILL_MICROS, RateLimiter.DEFAULT_FAIRNESS, RateLimiterMode.READS_ONLY);
+            CompactionTuner.MIN_BYTES_PER_SECOND,
+            RATE_REFILL_MICROS,
+            RateLimiter.DEFAULT_FAIRNESS,
+            RateLimiterMode.READS_ONLY);
 
     RocksOptions(long memoryBytes, boolean hasDirectIo) {
         // Only snapshot installs fill memtables; two can exist at a time.
@@ -63,7 +64,7 @@ final class RocksOptions implements AutoCloseable {
                 .setSizeRatio(100);
         options.setCreateIfMissing(true)
                 .setTableFormatConfig(table)
-                .setCompressionType( CompressionType.LZ4_COMPRESSION)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
                 .setCompactionOptionsUniversal(compaction)
                 .setLevel0FileNumCompactionTrigger(CompactionTuner.WRITE_HEAVY_RUN_COUNT)
@@ -78,7 +79,7 @@ final class RocksOptions implements AutoCloseable {
                 .setBytesPerSync(SYNC_STEP_BYTES)
                 .setStrictBytesPerSync(true)
                 .setAllowFAllocate(false)
-.setRateLimiter(rateLimiter)
+                .setRateLimiter(rateLimiter)
                 // Otherwise a loop's filter lookup can be the one that deletes obsolete files.
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setAvoidFlushDuringShutdown(true)
@@ -87,8 +88,12 @@ final class RocksOptions implements AutoCloseable {
                 .setMaxLogFileSize(1 << 20)
                 .setKeepLogFileNum(2);
         // Compression would add half to the CPU of a checkpoint, whose file lives only until the next compaction.
-checkpointOptions = new Options(options).setCompressionType( CompressionType.NO_COMPRESSION);
-        checkpointFileOptions.setUseDirectWrites(hasDirectIo).setBytesPerSync(SYNC_STEP_BYTES).setAllowFallocate(false).setWritableFileMaxBufferSize(SYNC_STEP_BYTES);
+        checkpointOptions = new Options(options).setCompressionType(CompressionType.NO_COMPRESSION);
+        checkpointFileOptions
+                .setUseDirectWrites(hasDirectIo)
+                .setBytesPerSync(SYNC_STEP_BYTES)
+                .setAllowFallocate(false)
+                .setWritableFileMaxBufferSize(SYNC_STEP_BYTES);
         Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW).lowerThreadPoolIOPriority(Priority.LOW);
     }
 
