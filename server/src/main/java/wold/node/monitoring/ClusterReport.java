@@ -10,10 +10,11 @@ import wold.routing.Topology;
  *
  * @param leaderSites in order of preference
  * @param preferredLeaderIds by shard; the last shard is the metadata group
+ * @param followerIds by shard, the other replicas
  * @param moveCount the replicas that are moving to another node
  */
 public record ClusterReport(
-        List<Node> nodes, List<String> leaderSites, List<Integer> preferredLeaderIds, int moveCount) {
+        List<Node> nodes, List<String> leaderSites, List<Integer> preferredLeaderIds, List<List<Integer>> followerIds, int moveCount) {
 
     /** A current or removed member. */
     public record Node(int id, String name, String site, String endpoint, NodeEntry.State state) {}
@@ -32,6 +33,9 @@ public record ClusterReport(
                 IntStream.rangeClosed(0, topology.getShardCount())
                         .mapToObj(shard -> topology.getCandidates(shard)[0])
                         .toList(),
-                topology.getMoves().size());
+                IntStream.rangeClosed(0, topology.getShardCount())
+                        .mapToObj(shard -> IntStream.of(topology.getCandidates(shard)).skip(1).boxed().toList())
+                        .toList(),
+ topology.getMoves().size());
     }
 }

@@ -106,7 +106,7 @@ final class BenchRun {
     }
 
     private RunResult scanTables(int runTag) {
-        try (ShardClients shards = target.connectToLeaders();
+        try (ShardClients shards = target.connectToReplicas(ShardClients.Role.LEADER);
                 Progress.Step step = progress.startStep("scan")) {
             int concurrency = Math.ceilDiv(options.loadConcurrency, 8);
             return new RunResult(

@@ -38,7 +38,7 @@ final class Loader {
             progress.printLine("load: skipped, the tables already hold " + size);
             return;
         }
-        try (ShardClients shards = target.connectToLeaders();
+        try (ShardClients shards = target.connectToReplicas(ShardClients.Role.FOLLOWERS);
                 Progress.Step step = progress.startStep("load")) {
             var writer = new BulkWriter(shards, dataset, concurrency);
             for (Entity entity : List.of(Entity.ACCOUNT, Entity.MERCHANT, Entity.COUNTER)) {
@@ -58,7 +58,7 @@ final class Loader {
             return;
         }
         long addedCount;
-        try (ShardClients shards = target.connectToLeaders();
+        try (ShardClients shards = target.connectToReplicas(ShardClients.Role.FOLLOWERS);
                 Progress.Step step = progress.startStep("filler")) {
             addedCount = new BulkWriter(shards, dataset, options.loadConcurrency)
                     .writeHistory(options.fillerItemCount - oldCount, options.fillerSeconds, step);

@@ -17,24 +17,30 @@ import wold.tools.bench.http.BlockingClient;
 import wold.tools.bench.http.ClientSettings.Endpoint;
 
 /**
- * One generator's contiguous range of shards, with a client for each that sends to its preferred leader. Loading and
- * scanning then need no message between nodes besides replication. If a leader is unavailable, other nodes stand in.
+ * One generator's contiguous range of shards, with a client for each that sends to some of its replicas, so that loading
+ * and scanning need no relay. If those replicas are unavailable, other nodes receive the requests.
  */
 public final class ShardClients implements AutoCloseable {
-    /** A client fails over between sites, so each leader is given a site of its own, and the gateways share this one. */
+    /** A client fails over between sites, so each replica is given a site of its own, and the gateways share this one. */
     private static final String GATEWAYS = "gateways";
 
     private final int shardCount;
     private final List<Integer> ownedShards;
-    private final Map<Integer, Integer> siteByShard = new HashMap<>();
+    private final Map<Integer, int[]> sitesByShard = new HashMap<>();
     private final BlockingClient client;
+
+    /** The replicas that receive a shard's requests. */
+    enum Role {
+        LEADER,
+        /** They have the CPU to parse writes, which is half of a leader's work otherwise. */
+        FOLLOWERS
+    }
 
     /** {@code createClient} receives the names of the sites and their endpoints. */
     ShardClients(
             BlockingClient gatewayClient,
             List<Endpoint> gateways,
-            Generator generator,
-            BiFunction<List<String>, List<Endpoint>, BlockingClient> createClient) {
+            Generator generator, Role role, BiFunction<List<String>, List<Endpoint>, BlockingClient> createClient) {
         ClusterReport placement =
                 OperatorApi.MAPPER.treeToValue(gatewayClient.call("DescribeCluster", Map.of()), ClusterReport.class);
         shardCount = placement.preferredLeaderIds().size() - 1;
@@ -50,13 +56,17 @@ public final class ShardClients implements AutoCloseable {
         List<Endpoint> endpoints = new ArrayList<>();
         gateways.forEach(gateway -> endpoints.add(new Endpoint(GATEWAYS, gateway.uri())));
         for (int shard : ownedShards) {
-            String url = Objects.requireNonNull(
-                    urlByNodeId.get(placement.preferredLeaderIds().get(shard)));
-            if (!sites.contains(url)) {
-                sites.add(url);
-                endpoints.add(new Endpoint(url, URI.create(url)));
+            List<Integer> nodeIds = role == Role.LEADER
+                    ? List.of(placement.preferredLeaderIds().get(shard))
+                    : placement.followerIds().get(shard);
+            List<String> urls = nodeIds.stream().map(urlByNodeId::get).toList();
+            for (String url : urls) {
+                if (!sites.contains(url)) {
+                    sites.add(url);
+                    endpoints.add(new Endpoint(url, URI.create(url)));
+                }
             }
-            siteByShard.put(shard, sites.indexOf(url));
+            sitesByShard.put(shard, urls.stream().mapToInt(sites::indexOf).toArray());
         }
         client = createClient.apply(sites, endpoints);
     }
@@ -72,7 +82,7 @@ public final class ShardClients implements AutoCloseable {
     }
 
     public BlockingClient getClient(int ownedShard) {
-        return client.withSite(Objects.requireNonNull(siteByShard.get(ownedShard)));
+        return client.withSites(Objects.requireNonNull(sitesByShard.get(ownedShard)));
     }
 
     @Override

@@ -103,13 +103,12 @@ public final class Target implements AutoCloseable {
     }
 
     /** Asks for the current placement, and returns clients that the caller closes. */
-    ShardClients connectToLeaders() {
+    ShardClients connectToReplicas(ShardClients.Role role) {
         ClientSettings base = loadSource.settings();
         return new ShardClients(
                 client,
                 watcher.getEndpoints(),
-                loadSource.generator(),
-                (sites, endpoints) -> new BlockingClient(
+                loadSource.generator(), role, (sites, endpoints) -> new BlockingClient(
                         loops,
                         new ClientSettings(
                                 sites,

@@ -30,15 +30,13 @@ public final class BlockingClient implements AutoCloseable {
                 .toList();
     }
 
-    private BlockingClient(BlockingClient original, int site) {
+    private BlockingClient(BlockingClient original, int[] sites) {
         clients = original.clients;
         policy = original.policy;
-        sites = new int[] {site};
+        this.sites = sites;
     }
 
-    /** Returns a client that shares this one's connections and sends to {@code site}. */
-    public BlockingClient withSite(int site) {
-        return new BlockingClient(this, site);
+    /** Returns a client that shares this one's connections and sends to {@code newSites}. */ public BlockingClient withSites(int[] newSites) { return new BlockingClient(this, newSites);
     }
 
     /** Sends one request, without retries. */
