@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import wold.transport.Transport;
 
 /**
@@ -53,8 +54,9 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
                 && memoryMib >= MIN_WARM_UP_MEMORY_MIB;
     }
 
+    /** A node that shares a core is small and has few tokens, so its heap takes part of the ledger's share. */
     public long getHeapBytes() {
-        return (long) Math.clamp(memoryMib / 5, MIN_HEAP_MIB, MAX_HEAP_MIB) << 20;
+        return (long) Math.clamp(sharesCore ? memoryMib * 3L / 8 : memoryMib / 5, MIN_HEAP_MIB, MAX_HEAP_MIB) << 20;
     }
 
     public long getStorageBytes() {
@@ -67,7 +69,17 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
     }
 
     public long getLedgerBytes() {
-        return ((long) memoryMib << 20) * 3 / 10;
+        return ((long) memoryMib << 20) * (sharesCore ? 2 : 3) / 10;
+    }
+
+    /** A small node may have a single shard, whose log is one array that is copied whenever it grows. */
+    public long getRaftLogBytes() {
+        return getHeapBytes() / (sharesCore ? 16 : 8);
+    }
+
+    /** Returns how late a tick may run if nothing else wakes the loop. Wake-ups are most of an idle node's CPU. */
+    public long getTickSlackNanos() {
+        return sharesCore ? TimeUnit.MILLISECONDS.toNanos(15) : 0;
     }
 
     /** Returns the options of the node's JVM. journal/event-loop.md has the reasons. */
@@ -81,7 +93,7 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
                 sharesCore ? "-XX:+UseSerialGC" : "-XX:+UseG1GC",
                 // A pause copies the transactions in flight, however large the young generation is. With a pause
                 // goal, G1 shrinks that generation until nearly everything survives.
-                "-Xmn" + heapMib / 2 + "m",
+                "-Xmn" + heapMib / (sharesCore ? 4 : 2) + "m",
                 "-XX:MaxTenuringThreshold=2",
                 "-XX:ParallelGCThreads="
                         + Math.max(
@@ -103,6 +115,8 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
         if (sharesCore) {
             // On a part of a core the optimizing compiler runs for minutes (journal/thousand-machines.md).
             options.add("-XX:TieredStopAtLevel=1");
+            // The defaults cause full collections while classes are loaded and compiled.
+            options.addAll(List.of("-XX:MetaspaceSize=128m", "-XX:ReservedCodeCacheSize=256m"));
         }
         return options;
     }

@@ -14,7 +14,11 @@ import wold.routing.Topology;
  * @param moveCount the replicas that are moving to another node
  */
 public record ClusterReport(
-        List<Node> nodes, List<String> leaderSites, List<Integer> preferredLeaderIds, List<List<Integer>> followerIds, int moveCount) {
+        List<Node> nodes,
+        List<String> leaderSites,
+        List<Integer> preferredLeaderIds,
+        List<List<Integer>> followerIds,
+        int moveCount) {
 
     /** A current or removed member. */
     public record Node(int id, String name, String site, String endpoint, NodeEntry.State state) {}
@@ -34,8 +38,11 @@ public record ClusterReport(
                         .mapToObj(shard -> topology.getCandidates(shard)[0])
                         .toList(),
                 IntStream.rangeClosed(0, topology.getShardCount())
-                        .mapToObj(shard -> IntStream.of(topology.getCandidates(shard)).skip(1).boxed().toList())
+                        .mapToObj(shard -> IntStream.of(topology.getCandidates(shard))
+                                .skip(1)
+                                .boxed()
+                                .toList())
                         .toList(),
- topology.getMoves().size());
+                topology.getMoves().size());
     }
 }

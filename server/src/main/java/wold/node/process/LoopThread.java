@@ -41,6 +41,7 @@ public final class LoopThread implements Executor {
     private final ManyToOneConcurrentLinkedQueue<Runnable> tasks = new ManyToOneConcurrentLinkedQueue<>();
     private final String name;
     private final long periodNanos;
+    private final long tickSlackNanos;
     private final ManualIoEventLoop eventLoop = new ManualIoEventLoop(null, EpollIoHandler.newFactory()) {
         @Override
         protected boolean canBlock() {
@@ -56,6 +57,12 @@ public final class LoopThread implements Executor {
 
     /** A {@code periodNanos} of 0 turns pacing off. */
     public LoopThread(String name, long periodNanos) {
+        this(name, periodNanos, 0);
+    }
+
+    /** A loop that blocks until the next event wakes for a tick only {@code tickSlackNanos} after that is due. */
+    public LoopThread(String name, long periodNanos, long tickSlackNanos) {
+        this.tickSlackNanos = tickSlackNanos;
         this.name = name;
         this.periodNanos = periodNanos;
     }
@@ -115,16 +122,17 @@ public final class LoopThread implements Executor {
             } else {
                 pollNanos = System.nanoTime();
                 // A timeout of 0 would block without limit.
-                workCount = eventLoop.run(Math.max(1, nextTickNanos - pollNanos));
+                workCount = eventLoop.run(Math.max(1, nextTickNanos + tickSlackNanos - pollNanos));
             }
             workCount += runTasks();
             nowNanos = System.nanoTime();
             if (nowNanos - nextTickNanos >= 0) {
-                lagNanos += (nowNanos - nextTickNanos - lagNanos) / 64;
+                long tickLagNanos = Math.max(0, nowNanos - nextTickNanos - (pacing ? 0 : tickSlackNanos));
+                lagNanos += (tickLagNanos - lagNanos) / 64;
                 if (nowNanos - nextTickNanos > STALL_NANOS) {
                     LOG.warn("the event loop stalled for {} ms", (nowNanos - nextTickNanos) / 1_000_000);
                 }
-                work.tick(nowNanos - nextTickNanos);
+                work.tick(tickLagNanos);
                 nextTickNanos = nowNanos + NodeLoop.TICK_INTERVAL_NANOS;
             }
             work.finishIteration();

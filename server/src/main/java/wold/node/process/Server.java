@@ -82,7 +82,10 @@ public final class Server {
         List<LoopThread> threads = new ArrayList<>();
         List<LoopContext> contexts = new ArrayList<>();
         for (int i = 0; i < loopCount; i++) {
-            LoopThread thread = new LoopThread("loop-" + i, MICROSECONDS.toNanos(config.loopPeriodMicros()));
+            LoopThread thread = new LoopThread(
+                    "loop-" + i,
+                    MICROSECONDS.toNanos(config.loopPeriodMicros()),
+                    config.resources().getTickSlackNanos());
             threads.add(thread);
             long seed = new SecureRandom().nextLong();
             contexts.add(LoopContexts.createContext(self.id(), i, loopCount, clock, seed, thread));
@@ -271,7 +274,7 @@ public final class Server {
                         .withMemoryBytes(resources.getStorageBytes())
                         .withMaxCheckpointLogBytes(resources.getMaxCheckpointLogBytes())
                         .withTrustDisk(trustDisk),
-                defaults.raft().withMaxLogBytes(resources.getHeapBytes() / 8 / resources.loopCount()),
+                defaults.raft().withMaxLogBytes(resources.getRaftLogBytes() / resources.loopCount()),
                 defaults.transaction().withMaxLedgerBytes(resources.getLedgerBytes() / resources.loopCount()),
                 defaults.placement()
                         .withReplacementDelayNanos(

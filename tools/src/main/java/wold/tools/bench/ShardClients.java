@@ -40,7 +40,9 @@ public final class ShardClients implements AutoCloseable {
     ShardClients(
             BlockingClient gatewayClient,
             List<Endpoint> gateways,
-            Generator generator, Role role, BiFunction<List<String>, List<Endpoint>, BlockingClient> createClient) {
+            Generator generator,
+            Role role,
+            BiFunction<List<String>, List<Endpoint>, BlockingClient> createClient) {
         ClusterReport placement =
                 OperatorApi.MAPPER.treeToValue(gatewayClient.call("DescribeCluster", Map.of()), ClusterReport.class);
         shardCount = placement.preferredLeaderIds().size() - 1;

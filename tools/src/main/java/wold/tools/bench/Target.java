@@ -108,7 +108,9 @@ public final class Target implements AutoCloseable {
         return new ShardClients(
                 client,
                 watcher.getEndpoints(),
-                loadSource.generator(), role, (sites, endpoints) -> new BlockingClient(
+                loadSource.generator(),
+                role,
+                (sites, endpoints) -> new BlockingClient(
                         loops,
                         new ClientSettings(
                                 sites,

@@ -36,7 +36,9 @@ public final class BlockingClient implements AutoCloseable {
         this.sites = sites;
     }
 
-    /** Returns a client that shares this one's connections and sends to {@code newSites}. */ public BlockingClient withSites(int[] newSites) { return new BlockingClient(this, newSites);
+    /** Returns a client that shares this one's connections and sends to {@code newSites}. */
+    public BlockingClient withSites(int[] newSites) {
+        return new BlockingClient(this, newSites);
     }
 
     /** Sends one request, without retries. */
