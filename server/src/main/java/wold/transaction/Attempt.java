@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
@@ -85,6 +86,10 @@ final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
     Caller firstCaller;
 
     List<Caller> otherCallers = List.of();
+    /** Reads that wait for its votes or its outcome; each returns whether it is answered. Null if there never was one. */
+    @Nullable
+    List<BooleanSupplier> inspections;
+
     /** Null unless the phase is VOTING. */
     @Nullable
     OperationList operations;
@@ -186,6 +191,17 @@ final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
         }
         otherCallers.forEach(answer);
         otherCallers = List.of();
+    }
+
+    void answerInspections() {
+        if (inspections != null) {
+            inspections.removeIf(BooleanSupplier::getAsBoolean);
+        }
+    }
+
+    /** An outcome that durable votes fixed in this term is final at once; any other, with its Decision. */
+    boolean hasFinalOutcome() {
+        return (term == leader.term && outcome instanceof Outcome.Final) || hasCommittedDecision();
     }
 
     /** Returns the participant of {@code shard}, which must be one. */

@@ -11,22 +11,41 @@ import org.jspecify.annotations.Nullable;
 final class CollectedReads {
     private static final int MAX_READ_COUNT = 1024;
 
-    private record CollectedRead(long readId, Position position, Request.Selection selection, long deadlineMillis) {}
+    static final class CollectedRead {
+        final Request.Selection selection;
+        /** The write marks that the first pass returned. The reader learns their outcomes from their coordinators. */
+        final List<Mark> returnedMarks;
+
+        private final long readId;
+        private final Position position;
+        private final long deadlineMillis;
+        private boolean omitsReports;
+
+        CollectedRead(Request.Collect collect, Position position, List<Mark> returnedMarks, long deadlineMillis) {
+            readId = collect.readId();
+            selection = collect.selection();
+            omitsReports = collect.omitsReports();
+            this.position = position;
+            this.returnedMarks = returnedMarks;
+            this.deadlineMillis = deadlineMillis;
+        }
+    }
 
     private final List<CollectedRead> reads = new ArrayList<>();
 
-    void addRead(long readId, Position position, Request.Selection selection, long deadlineMillis) {
+    void addRead(CollectedRead read) {
         if (reads.size() == MAX_READ_COUNT) {
             reads.removeFirst();
         }
-        reads.add(new CollectedRead(readId, position, selection, deadlineMillis));
+        reads.add(read);
     }
 
     /** The position tells the first pass that the reader used from a duplicate that was evaluated later. */
-    Request.@Nullable Selection findRead(long readId, Position position) {
-        for (int index = 0; index < reads.size(); index++) {
-            if (reads.get(index).readId == readId && reads.get(index).position.equals(position)) {
-                return reads.get(index).selection;
+    @Nullable
+    CollectedRead findRead(long readId, Position position) {
+        for (CollectedRead read : reads) {
+            if (read.readId == readId && read.position.equals(position)) {
+                return read;
             }
         }
         return null;
@@ -36,10 +55,27 @@ final class CollectedReads {
         reads.removeIf(read -> read.readId == readId);
     }
 
-    void recordWrite(byte[] key) {
+    void recordWrite(byte[] key, Mark mark) {
         if (!reads.isEmpty()) {
-            reads.removeIf(read -> read.selection.coversKey(key));
+            reads.removeIf(read -> read.selection.coversKey(key) && !read.returnedMarks.contains(mark));
         }
+    }
+
+    /** Returns whether a new vote should be reported only when it is durable. Its writer never waits for the read. */
+    boolean omitsReport(Vote vote) {
+        for (CollectedRead read : reads) {
+            for (int index = 0; read.omitsReports && index < vote.items.length; index++) {
+                ItemChange change = vote.items[index].change;
+                if (change.isWrite() && read.selection.coversKey(change.key())) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    void resumeReports(long readId) {
+        reads.forEach(read -> read.omitsReports &= read.readId != readId);
     }
 
     /** Returns whether none is left. */

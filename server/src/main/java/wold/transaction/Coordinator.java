@@ -104,9 +104,7 @@ final class Coordinator {
 
     /** Answers a resent token with the attempt's outcome, or with "in progress" if that takes too long. */
     void addCaller(Attempt attempt, Caller caller) {
-        // An outcome that durable votes fixed in this term is final at once; a recovered one, with its Decision.
-        if ((attempt.hasCommittedDecision() || attempt.term == attempt.leader.term)
-                && attempt.outcome instanceof Outcome.Final(Result result)) {
+        if (attempt.hasFinalOutcome() && attempt.outcome instanceof Outcome.Final(Result result)) {
             attempt.leader.sendReply(caller, result);
             return;
         }
@@ -121,6 +119,41 @@ final class Coordinator {
         });
     }
 
+    /** Answers a read that has met one of the attempt's marks. */
+    void inspectAttempt(ShardLeader leader, Caller caller, Request.Inspect inspect) {
+        Attempt attempt = attempts.findById(leader, inspect.attempt());
+        if (attempt == null) {
+            leader.sendReply(caller, new Result.Absent());
+            return;
+        }
+        if (answerInspection(attempt, caller, inspect)) {
+            return;
+        }
+        if (attempt.inspections == null) {
+            attempt.inspections = new ArrayList<>();
+            attempt.reportsTentative = true;
+            for (Part part : attempt.parts) {
+                if (attempt.phase == Phase.VOTING && part.voteIndex == 0 && !part.deferred) {
+                    // A repeated Prepare makes the participant report its tentative vote.
+                    sendToPart(attempt, part);
+                }
+            }
+        }
+        attempt.inspections.add(() -> answerInspection(attempt, caller, inspect));
+    }
+
+    private static boolean answerInspection(Attempt attempt, Caller caller, Request.Inspect inspect) {
+        List<Position> voteIds = attempt.listVoteIds();
+        if (attempt.hasFinalOutcome()) {
+            attempt.leader.sendReply(caller, new Result.Votes(attempt.isCommitted() ? voteIds : List.of(), true));
+        } else if (!inspect.awaitsOutcome() && voteIds.size() == attempt.parts.length) {
+            attempt.leader.sendReply(caller, new Result.Votes(voteIds, false));
+        } else {
+            return false;
+        }
+        return true;
+    }
+
     void handleMessage(ShardLeader leader, int senderId, Message.ParticipantMessage message) {
         Attempt attempt = attempts.findById(leader, message.attempt());
         switch (message) {
@@ -128,6 +161,7 @@ final class Coordinator {
             case Message.VoteReport report -> {
                 if (attempt != null && attempt.phase == Phase.VOTING) {
                     handleVote(attempt, report);
+                    attempt.answerInspections();
                 }
             }
             case Message.QueryAnswer answer -> {
@@ -285,6 +319,7 @@ final class Coordinator {
         attempt.recordDecision(outcome, decisionIndex);
         services.admission.addUndecided(-1);
         countOutcome(outcome);
+        attempt.answerInspections();
         if (isAwaited) {
             leader.awaitCommit(() -> announceDecision(attempt));
         }
@@ -294,6 +329,7 @@ final class Coordinator {
     private void announceDecision(Attempt attempt) {
         services.reachFaultPoint("coordinator.afterDecisionCommitted");
         finisher.finalizeAttempt(attempt);
+        attempt.answerInspections();
         if (attempt.outcome instanceof Outcome.Final(Result result)) {
             replyToCallers(attempt, result);
         } else {

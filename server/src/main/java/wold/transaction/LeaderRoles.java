@@ -31,7 +31,7 @@ final class LeaderRoles {
         coordinator = new Coordinator(services);
         tokenRequests = new TokenRequests(services, tokens, coordinator);
         writer = new PlainWriter(services, items, tokens);
-        reader = new ShardReader(services, items);
+        reader = new ShardReader(services, items, requests);
     }
 
     /** Takes over the work that earlier leaders of the shard left unfinished. */
@@ -59,6 +59,7 @@ final class LeaderRoles {
         leader.stopServing();
         participant.abandonMarks(leader);
         coordinator.abandonAttempts(leader);
+        writer.abandonWrites(leader);
         services.watermarkSender.setLeading(leader.shard, false);
     }
 
@@ -134,15 +135,9 @@ final class LeaderRoles {
             case Request.DropTable drop -> writer.handleDropTable(leader, caller, drop.tableId());
             case Request.Read read -> reader.handleRead(leader, caller, read.selection());
             case Request.Collect collect -> reader.handleCollect(leader, caller, collect);
+            case Request.Inspect inspect -> coordinator.inspectAttempt(leader, caller, inspect);
             case Request.Validate validate -> reader.handleValidate(leader, caller, validate);
-            case Request.ReadShards(Request.Keys keys) ->
-                new MultiShardKeyRead(
-                                services,
-                                requests,
-                                keys,
-                                caller.deadlineMillis(),
-                                result -> leader.sendReply(caller, result))
-                        .startRound();
+            case Request.ReadShards(Request.Keys keys) -> reader.readInRounds(leader, caller, keys);
             case Request.ReadShards(Request.Range range) ->
                 new MultiShardScan(
                                 services,

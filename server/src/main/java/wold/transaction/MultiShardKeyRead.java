@@ -5,19 +5,30 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.item.KeyLayout;
+import wold.transaction.Command.Resolution;
 
-/** Reads keys of several shards atomically, in rounds, until one succeeds or writers have prevented it for too long. */
+/**
+ * Reads keys of several shards atomically. A round collects values and write marks, waits until the marks' attempts have
+ * all their votes, and validates. It needs no moment without marks, only a few in-site round trips without a new one.
+ */
 final class MultiShardKeyRead {
+    /** Later rounds omit tentative reports, which costs a few writers the reply from their own site. */
+    private static final int ROUNDS_WITH_REPORTS = 3;
+
+    private static final int RETRY_DELAY_MILLIS = 20;
+
     private final LoopServices services;
     private final RequestRouter requests;
     private final Request.Keys selection;
     private final Consumer<Result> callback;
     private final long lastRoundMillis;
     private final Map<Integer, List<Integer>> keyIndexesByShard = new TreeMap<>();
+    private int roundCount;
 
     MultiShardKeyRead(
             LoopServices services,
@@ -39,59 +50,95 @@ final class MultiShardKeyRead {
     }
 
     void startRound() {
-        boolean isLast = services.timers.getNowMillis() >= lastRoundMillis;
         List<ReadRound.Part> parts = new ArrayList<>();
         keyIndexesByShard.forEach((shard, indexes) -> parts.add(new ReadRound.Part(
                 shard,
-                new Request.Keys(indexes.stream().map(selection.keys()::get).toList(), selection.allowSubset()))));
-        ReadRound round = new ReadRound(services, requests);
+                new Request.Keys(indexes.stream().map(selection.keys()::get).toList(), false))));
+        ReadRound round = new ReadRound(services, requests, roundCount++ >= ROUNDS_WITH_REPORTS);
         round.collectParts(parts, refusal -> {
             if (refusal != null) {
                 callback.accept(refusal);
-            } else {
-                round.validateParts(parts, !isLast, () -> finishRound(parts, isLast));
+                return;
             }
+            MarkOutcomes marks = new MarkOutcomes(services, requests);
+            parts.stream()
+                    .flatMap(part -> ((Result.Versions) part.result).items().stream())
+                    .map(ItemVersions::pending)
+                    .filter(Objects::nonNull)
+                    .forEach(marks::addMark);
+            marks.inspectAttempts(false, () -> validateRound(round, parts, marks));
         });
     }
 
-    private void finishRound(List<ReadRound.Part> parts, boolean isLast) {
-        if (parts.stream().allMatch(part -> part.valid)) {
-            callback.accept(mergeValidParts(parts));
-        } else if (!isLast) {
+    /** The outcomes are awaited beside the second pass, since each takes up to a round trip between sites. */
+    private void validateRound(ReadRound round, List<ReadRound.Part> parts, MarkOutcomes marks) {
+        boolean isLast = services.timers.getNowMillis() >= lastRoundMillis;
+        if (!isLast && !marks.hasAllVotes()) {
             startRound();
-        } else if (!selection.allowSubset()) {
-            BitSet unread = mergeValidParts(parts).unread();
-            List<Reason> reasons =
-                    new ArrayList<>(Collections.nCopies(selection.keys().size(), Reason.NONE));
+            return;
+        }
+        int[] remainingCount = {2};
+        Runnable finishStep = () -> {
+            if (--remainingCount[0] == 0) {
+                finishRound(mergeParts(parts, marks), isLast);
+            }
+        };
+        round.validateParts(parts, !isLast, () -> {
+            if (isLast || parts.stream().allMatch(part -> part.valid)) {
+                finishStep.run();
+            } else {
+                startRound();
+            }
+        });
+        marks.inspectAttempts(true, finishStep);
+    }
+
+    private void finishRound(Result.Items result, boolean isLast) {
+        BitSet unread = result.unread();
+        int keyCount = selection.keys().size();
+        if (unread.isEmpty() || (isLast && selection.allowSubset() && unread.cardinality() < keyCount)) {
+            callback.accept(result);
+        } else if (!isLast) {
+            // A mark is waiting for its orphan release or for a recovery.
+            services.timers.scheduleTask(RETRY_DELAY_MILLIS, this::startRound);
+        } else if (selection.allowSubset()) {
+            readFirstKey(result);
+        } else {
+            List<Reason> reasons = new ArrayList<>(Collections.nCopies(keyCount, Reason.NONE));
             unread.stream().forEach(index -> reasons.set(index, Reason.CONFLICT));
             callback.accept(new Result.Cancelled(reasons, -1));
-        } else if (parts.stream().anyMatch(part -> part.valid)) {
-            callback.accept(mergeValidParts(parts));
-        } else {
-            readAlone(parts.getFirst());
         }
     }
 
-    /** A read of one shard needs no second pass, so the caller always makes progress. */
-    private void readAlone(ReadRound.Part part) {
-        requests.sendRequest(part.shard, new Request.Read(part.selection), result -> {
-            part.result = result;
-            part.valid = true;
-            callback.accept(result instanceof Result.Items ? mergeValidParts(List.of(part)) : result);
+    /** A read of one key needs no second pass, so the caller always makes progress. */
+    private void readFirstKey(Result.Items emptyResult) {
+        byte[] key = selection.keys().getFirst();
+        var read = new Request.Read(new Request.Keys(List.of(key), false));
+        requests.sendRequest(KeyLayout.getShard(key, services.router.getShardCount()), read, result -> {
+            if (result instanceof Result.Items items) {
+                emptyResult.items().set(0, items.items().getFirst());
+                emptyResult.unread().clear(0);
+            }
+            callback.accept(result instanceof Result.Items ? emptyResult : result);
         });
     }
 
-    private Result.Items mergeValidParts(List<ReadRound.Part> parts) {
+    private Result.Items mergeParts(List<ReadRound.Part> parts, MarkOutcomes marks) {
         int keyCount = selection.keys().size();
         List<byte @Nullable []> items = new ArrayList<>(Collections.<byte @Nullable []>nCopies(keyCount, null));
         BitSet unread = new BitSet();
         unread.set(0, keyCount);
         for (ReadRound.Part part : parts) {
-            if (part.valid && part.result instanceof Result.Items partItems) {
-                List<Integer> keyIndexes = keyIndexesByShard.getOrDefault(part.shard, List.of());
-                for (int index = 0; index < keyIndexes.size(); index++) {
-                    items.set(keyIndexes.get(index), partItems.items().get(index));
-                    unread.set(keyIndexes.get(index), partItems.unread().get(index));
+            List<Integer> keyIndexes = keyIndexesByShard.getOrDefault(part.shard, List.of());
+            for (int index = 0; part.valid && index < keyIndexes.size(); index++) {
+                ItemVersions versions = ((Result.Versions) part.result).items().get(index);
+                ItemVersions.PendingWrite pending = versions.pending();
+                Resolution resolution = pending == null ? Resolution.RELEASED : marks.getResolution(pending);
+                if (resolution != Resolution.PENDING) {
+                    items.set(
+                            keyIndexes.get(index),
+                            pending != null && resolution == Resolution.INSTALLED ? pending.value() : versions.value());
+                    unread.clear(keyIndexes.get(index));
                 }
             }
         }

@@ -48,7 +48,7 @@ final class MultiShardScan {
         parts.clear();
         rowCount = 0;
         byteCount = 0;
-        collectWindow(new ReadRound(services, requests));
+        collectWindow(new ReadRound(services, requests, false));
     }
 
     private void collectWindow(ReadRound round) {

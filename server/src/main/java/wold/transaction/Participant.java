@@ -113,6 +113,7 @@ final class Participant {
             resolveVote(voidVote, Resolution.RELEASED, false);
         }
         Vote vote = findVote(leader, prepare.attempt());
+        boolean isRepeated = vote != null;
         if (vote == null) {
             if (!leader.isAcceptingWork()) {
                 // Leadership is moving or the log is far ahead of the followers. The coordinator repeats the Prepare.
@@ -137,7 +138,10 @@ final class Participant {
         }
         if (leader.isCommitted(vote.index)) {
             reporter.sendReport(vote, true);
-        } else if (prepare.reportsTentative() || !vote.reasons.isEmpty()) {
+        } else if (!vote.reasons.isEmpty()
+                || (prepare.reportsTentative()
+                        && (isRepeated || leader.collectedReads == null || !leader.collectedReads.omitsReport(vote)))) {
+            vote.reportedTentative = true;
             reporter.sendReport(vote, false);
         }
     }

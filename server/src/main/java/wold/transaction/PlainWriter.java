@@ -7,16 +7,14 @@ import wold.ledger.LedgerEntry;
 
 /** Writes one item in one log entry, without a mark. */
 final class PlainWriter {
-    private static final int ADMITTED_MILLIS = 50;
 
-    private final Runnable releaseAdmission;
     private final LoopServices services;
     private final TailItems items;
     private final TailTokens tokens;
 
     PlainWriter(LoopServices services, TailItems items, TailTokens tokens) {
         this.services = services;
-        releaseAdmission = () -> services.admission.addUndecided(-1);
+
         this.items = items;
         this.tokens = tokens;
     }
@@ -60,6 +58,16 @@ final class PlainWriter {
         leader.replyAfterCommit(caller, Outcome.Final.COMMITTED.result());
     }
 
+    /** The leader's term has ended, so its writes will not be seen to commit. */
+    void abandonWrites(ShardLeader leader) {
+        releaseWrites(leader, leader.uncommittedWriteCount);
+    }
+
+    private void releaseWrites(ShardLeader leader, int count) {
+        leader.uncommittedWriteCount -= count;
+        services.admission.addUndecided(-count);
+    }
+
     /** A rejected write is appended too: the commit confirms this leader, and a delayed duplicate stays rejected. */
     private void appendWrite(ShardLeader leader, Caller caller, Request.Write write, TailItems.Effect effect) {
         byte[] program = write.operation().program();
@@ -77,10 +85,10 @@ final class PlainWriter {
         if (change != null && change.isWrite()) {
             items.addWrite(leader, change, index);
         }
-        // Counted for about a round trip, so that admission control also bounds a flood of plain writes.
         services.admission.addUndecided(1);
-        services.timers.scheduleTask(ADMITTED_MILLIS, releaseAdmission);
+        leader.uncommittedWriteCount++;
         leader.replyAfterCommit(caller, result);
+        leader.awaitCommit(() -> releaseWrites(leader, 1));
         services.reachFaultPoint("writer.afterWriteAppended");
     }
 

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One try of a multi-shard read. The second pass starts after every reply of the first, so the parts that pass it all
- * held their collected values, with no write mark hidden behind them, at one moment between the passes.
+ * held their collected values, and no write that they did not return had taken effect, at one moment between the passes.
  */
 final class ReadRound {
     /** One shard's share of the read. */
@@ -32,9 +32,11 @@ final class ReadRound {
 
     private final RequestRouter requests;
     private final long readId;
+    private final boolean omitsReports;
     private int outstandingCount;
 
-    ReadRound(LoopServices services, RequestRouter requests) {
+    ReadRound(LoopServices services, RequestRouter requests, boolean omitsReports) {
+        this.omitsReports = omitsReports;
         this.requests = requests;
         readId = services.context.random().nextLong();
     }
@@ -43,17 +45,18 @@ final class ReadRound {
     void collectParts(List<Part> parts, Consumer<@Nullable Result> onCollected) {
         outstandingCount = parts.size();
         for (Part part : parts) {
-            requests.startRequest(part.shard, new Request.Collect(readId, part.selection), (result, position) -> {
-                part.result = result;
-                part.position = position;
-                if (--outstandingCount == 0) {
-                    onCollected.accept(parts.stream()
-                            .filter(other -> other.position == null)
-                            .map(other -> other.result)
-                            .findFirst()
-                            .orElse(null));
-                }
-            });
+            requests.startRequest(
+                    part.shard, new Request.Collect(readId, part.selection, omitsReports), (result, position) -> {
+                        part.result = result;
+                        part.position = position;
+                        if (--outstandingCount == 0) {
+                            onCollected.accept(parts.stream()
+                                    .filter(other -> other.position == null)
+                                    .map(other -> other.result)
+                                    .findFirst()
+                                    .orElse(null));
+                        }
+                    });
         }
     }
 

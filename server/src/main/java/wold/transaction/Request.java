@@ -22,12 +22,22 @@ sealed interface Request {
     /** A complete read of one shard. */
     record Read(Selection selection) implements Request {}
 
-    /** The first pass of a multi-shard read. Its result is valid only if {@link Validate} succeeds. */
-    record Collect(long readId, Selection selection) implements Request {}
+    /**
+     * The first pass of a multi-shard read: Versions of keys, or a Page. It is valid only if {@link Validate} succeeds.
+     *
+     * @param omitsReports whether new votes on the keys get no tentative report until then, so that they cannot fail it
+     */
+    record Collect(long readId, Selection selection, boolean omitsReports) implements Request {}
 
     /**
-     * The second pass: Committed if the first pass saw committed state and, unless {@code ignoresWrites}, its items are
-     * unchanged and have no write mark; else Absent.
+     * Asks an attempt's coordinator for its Votes, as soon as it holds one of each participant or, with
+     * {@code awaitsOutcome}, knows the outcome. Absent if it does not know the attempt.
+     */
+    record Inspect(Position attempt, boolean awaitsOutcome) implements Request {}
+
+    /**
+     * The second pass: Committed if the first pass saw committed state and, unless {@code ignoresWrites}, no write that it
+     * did not return can have taken effect since; else Absent.
      */
     record Validate(long readId, Position collectedAt, boolean ignoresWrites) implements Request {}
 

@@ -20,7 +20,8 @@ final class RequestCodec {
         READ,
         COLLECT,
         VALIDATE,
-        READ_SHARDS
+        READ_SHARDS,
+        INSPECT
     }
 
     private static final Type[] TYPES = Type.values();
@@ -46,8 +47,14 @@ final class RequestCodec {
             }
             case Request.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
             case Request.Read read -> writeSelection(writeType(writer, Type.READ), read.selection());
-            case Request.Collect collect ->
+            case Request.Collect collect -> {
                 writeSelection(writeType(writer, Type.COLLECT).writeLong(collect.readId()), collect.selection());
+                writer.writeBoolean(collect.omitsReports());
+            }
+            case Request.Inspect inspect -> {
+                FieldCodec.writePosition(writeType(writer, Type.INSPECT), inspect.attempt());
+                writer.writeBoolean(inspect.awaitsOutcome());
+            }
             case Request.Validate validate -> {
                 FieldCodec.writePosition(
                         writeType(writer, Type.VALIDATE).writeLong(validate.readId()), validate.collectedAt());
@@ -68,7 +75,8 @@ final class RequestCodec {
                 new Request.Write(reader.readBoolean() ? readDigest(reader) : null, FieldCodec.readOperation(reader));
             case DROP_TABLE -> new Request.DropTable(reader.readVarint());
             case READ -> new Request.Read(readSelection(reader));
-            case COLLECT -> new Request.Collect(reader.readLong(), readSelection(reader));
+            case COLLECT -> new Request.Collect(reader.readLong(), readSelection(reader), reader.readBoolean());
+            case INSPECT -> new Request.Inspect(FieldCodec.readPosition(reader), reader.readBoolean());
             case VALIDATE ->
                 new Request.Validate(reader.readLong(), FieldCodec.readPosition(reader), reader.readBoolean());
             case READ_SHARDS -> new Request.ReadShards(readSelection(reader));

@@ -265,8 +265,12 @@ final class RequestRouter {
         return switch (request) {
             case null -> false;
             case Request.Submit _, Request.Revoke _, Request.Write _, Request.DropTable _ -> true;
-            case Request.Describe _, Request.Read _, Request.Collect _, Request.Validate _, Request.ReadShards _ ->
-                false;
+            case Request.Describe _,
+                    Request.Read _,
+                    Request.Collect _,
+                    Request.Inspect _,
+                    Request.Validate _,
+                    Request.ReadShards _ -> false;
         };
     }
 }

@@ -58,6 +58,16 @@ public sealed interface Result {
     /** A write was sent and no answer arrived before the deadline. It may or may not apply. */
     record Unknown() implements Result {}
 
+    /** Between nodes only: the first pass over keys, in request order. */
+    record Versions(List<ItemVersions> items) implements Result {}
+
+    /**
+     * Between nodes only: the votes that a coordinator holds for an attempt.
+     *
+     * @param decided whether the outcome is final; it is a commit of exactly {@code voteIds}, unless there are none
+     */
+    record Votes(List<Position> voteIds, boolean decided) implements Result {}
+
     /** Why a request was refused. */
     enum Cause {
         OVERLOADED,

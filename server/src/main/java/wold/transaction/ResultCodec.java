@@ -22,7 +22,9 @@ final class ResultCodec {
         ITEMS,
         PAGE,
         REFUSED,
-        UNKNOWN
+        UNKNOWN,
+        VERSIONS,
+        VOTES
     }
 
     private static final Type[] TYPES = Type.values();
@@ -61,6 +63,13 @@ final class ResultCodec {
             case Result.Refused refused ->
                 writeType(writer, Type.REFUSED).writeByte(refused.cause().ordinal());
             case Result.Unknown _ -> writeType(writer, Type.UNKNOWN);
+            case Result.Versions versions ->
+                FieldCodec.writeList(writeType(writer, Type.VERSIONS), versions.items(), ItemVersions::writeVersions);
+            case Result.Votes votes ->
+                FieldCodec.writeList(
+                        writeType(writer, Type.VOTES).writeBoolean(votes.decided()),
+                        votes.voteIds(),
+                        FieldCodec::writePosition);
         }
     }
 
@@ -85,6 +94,11 @@ final class ResultCodec {
             }
             case REFUSED -> new Result.Refused(reader.readEnum(CAUSES));
             case UNKNOWN -> new Result.Unknown();
+            case VERSIONS -> new Result.Versions(FieldCodec.readList(reader, ItemVersions::readVersions));
+            case VOTES -> {
+                boolean decided = reader.readBoolean();
+                yield new Result.Votes(FieldCodec.readList(reader, FieldCodec::readPosition), decided);
+            }
         };
     }
 

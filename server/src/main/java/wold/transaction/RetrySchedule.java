@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * The times at which the rejected writers of one item are expected back. A slot reserves nothing: whoever finds the item
  * free takes it. So each slot is planned from the current mark, and a writer that lost its slot is planned again by its
- * age. journal/retry-slots.md has the model that chose the constants.
+ * deadline. journal/retry-slots.md has the model that chose the constants.
  */
 final class RetrySchedule {
     static final int MAX_SLOT_COUNT = 48;
@@ -15,10 +15,14 @@ final class RetrySchedule {
     /** A retry that is early loses a whole hold, and one that is late only its delay. */
     private static final double MARGIN_PER_JITTER = 2.5;
 
-    private static final double MAX_MARGIN_MILLIS = 4;
+    private static final double MAX_MARGIN_MILLIS = 3;
 
-    /** {@code timely} is whether the writer finishes within its timeout if it wins this slot. */
-    private record Slot(double timeMillis, int writerId, double firstConflictMillis, boolean timely) {}
+    /** {@code deadlineMillis} is the last time at which the writer can take the item and finish within its timeout. */
+    private record Slot(double timeMillis, int writerId, double deadlineMillis) {
+        boolean isTimely() {
+            return timeMillis <= deadlineMillis;
+        }
+    }
 
     /** A rejected writer. Its retry is back no sooner than {@code travelMillis} after {@code nowMillis}. */
     record Conflict(int writerId, double nowMillis, double markMillis, double travelMillis) {}
@@ -28,11 +32,10 @@ final class RetrySchedule {
 
     /** Returns the time of the writer's slot, or NaN if the schedule is full. */
     double assignSlot(Conflict conflict, double holdMillis, double jitterMillis) {
-        double firstConflictMillis = removeDueSlots(conflict, holdMillis);
+        double deadlineMillis = removeDueSlots(conflict, holdMillis);
         double marginMillis = Math.min(MARGIN_PER_JITTER * jitterMillis, MAX_MARGIN_MILLIS);
-        double earliestMillis = conflict.nowMillis + conflict.travelMillis;
-        // The first request took part of a round trip to arrive, and the reply takes the rest.
-        double latestMillis = firstConflictMillis + CLIENT_TIMEOUT_MILLIS - conflict.travelMillis;
+        // The travel time is a median, so a retry can be a little faster.
+        double earliestMillis = conflict.nowMillis + conflict.travelMillis - jitterMillis;
         double freeMillis = Math.max(conflict.markMillis + holdMillis, conflict.nowMillis);
         double timeMillis = Math.max(earliestMillis, freeMillis + marginMillis);
         for (Slot slot : slots) {
@@ -40,11 +43,12 @@ final class RetrySchedule {
                 // Its writer is expected to lose, and will be planned again.
                 continue;
             }
-            if (timeMillis + holdMillis <= slot.timeMillis) {
+            if (timeMillis + holdMillis / 2 <= slot.timeMillis) {
+                // Filling the gap is worth a collision with this slot.
                 break;
             }
             boolean precedes =
-                    timeMillis <= latestMillis && (!slot.timely || firstConflictMillis < slot.firstConflictMillis);
+                    timeMillis <= deadlineMillis && (!slot.isTimely() || deadlineMillis < slot.deadlineMillis);
             if (precedes && earliestMillis <= slot.timeMillis - jitterMillis) {
                 timeMillis = Math.min(timeMillis, slot.timeMillis - jitterMillis);
                 break;
@@ -52,31 +56,31 @@ final class RetrySchedule {
             freeMillis = slot.timeMillis + holdMillis + jitterMillis;
             timeMillis = Math.max(earliestMillis, freeMillis + marginMillis);
         }
-        boolean timely = timeMillis <= latestMillis;
-        if (!timely) {
+        if (timeMillis > deadlineMillis) {
             // Leaves room for a timely writer in front of it.
-            timeMillis += holdMillis / 3;
+            timeMillis += holdMillis / 4;
             if (slots.size() >= MAX_SLOT_COUNT) {
                 return Double.NaN;
             }
         }
-        addSlot(new Slot(timeMillis, conflict.writerId, firstConflictMillis, timely));
+        addSlot(new Slot(timeMillis, conflict.writerId, deadlineMillis));
         return timeMillis;
     }
 
     /**
-     * Removes the slot that this writer has just lost, and old ones, and returns the time of the writer's first
-     * conflict. Only a slot near the present matches, because different clients can send equal payloads.
+     * Removes the slot that this writer has just lost, and old ones, and returns the writer's
+     * deadline. Only a slot near the present matches, because different clients can send equal payloads.
      */
     private double removeDueSlots(Conflict conflict, double holdMillis) {
         slots.removeIf(slot -> slot.timeMillis < conflict.nowMillis - 2 * holdMillis);
         for (int index = 0; index < slots.size(); index++) {
             Slot slot = slots.get(index);
             if (slot.writerId == conflict.writerId && slot.timeMillis < conflict.nowMillis + holdMillis / 2) {
-                return slots.remove(index).firstConflictMillis;
+                return slots.remove(index).deadlineMillis;
             }
         }
-        return conflict.nowMillis;
+        // The first request took part of a round trip to arrive, and the last reply takes the rest.
+        return conflict.nowMillis + CLIENT_TIMEOUT_MILLIS - conflict.travelMillis;
     }
 
     private void addSlot(Slot slot) {

@@ -35,6 +35,8 @@ final class ShardLeader extends LeaderLog {
     /** Null while no multi-shard read is between its passes here. */
     @Nullable
     CollectedReads collectedReads;
+    /** The plain writes that admission control counts. */
+    int uncommittedWriteCount;
 
     private final Long2LongHashMap fenceTermsByShard = new Long2LongHashMap(0);
     private final IntHashSet droppedTableIds = new IntHashSet();

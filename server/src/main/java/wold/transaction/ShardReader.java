@@ -11,15 +11,18 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.Row;
 import wold.runtime.ShardStore;
+import wold.transaction.CollectedReads.CollectedRead;
 
 /**
  * Evaluates reads of one shard against the tail, at a moment when no covered item has a write mark: the commit behind
- * a mark may already have been reported. Readers never block writers.
+ * a mark may already have been reported. A first pass over keys returns the marks instead. Readers never block writers.
  */
 final class ShardReader {
     private static final int APPLY_POLL_MILLIS = 50;
     /** A range is first read up to this size. One that holds more is read again through the {@link LargeScanQueue}. */
     private static final int SMALL_SCAN_BYTES = 32 << 10;
+    /** With more, a first pass waits for a mark. Two versions each of 100 large items would not fit in a frame. */
+    private static final int MAX_PENDING_BYTES = 16 << 20;
 
     /** {@code onEvaluation} runs at each moment that the read may turn out to be evaluated at. */
     private record Read(
@@ -27,48 +30,67 @@ final class ShardReader {
 
     private final LoopServices services;
     private final TailItems items;
+    private final RequestRouter requests;
     private final LargeScanQueue largeScans;
 
-    ShardReader(LoopServices services, TailItems items) {
+    ShardReader(LoopServices services, TailItems items, RequestRouter requests) {
+        this.requests = requests;
         this.services = services;
         this.items = items;
         largeScans = new LargeScanQueue(services.timers);
     }
 
     void handleRead(ShardLeader leader, Caller caller, Request.Selection selection) {
-        evaluateRead(
-                new Read(
-                        leader,
-                        caller,
-                        services.timers.getNowMillis(),
-                        () -> {},
-                        result -> leader.replyAfterConfirmation(caller, result)),
-                selection);
+        Read read = new Read(
+                leader,
+                caller,
+                services.timers.getNowMillis(),
+                () -> {},
+                result -> leader.replyAfterConfirmation(caller, result));
+        switch (selection) {
+            case Request.Keys keys -> readKeys(read, keys, false);
+            case Request.Range range -> evaluateRead(read, range);
+        }
+    }
+
+    void readInRounds(ShardLeader leader, Caller caller, Request.Keys selection) {
+        new MultiShardKeyRead(
+                        services,
+                        requests,
+                        selection,
+                        caller.deadlineMillis(),
+                        result -> leader.sendReply(caller, result))
+                .startRound();
     }
 
     void handleCollect(ShardLeader leader, Caller caller, Request.Collect collect) {
         Position[] evaluatedAt = {leader.getTailPosition()};
+        List<Mark> returnedMarks = new ArrayList<>();
         Runnable onEvaluation = () -> {
             evaluatedAt[0] = leader.getTailPosition();
             if (leader.collectedReads == null) {
                 leader.collectedReads = new CollectedReads();
             }
             leader.collectedReads.addRead(
-                    collect.readId(), evaluatedAt[0], collect.selection(), caller.deadlineMillis());
+                    new CollectedRead(collect, evaluatedAt[0], returnedMarks, caller.deadlineMillis()));
         };
         Consumer<Result> onResult = result -> services.sendMessage(
                 caller.nodeId(), caller.loopIndex(), new Message.Collected(caller.requestId(), result, evaluatedAt[0]));
-        evaluateRead(
-                new Read(leader, caller, services.timers.getNowMillis(), onEvaluation, onResult), collect.selection());
+        Read read = new Read(leader, caller, services.timers.getNowMillis(), onEvaluation, onResult);
+        switch (collect.selection()) {
+            case Request.Keys keys -> collectKeys(read, keys.keys(), returnedMarks);
+            case Request.Range range -> evaluateRead(read, range);
+        }
     }
 
     void handleValidate(ShardLeader leader, Caller caller, Request.Validate validate) {
         CollectedReads collectedReads = leader.collectedReads == null ? new CollectedReads() : leader.collectedReads;
-        Request.Selection selection = collectedReads.findRead(validate.readId(), validate.collectedAt());
+        CollectedRead read = collectedReads.findRead(validate.readId(), validate.collectedAt());
         boolean valid = validate.ignoresWrites()
                 ? validate.collectedAt().term() == leader.term
-                : selection != null && !hasWriteMark(leader, selection);
+                : read != null && !hasNewMark(leader, read);
         if (valid) {
+            collectedReads.resumeReports(validate.readId());
             leader.replyAfterConfirmation(caller, Outcome.Final.COMMITTED.result());
             // A resent second pass must not fail, and overtake this reply, only because the first copy has arrived.
             leader.awaitConfirmation(() -> collectedReads.removeRead(validate.readId()));
@@ -78,57 +100,92 @@ final class ShardReader {
         }
     }
 
-    private boolean hasWriteMark(ShardLeader leader, Request.Selection selection) {
-        return switch (selection) {
-            case Request.Keys keys -> keys.keys().stream().anyMatch(key -> items.findWriteMark(leader, key) != null);
+    /** Returns whether a write mark that the first pass did not return may belong to an attempt that has taken effect. */
+    private boolean hasNewMark(ShardLeader leader, CollectedRead read) {
+        return switch (read.selection) {
+            case Request.Keys keys ->
+                keys.keys().stream()
+                        .anyMatch(key -> items.findWriteMark(leader, key) instanceof Vote vote
+                                && !read.returnedMarks.contains(vote)
+                                && vote.isDisclosed());
             case Request.Range range ->
                 items.listDifferences(leader, range.range()).stream()
                         .anyMatch(difference -> difference.writeMark() != null);
         };
     }
 
-    private void evaluateRead(Read read, Request.Selection selection) {
-        if (isAbandoned(read)) {
-            return;
-        }
-        switch (selection) {
-            case Request.Keys keys -> evaluateKeys(read, keys);
-            case Request.Range range ->
-                evaluateRange(read, range, Math.min(range.maxBytes(), SMALL_SCAN_BYTES), () -> {});
+    private void evaluateRead(Read read, Request.Range range) {
+        if (!isAbandoned(read)) {
+            evaluateRange(read, range, Math.min(range.maxBytes(), SMALL_SCAN_BYTES), () -> {});
         }
     }
 
-    @SuppressWarnings("ReferenceEquality")
-    private void evaluateKeys(Read read, Request.Keys selection) {
-        ShardLeader leader = read.leader;
+    /** Waits for one mark. Several hot items may never be free of marks together, so they are then read in rounds. */
+    private void readKeys(Read read, Request.Keys selection, boolean hasWaitedForMark) {
         List<byte[]> keys = selection.keys();
-        List<byte @Nullable []> values = new ArrayList<>(keys.size());
-        BitSet unread = new BitSet();
-        Mark firstMark = null;
-        boolean hasColdItem = false;
-        for (int index = 0; index < keys.size(); index++) {
-            if (leader.isTableDropped(keys.get(index))) {
-                leader.sendReply(read.caller, new Result.Refused(Result.Cause.TABLE_DELETED));
-                return;
-            }
-            Mark mark = items.findWriteMark(leader, keys.get(index));
-            byte[] value = mark == null ? items.getValue(leader, keys.get(index)) : null;
-            hasColdItem |= value == ShardStore.NOT_CACHED;
-            values.add(value);
-            if (mark != null) {
-                unread.set(index);
-                firstMark = firstMark == null ? mark : firstMark;
-            }
+        List<byte @Nullable []> values = getValues(read, keys, () -> readKeys(read, selection, hasWaitedForMark));
+        if (values == null) {
+            return;
         }
-        if (hasColdItem) {
-            items.loadItems(leader, keys, () -> evaluateRead(read, selection));
-        } else if (firstMark == null
-                || (selection.allowSubset() && hasWaited(read) && unread.cardinality() < keys.size())) {
-            read.onEvaluation.run();
-            read.onResult.accept(new Result.Items(values, unread));
+        Mark mark = null;
+        for (int index = 0; mark == null && index < keys.size(); index++) {
+            mark = items.findWriteMark(read.leader, keys.get(index));
+        }
+        if (mark == null) {
+            read.onResult.accept(new Result.Items(values, new BitSet()));
+        } else if (hasWaitedForMark && keys.size() > 1) {
+            readInRounds(read.leader, read.caller, selection);
         } else {
-            firstMark.addReader(() -> evaluateRead(read, selection));
+            mark.addReader(() -> readKeys(read, selection, true));
         }
+    }
+
+    private void collectKeys(Read read, List<byte[]> keys, List<Mark> returnedMarks) {
+        List<byte @Nullable []> values = getValues(read, keys, () -> collectKeys(read, keys, returnedMarks));
+        if (values == null) {
+            return;
+        }
+        List<ItemVersions> versions = new ArrayList<>(keys.size());
+        long pendingBytes = 0;
+        for (int index = 0; index < keys.size(); index++) {
+            ItemVersions.PendingWrite pending = null;
+            if (items.findWriteMark(read.leader, keys.get(index)) instanceof Vote vote) {
+                byte[] value = items.getPendingValue(read.leader, keys.get(index));
+                pendingBytes += value == null ? 0 : value.length;
+                if (pendingBytes > MAX_PENDING_BYTES) {
+                    returnedMarks.clear();
+                    vote.addReader(() -> collectKeys(read, keys, returnedMarks));
+                    return;
+                }
+                returnedMarks.add(vote);
+                pending = new ItemVersions.PendingWrite(vote.getAttempt(), vote.getId(), value);
+            }
+            versions.add(new ItemVersions(values.get(index), pending));
+        }
+        read.onEvaluation.run();
+        read.onResult.accept(new Result.Versions(versions));
+    }
+
+    /** Returns the values without pending writes; or null if the read has ended, or continues with {@code onLoaded}. */
+    @SuppressWarnings("ReferenceEquality")
+    private @Nullable List<byte @Nullable []> getValues(Read read, List<byte[]> keys, Runnable onLoaded) {
+        if (isAbandoned(read)) {
+            return null;
+        }
+        List<byte @Nullable []> values = new ArrayList<>(keys.size());
+        for (int index = 0; index < keys.size(); index++) {
+            if (read.leader.isTableDropped(keys.get(index))) {
+                read.leader.sendReply(read.caller, new Result.Refused(Result.Cause.TABLE_DELETED));
+                return null;
+            }
+            byte[] value = items.getValue(read.leader, keys.get(index));
+            if (value == ShardStore.NOT_CACHED) {
+                items.loadItems(read.leader, keys, onLoaded);
+                return null;
+            }
+            values.add(value);
+        }
+        return values;
     }
 
     /** Reads at most {@code scanBytes} from the store, and runs {@code onScanEnd} when that has ended or is skipped. */

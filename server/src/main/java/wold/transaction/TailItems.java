@@ -71,6 +71,13 @@ final class TailItems {
         return item == null ? null : item.getWriteMark();
     }
 
+    /** Returns the value that the item's write mark would install. The item must have one. */
+    byte @Nullable [] getPendingValue(ShardLeader leader, byte[] key) {
+        return Objects.requireNonNull(findItem(leader, key, hashKey(key)))
+                .change
+                .value();
+    }
+
     int prefetchItem(ShardLeader leader, byte[] key) {
         leader.store.announceRead(key);
         return table.prefetchSlot(hashKey(key));
@@ -159,7 +166,7 @@ final class TailItems {
         if (collectedReads != null && resolution == Resolution.INSTALLED) {
             for (Item item : mark.items) {
                 if (item.change.isWrite()) {
-                    collectedReads.recordWrite(item.change.key());
+                    collectedReads.recordWrite(item.change.key(), mark);
                 }
             }
         }

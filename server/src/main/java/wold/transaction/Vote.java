@@ -18,6 +18,9 @@ final class Vote extends Mark {
     int coordinatorId = PeerStatus.NO_NODE;
 
     int slotDelayMillis;
+    /** Whether the coordinator was told of it before it was durable. */
+    boolean reportedTentative;
+
     boolean dropped;
     boolean watermarkQueued;
 
@@ -43,6 +46,11 @@ final class Vote extends Mark {
 
     static int computeHash(ShardLeader leader, Position attempt) {
         return ChainedTable.mixBits(attempt.index() ^ (long) attempt.shard() << 24 ^ (long) leader.shard << 36);
+    }
+
+    /** Returns whether a coordinator can know of this vote. Until then, its attempt has not taken effect. */
+    boolean isDisclosed() {
+        return reportedTentative || leader.isCommitted(index);
     }
 
     Position getAttempt() {

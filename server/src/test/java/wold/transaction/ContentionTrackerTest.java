@@ -32,14 +32,14 @@ class ContentionTrackerTest {
     @Test
     void spacesSlotsByTheHoldTimeFromTheEarliestPossibleRetry() {
         recordHold(42);
-        assertThat(assignSlots(3, 60)).containsExactly(60, 106, 151);
+        assertThat(assignSlots(3, 60)).containsExactly(59, 105, 150);
     }
 
     @Test
     void fillsTheGapInFrontOfADistantWriter() {
         recordHold(42);
-        assertThat(assignSlots(1, 120)).containsExactly(120);
-        assertThat(assignSlots(2, 42)).containsExactly(45, 166);
+        assertThat(assignSlots(1, 120)).containsExactly(119);
+        assertThat(assignSlots(2, 42)).containsExactly(45, 90);
     }
 
     @Test
@@ -56,7 +56,7 @@ class ContentionTrackerTest {
     @Test
     void givesEqualPayloadsOfDifferentClientsDifferentSlots() {
         recordHold(42);
-        assertThat(new int[] {assignSlot(1, 60), assignSlot(1, 60)}).containsExactly(60, 106);
+        assertThat(new int[] {assignSlot(1, 60), assignSlot(1, 60)}).containsExactly(59, 105);
     }
 
     @Test
@@ -67,7 +67,7 @@ class ContentionTrackerTest {
             nowNanos += delayMillis * MILLISECOND_NANOS;
             delayMillis = assignSlot(1, 42);
         }
-        assertThat(delayMillis).isEqualTo(59);
+        assertThat(delayMillis).isEqualTo(55);
         assertThat(assignSlot(2, 42)).isEqualTo(45);
     }
 

@@ -26,6 +26,7 @@ import wold.tools.cluster.CommandException;
 final class CheckRun implements AutoCloseable {
     private static final int CREATE_TABLE_ATTEMPTS = 20;
     private static final int REPLAY_CONCURRENCY = 64;
+    private static final long MARK_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     final Findings findings = new Findings();
     final KeySpace keys = new KeySpace();
@@ -41,6 +42,8 @@ final class CheckRun implements AutoCloseable {
     private final NavigableMap<Long, String> stepByNanos = new TreeMap<>();
     private CommitTimeline.Gap longestGap = new CommitTimeline.Gap(startNanos, 0);
     private boolean hasFinalState;
+    /** Someone else may inject faults into a cluster that this process did not start. */
+    private long firstFaultNanos = startNanos;
 
     /** {@code replayAge} is zero for no timed replays. */
     CheckRun(ClusterFile cluster, Duration replayAge, Duration recoveryTimeout, PrintWriter progress) {
@@ -61,6 +64,15 @@ final class CheckRun implements AutoCloseable {
     synchronized void logStep(String step) {
         stepByNanos.put(System.nanoTime(), step);
         logProgress(step);
+    }
+
+    synchronized void expectLoggedFaults() {
+        firstFaultNanos = Long.MAX_VALUE;
+    }
+
+    synchronized void logFault(String step) {
+        firstFaultNanos = Math.min(firstFaultNanos, System.nanoTime());
+        logStep(step);
     }
 
     /** Prints the time of day, which node logs share, and the monotonic time, which the history uses. */
@@ -105,7 +117,8 @@ final class CheckRun implements AutoCloseable {
     String checkHistory() {
         workload.close();
         long windowNanos = TimeUnit.SECONDS.toNanos(TrackedWrite.TOKEN_WINDOW_SECONDS);
-        for (var violation : HistoryChecker.findViolations(recorder.listEvents(), windowNanos)) {
+        var limits = new HistoryChecker.Limits(windowNanos, MARK_RETENTION_NANOS, firstFaultNanos);
+        for (var violation : HistoryChecker.findViolations(recorder.listEvents(), limits)) {
             // A run that ended early has already failed, and has not read back its last writes.
             if (hasFinalState || violation.rule() != Violation.Rule.NO_LOST_WRITE) {
                 findings.addViolation(Promise.findByRule(violation.rule()), violation.message());

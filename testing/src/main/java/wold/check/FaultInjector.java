@@ -35,6 +35,7 @@ final class FaultInjector {
     FaultInjector(LocalCluster cluster, CheckRun run) {
         this.cluster = cluster;
         this.run = run;
+        run.expectLoggedFaults();
     }
 
     List<Node> listNodes(String target) {
@@ -52,24 +53,24 @@ final class FaultInjector {
     }
 
     void startNodes(String target) {
-        run.logStep("start " + target);
+        run.logFault("start " + target);
         listNames(target).stream().filter(stoppedNames::remove).forEach(name -> cluster.launchNode(name, false));
     }
 
     void pauseNodes(String target) {
-        run.logStep("pause " + target);
+        run.logFault("pause " + target);
         pausedNames.addAll(listNames(target));
         listNames(target).forEach(cluster::pauseNode);
     }
 
     void isolateNodes(String target) {
-        run.logStep("isolate " + target);
+        run.logFault("isolate " + target);
         cluster.isolateNodes(target);
         run.recorder.isolations.recordIsolation(target);
     }
 
     void healNetwork() {
-        run.logStep("heal");
+        run.logFault("heal");
         run.recorder.isolations.clearIsolations();
         cluster.endIsolation();
     }
@@ -77,7 +78,7 @@ final class FaultInjector {
     /** Ends every pause and isolation, and starts the nodes that were stopped. */
     void endFaults() {
         if (!pausedNames.isEmpty()) {
-            run.logStep("resume " + pausedNames);
+            run.logFault("resume " + pausedNames);
             pausedNames.forEach(cluster::resumeNode);
             pausedNames.clear();
         }
@@ -89,18 +90,18 @@ final class FaultInjector {
 
     /** Has the effect of a reboot on stopped nodes, except that unsynced writes survive. */
     void deleteMarkers(String target) {
-        run.logStep("delete the markers of " + target);
+        run.logFault("delete the markers of " + target);
         listNames(target).forEach(name -> deleteTree(cluster.getMarkerFile(name)));
     }
 
     void wipeDisks(String target) {
-        run.logStep("wipe the disks of " + target);
+        run.logFault("wipe the disks of " + target);
         listNodes(target).forEach(node -> deleteTree(getDataDirectory(node)));
     }
 
     /** Copies the disks of running nodes, which are paused meanwhile. */
     void copyDisks(String target) {
-        run.logStep("copy the disks of " + target);
+        run.logFault("copy the disks of " + target);
         listNames(target).forEach(cluster::pauseNode);
         sleepMillis(QUIESCE_MILLIS);
         listNodes(target).forEach(node -> copyTree(getDataDirectory(node), getCopyDirectory(node)));
@@ -109,7 +110,7 @@ final class FaultInjector {
 
     /** Replaces the disks of stopped nodes by their last copies. */
     void restoreDisks(String target) {
-        run.logStep("restore the disks of " + target);
+        run.logFault("restore the disks of " + target);
         for (Node node : listNodes(target)) {
             copyTree(getCopyDirectory(node), getDataDirectory(node));
             deleteTree(getCopyDirectory(node));
@@ -117,13 +118,13 @@ final class FaultInjector {
     }
 
     void addNode(String site) {
-        run.logStep("add a node to " + site);
+        run.logFault("add a node to " + site);
         cluster.addNode(site);
         run.clients.updateNodes(cluster.getClusterFile());
     }
 
     void removeNode(String name) {
-        run.logStep("remove " + name);
+        run.logFault("remove " + name);
         cluster.removeNode(name);
         deleteTree(cluster.getMarkerFile(name));
         run.clients.updateNodes(cluster.getClusterFile());
@@ -143,7 +144,7 @@ final class FaultInjector {
     }
 
     private void endNodes(String verb, String target, Consumer<String> action) {
-        run.logStep(verb + target);
+        run.logFault(verb + target);
         List<String> names = listNames(target);
         for (String name : names) {
             if (stoppedNames.add(name) && !cluster.isRunning(name)) {

@@ -11,12 +11,21 @@ import java.util.List;
  * fresh keys.
  */
 public final class HistoryChecker {
+    /**
+     * What the checker assumes about time.
+     *
+     * @param markRetentionNanos how long a request's marks can outlive its answer while nothing fails
+     * @param firstFaultNanos the time of the first fault, or {@link Long#MAX_VALUE}
+     */
+    public record Limits(long tokenWindowNanos, long markRetentionNanos, long firstFaultNanos) {}
+
     private HistoryChecker() {}
 
     /** Returns the violations, none if the history keeps every promise. {@code events} may be in any order. */
-    public static List<Violation> findViolations(List<Event> events, long tokenWindowNanos) {
+    public static List<Violation> findViolations(List<Event> events, Limits limits) {
         var violations = new ArrayList<Violation>();
-        var summaries = new LedgerChecker(tokenWindowNanos, violations).checkEvents(events);
+        var summaries = new LedgerChecker(limits.tokenWindowNanos, violations).checkEvents(events);
+        ConflictChecker.checkConflicts(summaries.values(), limits, violations);
         new SerializabilityChecker(summaries, violations).checkEvents(events);
         return violations;
     }

@@ -35,6 +35,7 @@ final class FaultDriver {
     private final List<Runnable> pendingRepairs = new ArrayList<>();
     private int damagedSite;
     private boolean active = true;
+    private long firstFaultNanos = Long.MAX_VALUE;
 
     FaultDriver(SimulatedCluster cluster, FaultPlan plan, ClusterInspector inspector, SimulatedOperator operator) {
         this.cluster = cluster;
@@ -67,9 +68,15 @@ final class FaultDriver {
         });
     }
 
+    /** Ending the faults counts as one, since it can destroy a site. */
+    long getFirstFaultNanos() {
+        return firstFaultNanos;
+    }
+
     /** Ends every fault and starts every machine that is not destroyed. */
     void stopFaults() {
         active = false;
+        firstFaultNanos = Math.min(firstFaultNanos, scheduler.getNanos());
         cluster.faultPoints.disarmFault();
         if (plan.losesSite()) {
             scheduler.recordEvent("fault.DESTROY_SITE", damagedSite);
@@ -88,6 +95,7 @@ final class FaultDriver {
         if (scheduler.random.nextBoolean()) {
             durationNanos = scheduler.random.nextLong(MIN_DURATION_NANOS, plan.maxDurationNanos());
         }
+        firstFaultNanos = Math.min(firstFaultNanos, scheduler.getNanos());
         scheduler.recordEvent("fault." + fault, machine + " for " + durationNanos / MILLISECOND + " ms");
         injectFault(fault, machine, durationNanos);
         if (scheduler.drawChance(FOLLOW_UP_PROBABILITY)) {

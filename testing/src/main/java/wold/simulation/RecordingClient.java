@@ -214,7 +214,8 @@ final class RecordingClient {
             case Result.InProgress _, Result.Unknown _ -> Status.UNKNOWN;
             case Result.Absent _ -> Status.ABSENT;
             case Result.Refused _ -> Status.REFUSED;
-            case Result.Items _, Result.Page _ -> throw new SimulationFailure("a write was answered with " + result);
+            case Result.Items _, Result.Page _, Result.Versions _, Result.Votes _ ->
+                throw new SimulationFailure("a write was answered with " + result);
         };
     }
 

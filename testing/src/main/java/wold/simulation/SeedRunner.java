@@ -69,6 +69,7 @@ final class SeedRunner {
 
         scheduler.printTrace(() -> "== liveness phase");
         faults.stopFaults();
+        simulation.firstFaultNanos = faults.getFirstFaultNanos();
         workload.stopClients();
         scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, workload::isIdle, () -> "a request has no outcome");
         scheduler.runUntil(

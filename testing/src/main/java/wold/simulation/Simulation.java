@@ -21,11 +21,15 @@ import wold.transaction.Result;
 /** A started cluster with one table and a recording client, and the audit that every seed and scenario ends with. */
 final class Simulation {
     private static final int MAX_REPORTED_VIOLATIONS = 3;
+    /** A reply from the client's site precedes the end of the marks by less than a round trip. */
+    private static final long MARK_RETENTION_NANOS = 200 * Scheduler.MILLISECOND;
 
     final Scheduler scheduler;
     final SimulatedCluster cluster;
     final ClusterInspector inspector;
     final RecordingClient client;
+    /** Conflicts before this time must have an overlapping writer. */
+    long firstFaultNanos;
 
     Simulation(Scheduler scheduler, SimulationSettings settings) {
         this.scheduler = scheduler;
@@ -67,8 +71,10 @@ final class Simulation {
                 client.model.getNames(ItemModel.createTableRange(table.id())).values());
         repeatUntil(Result.Items.class, ANY_MACHINE, (loop, answer) -> client.readItems(loop, keys, false, answer));
         cluster.listLoops().forEach(loop -> loop.process.checkTransport());
-        List<Violation> violations =
-                HistoryChecker.findViolations(client.events, cluster.settings.getTokenWindowNanos());
+        List<Violation> violations = HistoryChecker.findViolations(
+                client.events,
+                new HistoryChecker.Limits(
+                        cluster.settings.getTokenWindowNanos(), MARK_RETENTION_NANOS, firstFaultNanos));
         if (!violations.isEmpty()) {
             throw new SimulationFailure(violations.stream()
                     .limit(MAX_REPORTED_VIOLATIONS)

@@ -25,6 +25,7 @@ import wold.history.Violation.Rule;
 
 class HistoryCheckerTest {
     private static final long WINDOW_NANOS = 600;
+    private static final long MARK_RETENTION_NANOS = 5;
     private static final Condition ALWAYS = new Condition.Always();
     private static final Reason CONFLICT = new Reason(ReasonCode.CONFLICT, ItemState.ABSENT);
     private static final Reason NONE = new Reason(ReasonCode.NONE, ItemState.ABSENT);
@@ -33,6 +34,29 @@ class HistoryCheckerTest {
     private static final WriteRequest OTHER_PAYLOAD = new WriteRequest(2, "token-1", List.of(appendTo("y")));
 
     private final List<Event> events = new ArrayList<>();
+    private long firstFaultNanos;
+
+    @Test
+    void rejectsConflictWithoutAnOverlappingWriterOfThatItem() {
+        firstFaultNanos = Long.MAX_VALUE;
+        addWrite(100, 110, WRITE_X_AND_Y, new Cancelled(List.of(CONFLICT, NONE)));
+        addWrite(80, 94, createRequest(2, appendTo("x")), COMMITTED);
+        addWrite(111, 120, createRequest(3, appendTo("x")), UNKNOWN);
+        addWrite(100, 110, createRequest(4, appendTo("x")), REFUSED);
+        addWrite(100, 110, createRequest(5, appendTo("y")), UNKNOWN);
+        addRead(200, 210, Map.of("x", createState(2L)));
+        assertThat(findRules()).containsExactly(Rule.REASONS);
+        firstFaultNanos = 105;
+        assertThat(findRules()).isEmpty();
+    }
+
+    @Test
+    void acceptsConflictWithAMarkThatOutlivesItsAnswer() {
+        firstFaultNanos = Long.MAX_VALUE;
+        addWrite(100, 110, WRITE_X, new Cancelled(List.of(CONFLICT)));
+        addWrite(80, 95, createRequest(2, createCheck("x", new Condition.Absent())), COMMITTED);
+        assertThat(findRules()).isEmpty();
+    }
 
     @Test
     void rejectsStaleRead() {
@@ -248,7 +272,9 @@ class HistoryCheckerTest {
     }
 
     private List<Rule> findRules() {
-        return HistoryChecker.findViolations(events, WINDOW_NANOS).stream()
+        return HistoryChecker.findViolations(
+                        events, new HistoryChecker.Limits(WINDOW_NANOS, MARK_RETENTION_NANOS, firstFaultNanos))
+                .stream()
                 .map(Violation::rule)
                 .toList();
     }

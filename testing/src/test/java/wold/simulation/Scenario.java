@@ -136,10 +136,14 @@ final class Scenario {
     }
 
     Result readOnce(int site, String key) {
+        return readItems(site, List.of(key), false);
+    }
+
+    Result readItems(int site, List<String> keys, boolean allowSubset) {
         return cluster.awaitResult(
-                () -> "no answer for key=" + key,
+                () -> "no answer for keys=" + keys,
                 callback -> cluster.connectClient(
-                        0, selectSite(site), loop -> client.readItems(loop, List.of(key), false, callback)));
+                        0, selectSite(site), loop -> client.readItems(loop, keys, allowSubset, callback)));
     }
 
     /** Asserts that a read from any site shows exactly {@code writes}, in order. */

@@ -47,7 +47,9 @@ public final class Failures {
                     Result.Absent _,
                     Result.Written _,
                     Result.Items _,
-                    Result.Page _ ->
+                    Result.Page _,
+                    Result.Versions _,
+                    Result.Votes _ ->
                 throw Invariants.createViolation("the operation does not expect result=%s", result);
         };
     }

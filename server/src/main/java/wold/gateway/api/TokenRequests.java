@@ -38,7 +38,9 @@ final class TokenRequests {
                     Result.Mismatch _,
                     Result.Written _,
                     Result.Items _,
-                    Result.Page _ -> call.handleFailure(result);
+                    Result.Page _,
+                    Result.Versions _,
+                    Result.Votes _ -> call.handleFailure(result);
         }
     }
 
