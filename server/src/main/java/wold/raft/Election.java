@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import wold.raft.Message.Ballot;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
 
 /**
  * Campaigns and votes. Voters that have lost the leader start a pre-vote in preference order. A candidate keeps
@@ -141,15 +143,35 @@ final class Election {
         boolean isEligible =
                 order <= 0 && !group.storage.getHardState().isBeforeRemoval(request.lastTerm(), request.lastIndex());
         if (isEligible && request.isPreVote()) {
-            grantPreVote(candidateId, request, order < 0);
+            group.sendMessage(candidateId, new Message.VoteReply(createBallot(true, request.nonce())));
+            yieldToCandidate(candidateId, order < 0);
         } else if (isEligible) {
             grantVote(candidateId, request);
+        } else if (request.isPreVote() && order > 0 && canSendLogTail(candidateId, request)) {
+            var span = new ByteWriter(0);
+            group.log.writeSpan(span, request.lastIndex(), group.log.getLastIndex());
+            group.sendMessage(candidateId, new Message.LogTail(createBallot(true, request.nonce()), span.toByteArray()));
+            yieldToCandidate(candidateId, false);
         } else if (request.isPreVote() && order > 0 && votes == null && canCampaign()) {
             // The candidate has lost the leader and its log is behind, so its request amounts to a granted pre-vote.
             if (preVotes == null) {
                 startPreVote();
             }
             countBallot(candidateId, request);
+        }
+    }
+
+    /** Both logs are prefixes of the log of this term's leader, so the tail equals a delayed append of that leader. */
+    void handleLogTail(int voterId, Message.LogTail tail) {
+        var span = new ByteReader(tail.span());
+        long previousIndex = span.readVarlong();
+        if (preVotes != null
+                && tail.ballot().term() == group.term
+                && tail.ballot().nonce() == loop.nonce
+                && group.log.hasPosition(span.readVarlong(), previousIndex)) {
+            group.log.mergeRuns(previousIndex, span, group.commitIndex);
+            group.storage.writeSpan(tail.span(), 0, tail.span().length);
+            countBallot(voterId, tail.ballot());
         }
     }
 
@@ -167,8 +189,23 @@ final class Election {
         return !group.storage.isSynced() || (votes != null && loop.nowNanos < campaignNanos);
     }
 
-    private void grantPreVote(int candidateId, Ballot request, boolean isCandidateAhead) {
-        group.sendMessage(candidateId, new Message.VoteReply(createBallot(true, request.nonce())));
+    /**
+     * A failed leader's last entries often reach only some voters. If they decided the elections, the leaders would be
+     * split between two sites until transfers had gathered them (journal/failover.md).
+     */
+    private boolean canSendLogTail(int candidateId, Ballot request) {
+        RaftLog log = group.log;
+        return isPreferred(candidateId)
+                && (!hasYielded || loop.nowNanos < campaignNanos)
+                && group.recovery == null
+                && !request.isRecovering()
+                && request.lastTerm() == group.term
+                && log.hasPosition(group.term, request.lastIndex())
+                && group.configurationIndex <= request.lastIndex()
+                && !log.exceedsByteCount(request.lastIndex(), log.getLastIndex(), loop.settings.maxAppendBytes());
+    }
+
+    private void yieldToCandidate(int candidateId, boolean isCandidateAhead) {
         // Yielding avoids a split vote. It happens once per term, because the candidate may be unable to win.
         if (!hasYielded && (preVotes == null || isCandidateAhead || isPreferred(candidateId))) {
             hasYielded = true;

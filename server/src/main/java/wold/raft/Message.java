@@ -22,6 +22,7 @@ sealed interface Message {
     int SNAPSHOT_REPLY = 26;
     int TERM_NOTICE = 27;
     int SYNC_REPORT = 28;
+    int LOG_TAIL = 29;
 
     /** Flag of an acknowledgement: it counts in no quorum. */
     int RECOVERING_FLAG = 1;
@@ -88,6 +89,20 @@ sealed interface Message {
         @Override
         public void writeTo(ByteWriter writer) {
             ballot.writeTo(writer);
+        }
+    }
+
+    /** A granted pre-vote, with the span of the current term's entries that the candidate lacks. */
+    record LogTail(Ballot ballot, byte[] span) implements Message {
+        @Override
+        public int getType() {
+            return LOG_TAIL;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            ballot.writeTo(writer);
+            writer.writeBytes(span);
         }
     }
 
@@ -203,6 +218,7 @@ sealed interface Message {
                         body.readVarlong());
             case VOTE_REQUEST -> new VoteRequest(Ballot.readFrom(body));
             case VOTE_REPLY -> new VoteReply(Ballot.readFrom(body));
+            case LOG_TAIL -> new LogTail(Ballot.readFrom(body), body.readBytes());
             case CAMPAIGN_ORDER -> new CampaignOrder(body.readVarlong(), body.readVarlong());
             case TERM_QUERY -> new TermQuery(body.readLong());
             case TERM_REPLY ->

@@ -21,6 +21,7 @@ final class MessageDispatcher {
         switch (message) {
             case Message.VoteRequest(var ballot) -> group.election.handleVoteRequest(senderId, ballot);
             case Message.VoteReply(var ballot) -> group.election.handleVoteReply(senderId, ballot);
+            case Message.LogTail tail -> group.election.handleLogTail(senderId, tail);
             case Message.CampaignOrder order -> group.election.handleCampaignOrder(order);
             case Message.TermNotice(long term) -> group.observeTerm(term);
             case Message.TermQuery(long nonce) -> answerTermQuery(group, senderId, nonce);

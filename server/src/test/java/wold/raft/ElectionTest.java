@@ -39,9 +39,23 @@ class ElectionTest {
     }
 
     @Test
-    void failsOverAsQuicklyWhenThePreferredVoterIsBehind() {
+    void preferredVoterThatIsSlightlyBehindGetsTheMissingEntriesAndWinsTheFirstTerm() {
+        long term = cluster.getNode(1).getStatus(0).term();
         cluster.isLost = envelope -> envelope.targetId() == 2;
         cluster.appendCommands(5);
+        cluster.runFor(10);
+        cluster.isLost = _ -> false;
+        cluster.isolatedNodeIds.add(1);
+
+        cluster.runUntil(600, () -> cluster.isEveryShardServedBy(2));
+        assertThat(cluster.getNode(2).getStatus(0).term()).isEqualTo(term + 1);
+        assertThat(cluster.getNode(2).stateMachines.get(0).commandCount).isEqualTo(5);
+    }
+
+    @Test
+    void failsOverAsQuicklyWhenThePreferredVoterIsFarBehind() {
+        cluster.isLost = envelope -> envelope.targetId() == 2;
+        cluster.appendCommands(5, RaftSettings.DEFAULT.maxAppendBytes() / 4);
         cluster.runFor(10);
         cluster.isLost = _ -> false;
         cluster.isolatedNodeIds.add(1);

@@ -147,11 +147,15 @@ final class TestCluster implements ShardPlacement {
     }
 
     void appendCommands(int commandCount) {
+        appendCommands(commandCount, 0);
+    }
+
+    void appendCommands(int commandCount, int paddingBytes) {
         for (int shard = 0; shard < shardCount; shard++) {
             TestNode leader = findLeader(shard);
             CheckedStateMachine stateMachine = leader.stateMachines.get(shard);
             leader.runIteration(() ->
-                    IntStream.range(0, commandCount).forEach(value -> stateMachine.appendCommand(value, 0, true)));
+                    IntStream.range(0, commandCount).forEach(value -> stateMachine.appendCommand(value, paddingBytes, true)));
         }
     }
 

@@ -53,7 +53,7 @@ final class ShadowClient {
     }
 
     void sendRequest(Request request) {
-        ShadowNode node = cluster.getNode(cluster.random.nextInt(ShadowCluster.NODE_COUNT));
+        ShadowNode node = cluster.getNode(cluster.random.nextInt(ShadowCluster.SHADOW_NODE_TOTAL));
         if (!node.isPaused) {
             node.getApi(cluster.random.nextInt(ShadowNode.LOOP_COUNT))
                     .execute(new AsciiString(request.target()), ShadowCluster.ACCESS_KEY, new Call(request));

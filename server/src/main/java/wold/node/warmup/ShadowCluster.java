@@ -20,7 +20,7 @@ import wold.storage.StorageSettings;
 final class ShadowCluster implements Clock, AutoCloseable {
     static final int STEP_MILLIS = 2;
     static final int NODES_PER_SITE = 2;
-    static final int NODE_COUNT = 3 * NODES_PER_SITE;
+    static final int SHADOW_NODE_TOTAL = 3 * NODES_PER_SITE;
     static final int SHARD_COUNT = 32;
     static final AccessKey ACCESS_KEY = new AccessKey("SHADOW", "unused", true, true);
 
@@ -55,7 +55,7 @@ final class ShadowCluster implements Clock, AutoCloseable {
             framesByStep.add(new ArrayList<>());
         }
         List<Member> members = new ArrayList<>();
-        for (int i = 0; i < NODE_COUNT; i++) {
+        for (int i = 0; i < SHADOW_NODE_TOTAL; i++) {
             members.add(new Member(i + 1, "shadow-" + i, "site-" + i / NODES_PER_SITE, "none", "none"));
         }
         for (Member member : members) {

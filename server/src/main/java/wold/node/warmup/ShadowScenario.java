@@ -37,7 +37,7 @@ final class ShadowScenario implements AutoCloseable {
 
     /** Counts those of the second and third site, whose nodes never restart. */
     long countElections() {
-        return IntStream.range(ShadowCluster.NODES_PER_SITE, ShadowCluster.NODE_COUNT)
+        return IntStream.range(ShadowCluster.NODES_PER_SITE, ShadowCluster.SHADOW_NODE_TOTAL)
                 .mapToLong(nodeIndex -> cluster.getNode(nodeIndex).countElections())
                 .sum();
     }
@@ -81,7 +81,7 @@ final class ShadowScenario implements AutoCloseable {
     }
 
     boolean haveLeadersReturned() {
-        return IntStream.range(ShadowCluster.NODES_PER_SITE, ShadowCluster.NODE_COUNT)
+        return IntStream.range(ShadowCluster.NODES_PER_SITE, ShadowCluster.SHADOW_NODE_TOTAL)
                 .allMatch(nodeIndex -> cluster.getNode(nodeIndex).countLeaders() == 0);
     }
 
