@@ -150,7 +150,8 @@ final class Election {
         } else if (request.isPreVote() && order > 0 && canSendLogTail(candidateId, request)) {
             var span = new ByteWriter(0);
             group.log.writeSpan(span, request.lastIndex(), group.log.getLastIndex());
-            group.sendMessage(candidateId, new Message.LogTail(createBallot(true, request.nonce()), span.toByteArray()));
+            group.sendMessage(
+                    candidateId, new Message.LogTail(createBallot(true, request.nonce()), span.toByteArray()));
             yieldToCandidate(candidateId, false);
         } else if (request.isPreVote() && order > 0 && votes == null && canCampaign()) {
             // The candidate has lost the leader and its log is behind, so its request amounts to a granted pre-vote.

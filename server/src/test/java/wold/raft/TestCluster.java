@@ -154,8 +154,8 @@ final class TestCluster implements ShardPlacement {
         for (int shard = 0; shard < shardCount; shard++) {
             TestNode leader = findLeader(shard);
             CheckedStateMachine stateMachine = leader.stateMachines.get(shard);
-            leader.runIteration(() ->
-                    IntStream.range(0, commandCount).forEach(value -> stateMachine.appendCommand(value, paddingBytes, true)));
+            leader.runIteration(() -> IntStream.range(0, commandCount)
+                    .forEach(value -> stateMachine.appendCommand(value, paddingBytes, true)));
         }
     }
 

@@ -35,9 +35,9 @@ final class ShadowCluster implements Clock, AutoCloseable {
 
     private static final int STEPS_PER_TICK = 2;
     /** One-way delays, indexed by the sum of the two sites' indexes less one. */
-    private static final int[] DELAY_STEPS = {10, 15, 20};
+    private static final int[] DELAY_STEPS = {3, 4, 5};
 
-    private static final int MAX_DELAY_STEPS = 32;
+    private static final int MAX_DELAY_STEPS = 8;
 
     private record Frame(ShadowNode sender, int targetIndex, byte[] bytes) {}
 

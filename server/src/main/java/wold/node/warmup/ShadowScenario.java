@@ -7,7 +7,8 @@ import wold.runtime.Invariants;
 
 /** Takes a loaded {@link ShadowCluster} through every kind of failover and return, one per round. */
 final class ShadowScenario implements AutoCloseable {
-    private static final int REQUESTS_PER_STEP = 3;
+    private static final int REQUESTS_PER_STEP = 2;
+    private static final int BUSY_REQUESTS_PER_STEP = 10;
     private static final int BURST_REQUEST_COUNT = 300;
     private static final int DOWN_MILLIS = 1300;
     private static final int RETURN_TIMEOUT_MILLIS = 10_000;
@@ -55,7 +56,7 @@ final class ShadowScenario implements AutoCloseable {
             }
         }
         client.queueRecords();
-        runSteps(DOWN_MILLIS, 2 * REQUESTS_PER_STEP);
+        runRequests(ShadowRequests.getRecordCount());
     }
 
     /** Injects {@code fault} into the leader site, repairs it, and runs until the leaders have returned. */
@@ -78,6 +79,11 @@ final class ShadowScenario implements AutoCloseable {
             runSteps(POLL_MILLIS, REQUESTS_PER_STEP);
         }
         runSteps(POLL_MILLIS, REQUESTS_PER_STEP);
+    }
+
+    /** Sends about {@code requestCount} requests without a fault, in the larger batches of a busy node. */
+    void runRequests(int requestCount) {
+        runSteps(requestCount / BUSY_REQUESTS_PER_STEP * ShadowCluster.STEP_MILLIS, BUSY_REQUESTS_PER_STEP);
     }
 
     boolean haveLeadersReturned() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,8 +21,10 @@ public final class WarmUp {
     /** Fixed, so that every node runs the schedule that the test runs. */
     static final long SEED = 1;
 
-    /** The first pass over the faults invalidates much of what it compiles, and the second compiles it again. */
-    private static final int PASS_COUNT = 2;
+    private static final int SLICE_REQUEST_COUNT = 3000;
+    private static final int MAX_SLICE_COUNT = 20;
+    /** The compiler counts as idle when it works for less than this share of a slice. */
+    private static final int IDLE_COMPILER_PERCENT = 30;
 
     private WarmUp() {}
 
@@ -50,11 +53,10 @@ public final class WarmUp {
         long commitCount;
         try (ShadowScenario scenario = new ShadowScenario(SEED, replicaCount)) {
             scenario.createTables();
-            for (int pass = 0; pass < PASS_COUNT; pass++) {
-                for (ShadowScenario.Fault fault : ShadowScenario.Fault.values()) {
-                    scenario.runRound(fault);
-                }
+            for (ShadowScenario.Fault fault : ShadowScenario.Fault.values()) {
+                scenario.runRound(fault);
             }
+            runUntilCompiled(scenario);
             commitCount = scenario.getCommitCount();
         } catch (RuntimeException | AssertionError error) {
             // The shadow cluster shares no state with the node, which is still correct.
@@ -67,6 +69,19 @@ public final class WarmUp {
                 "warmed up in {} ms, with {} shadow transactions",
                 NANOSECONDS.toMillis(System.nanoTime() - startNanos),
                 commitCount);
+    }
+
+    /** The JVM compiles a method only while it is being called. Real traffic may keep the compiler busy, hence the limit. */
+    private static void runUntilCompiled(ShadowScenario scenario) {
+        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        for (int slice = 0, idleCount = 0; slice < MAX_SLICE_COUNT && idleCount < 2; slice++) {
+            long startNanos = System.nanoTime();
+            long startCompilerMillis = compiler.getTotalCompilationTime();
+            scenario.runRequests(SLICE_REQUEST_COUNT);
+            long compilerMillis = compiler.getTotalCompilationTime() - startCompilerMillis;
+            long elapsedMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+            idleCount = 100 * compilerMillis < IDLE_COMPILER_PERCENT * elapsedMillis ? idleCount + 1 : 0;
+        }
     }
 
     /** Operators would take the shadow nodes' log lines for those of real nodes with the same ids. */
