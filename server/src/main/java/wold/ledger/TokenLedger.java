@@ -35,6 +35,13 @@ public final class TokenLedger {
     private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
     private WordQueue records;
     private @Nullable TokenIndex index;
+    /** The records before this offset are in the index. */
+    private long indexedOffset;
+
+    /** Keeps the compiler from removing the prefetching reads. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSum;
+
     private long recordCount;
     private long clockMillis;
     private long nextExpiryMillis;
@@ -83,14 +90,27 @@ public final class TokenLedger {
             appendWords(padded);
         }
         recordCount++;
-        if (index != null && index.hasRoomFor(offset)) {
-            index.indexRecord(offset);
-        } else {
-            rebuildIndex();
-        }
+
         // Saving as chunks fill keeps a checkpoint's pause short.
         if (records.getTail() / CHUNK_WORDS != offset / CHUNK_WORDS) {
             saveChunks();
+        }
+    }
+
+    /** Indexes the records that were added since the last call. Doing several at once lets their cache misses overlap. */
+    public void indexNewRecords() {
+        long tail = records.getTail();
+        long firstOffset = Math.max(indexedOffset, records.getHead());
+        indexedOffset = tail;
+        for (long offset = firstOffset; index != null && offset < tail; offset = getNextOffset(offset)) {
+            prefetchSum += index.readHomeSlot(records.getWord(offset + 1));
+        }
+        for (long offset = firstOffset; offset < tail; offset = getNextOffset(offset)) {
+            if (index == null || !index.hasRoomFor(offset)) {
+                rebuildIndex();
+                return;
+            }
+            index.indexRecord(offset);
         }
     }
 
@@ -100,6 +120,7 @@ public final class TokenLedger {
     }
 
     public @Nullable LedgerEntry findEntry(Digest token) {
+        indexNewRecords();
         long offset = index == null ? TokenIndex.NOT_FOUND : index.findOffset(token.high(), token.low());
         if (offset == TokenIndex.NOT_FOUND) {
             return null;
@@ -179,6 +200,7 @@ public final class TokenLedger {
     private void rebuildIndex() {
         closeIndex();
         index = new TokenIndex(pool, records, recordCount);
+        indexedOffset = records.getTail();
         for (long offset = records.getHead(); offset < records.getTail(); offset = getNextOffset(offset)) {
             index.indexRecord(offset);
         }

@@ -182,8 +182,10 @@ public final class NodeLoop {
         }
 
         @Override
-        public long prefetchState(int address, int type) {
-            return type <= RaftHost.LAST_MESSAGE_TYPE ? raft.prefetchState(address, type) : 0;
+        public void announceMessage(int address, int type) {
+            if (type <= RaftHost.LAST_MESSAGE_TYPE) {
+                raft.announceMessage(address, type);
+            }
         }
     }
 

@@ -18,6 +18,8 @@ final class Applier {
     private static final int MAX_DEFERRED_ENTRIES = 1024;
 
     private static final int CATCH_UP_BATCH_ENTRIES = 512;
+    /** A leader keeps its tail state until it has applied it, but nothing waits for a follower. */
+    private static final int INTERVALS_PER_FOLLOWER_BATCH = 3;
 
     private final RaftLoop loop;
     private final RaftGroup group;
@@ -33,6 +35,7 @@ final class Applier {
     /** The commit index at which a follower's state machine is notified. */
     private long requestedIndex = Long.MAX_VALUE;
 
+    private int intervalCount;
     private boolean isQueued;
     private boolean hasBacklog;
 
@@ -41,6 +44,8 @@ final class Applier {
         this.group = group;
         this.log = group.log;
         this.appliedConfiguration = initialConfiguration;
+        // Spreads the followers' batches over the intervals.
+        this.intervalCount = group.shard / loop.context.loopCount();
     }
 
     long getAppliedIndex() {
@@ -53,6 +58,12 @@ final class Applier {
 
     long prefetchFields() {
         return appliedIndex + (stateMachine == null ? 0 : 1);
+    }
+
+    long prefetchStateMachine() {
+        return stateMachine == null || (group.leader == null && requestedIndex == Long.MAX_VALUE)
+                ? 0
+                : stateMachine.prefetchProgress();
     }
 
     boolean hasBacklog() {
@@ -128,6 +139,13 @@ final class Applier {
     void expediteApply() {
         expeditedIndex = log.getLastIndex();
         queueCommittedEntries();
+    }
+
+    void queuePeriodicBatch() {
+        intervalCount = (intervalCount + 1) % INTERVALS_PER_FOLLOWER_BATCH;
+        if (intervalCount == 0 || group.leader != null) {
+            queueCommittedEntries();
+        }
     }
 
     /** Applies the committed entries in a later task, within the loop's budget. */

@@ -136,20 +136,15 @@ final class Leader {
     }
 
     long prefetchFields() {
-        return writtenIndex + (isServing ? group.shard : 0);
+        return writtenIndex + lazyDeadlineNanos + requiredWeight + members.length;
     }
 
     long prefetchMembers() {
-        long sum = prefetchFields();
+        long sum = 0;
         for (Progress member : members) {
             sum += member.prefetchFields();
         }
         return sum;
-    }
-
-    long prefetchFlush() {
-        // A successor may have truncated the log below writtenIndex in this same iteration.
-        return isClosed ? 0 : prefetchMembers() + log.prefetchEntries(writtenIndex);
     }
 
     boolean isServingCatchUp() {

@@ -1,6 +1,5 @@
 package wold.raft;
 
-import java.util.ArrayDeque;
 import org.agrona.collections.LongArrayQueue;
 
 /** Log positions that each wait for a batch of one WAL to be synced, in arrival order. Does not allocate per element. */
@@ -10,23 +9,20 @@ final class PositionQueue {
         void handlePosition(RaftGroup group, long index, long leaderBatch);
     }
 
+    private final RaftLoop loop;
     private final Handler handler;
-    private final ArrayDeque<RaftGroup> groups = new ArrayDeque<>();
-    /** The awaited batch, term, index and leader batch for each element of {@code groups}. */
+    /** The awaited batch, shard, term, index and leader batch of each position. */
     private final LongArrayQueue positions = new LongArrayQueue();
 
-    /** Keeps the compiler from removing the prefetching reads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSum;
-
-    PositionQueue(Handler handler) {
+    PositionQueue(RaftLoop loop, Handler handler) {
+        this.loop = loop;
         this.handler = handler;
     }
 
     /** {@code leaderBatch} is passed to the handler unchanged. */
     void addPosition(long awaitedBatch, RaftGroup group, long index, long leaderBatch) {
-        groups.add(group);
         positions.addLong(awaitedBatch);
+        positions.addLong(group.shard);
         positions.addLong(group.term);
         positions.addLong(index);
         positions.addLong(leaderBatch);
@@ -34,13 +30,13 @@ final class PositionQueue {
 
     void drainThrough(long syncedBatch) {
         prefetchGroups(syncedBatch);
-        while (!groups.isEmpty() && positions.peekLong() <= syncedBatch) {
+        while (!positions.isEmpty() && positions.peekLong() <= syncedBatch) {
             positions.pollLong();
-            RaftGroup group = groups.remove();
+            RaftGroup group = loop.groupsByShard[(int) positions.pollLong()];
             long term = positions.pollLong();
             long index = positions.pollLong();
             long leaderBatch = positions.pollLong();
-            if (term == group.term && group.isReady) {
+            if (group != null && term == group.term && group.isReady) {
                 handler.handlePosition(group, index, leaderBatch);
             }
         }
@@ -48,11 +44,12 @@ final class PositionQueue {
 
     private void prefetchGroups(long syncedBatch) {
         LongArrayQueue.LongIterator position = positions.iterator();
-        for (RaftGroup group : groups) {
-            if (position.nextValue() > syncedBatch) {
-                return;
-            }
-            prefetchSum += group.prefetchSynced() + position.nextValue() + position.nextValue() + position.nextValue();
+        while (position.hasNext() && position.nextValue() <= syncedBatch) {
+            loop.prefetcher.announceVisit((int) position.nextValue(), false);
+            position.nextValue();
+            position.nextValue();
+            position.nextValue();
         }
+        loop.prefetcher.prefetchAnnounced();
     }
 }

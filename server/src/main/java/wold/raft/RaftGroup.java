@@ -131,21 +131,18 @@ final class RaftGroup implements Replica {
     }
 
     @Override
-    public long prefetchAppend() {
-        return term
-                + log.prefetchTail()
-                + storage.getLastBatch()
-                + (leader != null ? leader.prefetchFields() : follower.prefetchFields() + applier.prefetchFields());
+    public void announceAppend() {
+        loop.prefetcher.announceVisit(shard, true);
     }
 
-    long prefetchAcknowledgement() {
-        return leader == null ? 0 : term + leader.prefetchMembers() + log.getLastIndex() + applier.prefetchFields();
+    long prefetchFields() {
+        return term + commitIndex + (leader == null ? 0 : 1) + (recovery == null ? 0 : 1);
     }
 
-    long prefetchSynced() {
-        return leader != null
-                ? prefetchAcknowledgement()
-                : term + follower.prefetchFields() + log.getLastTerm() + applier.prefetchFields();
+    long prefetchRoles() {
+        return log.prefetchFields()
+                + applier.prefetchFields()
+                + (leader != null ? leader.prefetchFields() : follower.prefetchFields());
     }
 
     void sendMessage(int targetId, Message message) {

@@ -36,10 +36,6 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     private final GroupRotation sweepRotation;
     private final GroupRotation applyRotation;
 
-    /** Keeps the compiler from removing the prefetching reads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSum;
-
     private long tickClockNanos;
     private boolean isBacklogScheduled;
 
@@ -58,12 +54,12 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
             StateMachine.Factory stateMachines,
             int groupCount,
             RaftSettings settings) {
-        this.loop = new RaftLoop(context, outbox, peers, storage, placement, stateMachines, settings);
-        this.groupsByShard = new RaftGroup[groupCount];
+        this.loop = new RaftLoop(context, outbox, peers, storage, placement, stateMachines, groupCount, settings);
+        this.groupsByShard = loop.groupsByShard;
         this.sweepRotation = new GroupRotation(
                 groups, RETRIES_PER_SWEEP * settings.retryNanos(), group -> group.sweep(getLogShareBytes()));
-        this.applyRotation = new GroupRotation(
-                groups, settings.applyIntervalNanos(), group -> group.applier.queueCommittedEntries());
+        this.applyRotation =
+                new GroupRotation(groups, settings.applyIntervalNanos(), group -> group.applier.queuePeriodicBatch());
     }
 
     /**
@@ -128,9 +124,6 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
 
     /** Writes and sends this iteration's urgent entries and confirmations. Call it before {@link LoopStorage#flush}. */
     public void flush() {
-        for (Leader leader : loop.dirtyLeaders) {
-            prefetchSum += leader.prefetchFlush();
-        }
         while (!loop.dirtyLeaders.isEmpty()) {
             loop.dirtyLeaders.remove().flush();
         }
@@ -180,6 +173,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
 
     @Override
     public void handleMessage(int senderId, int address, int type, ByteReader body) {
+        loop.prefetcher.prefetchAnnounced();
         if (type == Message.SYNC_REPORT) {
             loop.syncReports.handleReport(body);
             return;
@@ -193,12 +187,8 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     }
 
     @Override
-    public long prefetchState(int address, int type) {
-        RaftGroup group = address < groupsByShard.length ? groupsByShard[address] : null;
-        if (group == null) {
-            return 0;
-        }
-        return type == Message.APPEND ? group.prefetchAppend() : group.prefetchAcknowledgement();
+    public void announceMessage(int address, int type) {
+        loop.prefetcher.announceVisit(address, type == Message.APPEND);
     }
 
     @Override

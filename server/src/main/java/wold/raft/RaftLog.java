@@ -35,7 +35,7 @@ final class RaftLog {
     private static final int MAX_BUSY_CAPACITY_BYTES = 4 << 20;
     private static final int RETAINED_TERM_RUNS = 16;
     private static final int CACHE_LINE_BYTES = 64;
-    private static final int PREFETCHED_LINES = 4;
+    private static final int PREFETCHED_LINES = 6;
 
     private record TermRun(long firstIndex, long term) {}
 
@@ -147,17 +147,19 @@ final class RaftLog {
         return lastIndex;
     }
 
-    /** Reads the lines that the next few entries will overwrite. */
-    long prefetchTail() {
-        return endOffsets[(int) (lastIndex - originIndex)] + prefetchEntries(lastIndex);
+    long prefetchFields() {
+        return lastIndex + tailOffset;
     }
 
-    /** Reads the first lines of the entries after {@code previousIndex}; the CPU streams the rest. */
-    long prefetchEntries(long previousIndex) {
-        int offset = getEndOffset(previousIndex);
-        long sum = 0;
+    long prefetchArrays() {
+        return (long) bytes.length + endOffsets.length;
+    }
+
+    /** Reads the lines that the next few entries will overwrite. */
+    long prefetchTail() {
+        long sum = endOffsets[(int) (lastIndex - originIndex)];
         for (int line = 0; line < PREFETCHED_LINES; line++) {
-            sum += bytes[Math.min(offset + line * CACHE_LINE_BYTES, bytes.length - 1)];
+            sum += bytes[Math.min(tailOffset + line * CACHE_LINE_BYTES, bytes.length - 1)];
         }
         return sum;
     }

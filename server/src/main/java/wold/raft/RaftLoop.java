@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.LoopContext;
@@ -26,7 +27,9 @@ final class RaftLoop {
     /** Distinguishes this loop's vote requests and WAL batch numbers from those of other loops and earlier processes. */
     final long nonce;
 
-    final SyncQueue syncQueue = new SyncQueue();
+    final @Nullable RaftGroup[] groupsByShard;
+    final GroupPrefetcher prefetcher;
+    final SyncQueue syncQueue = new SyncQueue(this);
     final StarvationDetector starvation = new StarvationDetector();
     final SyncReports syncReports = new SyncReports(this);
     final ByteReader entryReader = new ByteReader(new byte[0]);
@@ -67,7 +70,10 @@ final class RaftLoop {
             LoopStorage storage,
             ShardPlacement placement,
             StateMachine.Factory stateMachines,
+            int groupCount,
             RaftSettings settings) {
+        this.groupsByShard = new RaftGroup[groupCount];
+        this.prefetcher = new GroupPrefetcher(groupsByShard);
         this.context = context;
         this.nodeId = context.nodeId();
         this.outbox = outbox;
@@ -111,6 +117,7 @@ final class RaftLoop {
 
     /** Returns the empty writer for the body of the next entry of any group. */
     ByteWriter beginEntry() {
+        prefetcher.prefetchAnnounced();
         if (entryWriter.getArray().length > settings.maxUncommittedBytes()) {
             entryWriter = new ByteWriter(INITIAL_ENTRY_BYTES);
         }

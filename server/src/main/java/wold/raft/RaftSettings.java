@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * Timeouts and limits of one {@link RaftHost}. Byte limits are per loop unless they name a shard or a peer.
  *
  * @param lazyDelayNanos how long an entry that is not urgent may wait for an urgent one
- * @param applyIntervalNanos the interval of a shard's batches of committed entries, unless something waits for them
+ * @param applyIntervalNanos the interval of a leader's batches of committed entries; a follower's is three times as long
  * @param retryNanos the interval of repeated pre-votes, and the unit of the other retry intervals
  * @param heartbeatNanos the interval of a shard's heartbeat when it has nothing else to send
  * @param electionTimeoutNanos the silence of a shard after which its leader is lost although the node is not suspected

@@ -32,8 +32,8 @@ public interface Replica {
      */
     boolean isAcceptingWork();
 
-    /** Reads what the next append needs, as {@code MessageHandler.prefetchState} describes. Any role. */
-    long prefetchAppend();
+    /** A hint that this replica is about to append, so that the cache misses of several replicas can overlap. */
+    void announceAppend();
 
     /** Starts a command at index {@code getLastIndex() + 1}. Only while serving. */
     ByteWriter beginEntry();

@@ -23,6 +23,11 @@ public interface StateMachine {
      */
     void onProgress();
 
+    /** Reads what {@link #onProgress} will need, and returns a sum that keeps the compiler from removing the reads. */
+    default long prefetchProgress() {
+        return 0;
+    }
+
     /** This replica leads, its first entry of the term has been applied, and its log holds no later command. */
     void onServingStarted();
 

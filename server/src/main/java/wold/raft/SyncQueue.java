@@ -6,19 +6,23 @@ import java.util.ArrayDeque;
 final class SyncQueue {
     private record Task(long batch, Runnable action) {}
 
-    private final PositionQueue followerPositions =
-            new PositionQueue((group, index, leaderBatch) -> group.follower.onEntriesSynced(index, leaderBatch));
-    private final PositionQueue leaderPositions = new PositionQueue((group, index, _) -> {
-        if (group.leader != null) {
-            group.leader.onEntriesSynced(index);
-        }
-    });
-
+    private final PositionQueue followerPositions;
+    private final PositionQueue leaderPositions;
     private final ArrayDeque<Task> tasks = new ArrayDeque<>();
 
     private long writtenBatch;
     private long syncedBatch;
     private long waitStartNanos;
+
+    SyncQueue(RaftLoop loop) {
+        followerPositions = new PositionQueue(
+                loop, (group, index, leaderBatch) -> group.follower.onEntriesSynced(index, leaderBatch));
+        leaderPositions = new PositionQueue(loop, (group, index, _) -> {
+            if (group.leader != null) {
+                group.leader.onEntriesSynced(index);
+            }
+        });
+    }
 
     void recordWrite(long batch, long nowNanos) {
         if (isSynced(writtenBatch)) {

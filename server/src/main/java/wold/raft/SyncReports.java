@@ -10,8 +10,9 @@ import wold.runtime.ByteReader;
  */
 final class SyncReports {
     /** The WAL of one loop of another node. */
-    private static final class Source {
-        final PositionQueue inferences = new PositionQueue((group, index, _) -> group.follower.inferCommit(index));
+    private final class Source {
+        final PositionQueue inferences =
+                new PositionQueue(loop, (group, index, _) -> group.follower.inferCommit(index));
         long syncedBatch;
         long reportNanos;
     }

@@ -6,12 +6,8 @@ public interface MessageHandler {
     void handleMessage(int senderId, int address, int type, ByteReader body);
 
     /**
-     * Called for a few dozen messages in a row before they are handled. Reads fields of the objects that handling the
-     * message will need, so that their cache misses overlap. It changes nothing, and accepts any address and type.
-     *
-     * @return the sum of the fields, which keeps the compiler from removing the reads
+     * Called for a few dozen messages in a row before they are handled, so that their cache misses can overlap. It is a
+     * hint, and accepts any address and type.
      */
-    default long prefetchState(int address, int type) {
-        return 0;
-    }
+    default void announceMessage(int address, int type) {}
 }

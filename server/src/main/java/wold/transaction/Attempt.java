@@ -8,6 +8,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
 import wold.runtime.PeerStatus;
 
 /**
@@ -153,7 +155,8 @@ final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
     }
 
     static int hashId(Position id) {
-        return ChainedTable.mixBits(id.index() ^ (long) id.shard() << 32);
+        // The attempts of a shard get neighbouring slots, which share cache lines.
+        return ChainedTable.mixBits(id.shard()) + (int) id.index();
     }
 
     @Override
@@ -173,9 +176,9 @@ final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
         return outcome != null && leader.isCommitted(decisionIndex);
     }
 
-    /** Reads each cache line of this object. */
+    /** Reads most cache lines of this object and its parts. */
     long prefetchFields() {
-        return hash + decisionIndex + (outcome == null ? 0 : 1) + parts.length;
+        return decisionIndex + (outcome == null ? 0 : 1) + parts[0].shard + parts[parts.length - 1].shard;
     }
 
     /** Returns whether the token is free for another attempt. */
@@ -257,6 +260,23 @@ final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
             }
         }
         return voteIds;
+    }
+
+    /** Returns the vote ids as a Decision stores them: none unless {@code isCommit}. */
+    byte[] encodeVoteIds(boolean isCommit, ByteWriter scratch) {
+        scratch.truncate(0);
+        for (int partIndex = 0; isCommit && partIndex < parts.length; partIndex++) {
+            scratch.writeVarint(parts[partIndex].voteTerm).writeVarint(parts[partIndex].voteIndex);
+        }
+        return scratch.toByteArray();
+    }
+
+    void decodeVoteIds(byte[] encoded) {
+        ByteReader reader = new ByteReader(encoded);
+        for (int partIndex = 0; reader.hasRemaining(); partIndex++) {
+            parts[partIndex].voteTerm = reader.readVarlong();
+            parts[partIndex].voteIndex = reader.readVarlong();
+        }
     }
 
     /** Adds the retry slot, which belongs to this attempt's first reply and not to the ledger. */

@@ -60,12 +60,12 @@ final class AttemptFinisher {
             sum += list.getElement(index).prefetchFields();
         }
         for (int index = 0; index < list.getAgedCount(); index++) {
-            sum += attempts.prefetchRemoval(list.getElement(index));
+            attempts.announceRemoval(list.getElement(index));
             for (Part part : list.getElement(index).parts) {
                 sum += services.watermarks.getResolvedIndex(part.shard);
             }
         }
-        prefetchSum += sum;
+        prefetchSum += sum + attempts.prefetchAnnounced();
         list.sweepElements(this::endIfFinished);
         if (!endedIndexes.isEmpty()) {
             leader.appendCommand(new Command.End(endedIndexes.toLongArray()), false);

@@ -33,21 +33,27 @@ final class AttemptTable {
         byToken.removeEntry(attempt.tokenEntry);
     }
 
-    int prefetchSlot(Digest token) {
-        return byToken.prefetchSlot(hashToken(token));
+    void announceToken(Digest token) {
+        byToken.announceLookup(hashToken(token));
     }
 
-    int prefetchSlot(Position id) {
-        return byId.prefetchSlot(Attempt.hashId(id));
+    void announceId(Position id) {
+        byId.announceLookup(Attempt.hashId(id));
     }
 
+    void announceRemoval(Attempt attempt) {
+        byId.announceLookup(attempt.hash);
+        byToken.announceLookup(attempt.tokenEntry.hash);
+    }
+
+    long prefetchAnnounced() {
+        return byId.prefetchAnnounced() + byToken.prefetchAnnounced();
+    }
+
+    /** Reads the rest of an attempt whose first line {@link #prefetchAnnounced} has read. */
     long prefetchAttempt(Position id) {
         Attempt attempt = byId.getChain(Attempt.hashId(id));
         return attempt == null ? 0 : attempt.prefetchFields();
-    }
-
-    int prefetchRemoval(Attempt attempt) {
-        return byId.prefetchSlot(attempt.hash) + byToken.prefetchSlot(attempt.tokenEntry.hash);
     }
 
     @Nullable

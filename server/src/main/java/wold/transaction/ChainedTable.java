@@ -20,11 +20,14 @@ final class ChainedTable<T extends ChainedTable.Entry<T>> {
     }
 
     private static final int INITIAL_SLOT_COUNT = 16;
+    private static final int MAX_ANNOUNCED_COUNT = 256;
     /** Every other entry in a chain is a cache miss, so most slots stay empty. */
     private static final int SLOTS_PER_ENTRY = 5;
 
     private @Nullable Object[] slots = new Object[INITIAL_SLOT_COUNT];
     private int entryCount;
+    private final int[] announcedHashes = new int[MAX_ANNOUNCED_COUNT];
+    private int announcedCount;
 
     /** Returns the first entry of the chain that holds every entry with {@code hash}. */
     @SuppressWarnings("unchecked")
@@ -33,9 +36,25 @@ final class ChainedTable<T extends ChainedTable.Entry<T>> {
         return (T) slots[hash & (slots.length - 1)];
     }
 
-    /** Reads the slot of {@code hash} without following it, for {@link MessageBatch}. */
-    int prefetchSlot(int hash) {
-        return slots[hash & (slots.length - 1)] == null ? 0 : 1;
+    /** A hint that the chain of {@code hash} is about to be read. */
+    void announceLookup(int hash) {
+        if (announcedCount < announcedHashes.length) {
+            announcedHashes[announcedCount++] = hash;
+        }
+    }
+
+    /** Reads the announced slots and then their first entries, in loops short enough for the cache misses to overlap. */
+    long prefetchAnnounced() {
+        long sum = 0;
+        for (int index = 0; index < announcedCount; index++) {
+            sum += slots[announcedHashes[index] & (slots.length - 1)] == null ? 0 : 1;
+        }
+        for (int index = 0; index < announcedCount; index++) {
+            T entry = getChain(announcedHashes[index]);
+            sum += entry == null ? 0 : entry.hash;
+        }
+        announcedCount = 0;
+        return sum;
     }
 
     void addEntry(T entry) {

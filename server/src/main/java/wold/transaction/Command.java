@@ -11,8 +11,8 @@ sealed interface Command {
     /** Starts an attempt whose operations, in request order, belong to {@code operationShards}. */
     record Begin(Digest token, Digest payload, int[] operationShards) implements Command {}
 
-    /** {@code outcome} is an encoded {@link Outcome}; a commit lists the vote ids in participant order. */
-    record Decision(long beginIndex, long clockMillis, byte[] outcome, List<Position> voteIds) implements Command {}
+    /** {@code outcome} is an encoded {@link Outcome}; a commit has the term and index of each vote, in participant order. */
+    record Decision(long beginIndex, long clockMillis, byte[] outcome, byte[] voteIds) implements Command {}
 
     record End(long[] beginIndexes) implements Command {}
 

@@ -38,19 +38,18 @@ final class CommandCodec {
                 }
             }
             case Command.Decision decision ->
-                FieldCodec.writeList(
-                        writeType(writer, Type.DECISION)
-                                .writeVarint(decision.beginIndex())
-                                .writeVarint(decision.clockMillis())
-                                .writeBytes(decision.outcome()),
-                        decision.voteIds(),
-                        FieldCodec::writePosition);
+                writeType(writer, Type.DECISION)
+                        .writeVarint(decision.beginIndex())
+                        .writeVarint(decision.clockMillis())
+                        .writeBytes(decision.outcome())
+                        .writeBytes(decision.voteIds());
             case Command.End end -> writeIndexes(writeType(writer, Type.END), end.beginIndexes());
             case Command.DropVotes drop -> writeIndexes(writeType(writer, Type.DROP_VOTES), drop.voteIndexes());
             case Command.Vote vote -> {
                 FieldCodec.writePosition(writeType(writer, Type.VOTE), vote.attempt());
                 FieldCodec.writeReasons(writer, vote.reasons());
-                writer.writeBytes(vote.changes());
+                // The changes fill the rest of the entry.
+                writer.writeRaw(vote.changes(), 0, vote.changes().length);
             }
             case Command.Resolve resolve ->
                 writeType(writer, Type.RESOLVE)
@@ -80,14 +79,14 @@ final class CommandCodec {
             case BEGIN -> new Command.Begin(readDigest(reader), readDigest(reader), readShards(reader));
             case DECISION ->
                 new Command.Decision(
-                        reader.readVarlong(),
-                        reader.readVarlong(),
-                        reader.readBytes(),
-                        FieldCodec.readList(reader, FieldCodec::readPosition));
+                        reader.readVarlong(), reader.readVarlong(), reader.readBytes(), reader.readBytes());
             case END -> new Command.End(readIndexes(reader));
             case DROP_VOTES -> new Command.DropVotes(readIndexes(reader));
             case VOTE ->
-                new Command.Vote(FieldCodec.readPosition(reader), FieldCodec.readReasons(reader), reader.readBytes());
+                new Command.Vote(
+                        FieldCodec.readPosition(reader),
+                        FieldCodec.readReasons(reader),
+                        reader.readRaw(reader.getRemaining()));
             case RESOLVE ->
                 new Command.Resolve(reader.readVarlong(), reader.readEnum(RESOLUTIONS), reader.readBoolean());
             case WRITE -> new Command.Write(reader.readBytes());

@@ -1,5 +1,6 @@
 package wold.transaction;
 
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import wold.runtime.Clock;
 /** One loop's memory of recent conflicts: retry slots for its participants, and hot items for its coordinators. */
 final class ContentionTracker {
     private static final int MAX_TRACKED_ITEMS = 10_000;
+    private static final int FILTER_INDEX_BITS = 15;
     private static final int RETENTION_MILLIS = 10_000;
     private static final int SWEEP_MILLIS = 1_000;
     private static final int REPORTED_KEY_COUNT = 10;
@@ -36,6 +38,9 @@ final class ContentionTracker {
     private final RandomGenerator random;
     private final Map<ItemKey, Contention> contentionByKey = new HashMap<>();
     private final Long2LongHashMap conflictMillisByPrefix = new Long2LongHashMap(-1);
+    /** A superset of that map's keys, small enough to stay in the CPU cache. */
+    private final BitSet prefixFilter = new BitSet();
+
     private final Clock clock;
     private double meanHoldMillis;
     /** Twice the mean absolute deviation of a hold. */
@@ -91,11 +96,16 @@ final class ContentionTracker {
     void recordReportedConflict(byte[] key) {
         if (conflictMillisByPrefix.size() < MAX_TRACKED_ITEMS) {
             conflictMillisByPrefix.put(KeyLayout.getPrefix(key), timers.getNowMillis());
+            prefixFilter.set(getFilterBit(KeyLayout.getPrefix(key)));
         }
     }
 
     boolean isHot(long keyPrefix) {
-        return conflictMillisByPrefix.containsKey(keyPrefix);
+        return prefixFilter.get(getFilterBit(keyPrefix)) && conflictMillisByPrefix.containsKey(keyPrefix);
+    }
+
+    private static int getFilterBit(long keyPrefix) {
+        return ChainedTable.mixBits(keyPrefix) >>> (Integer.SIZE - FILTER_INDEX_BITS);
     }
 
     List<TransactionStatistics.ContendedKey> listContendedKeys() {
@@ -111,9 +121,13 @@ final class ContentionTracker {
     private void removeExpired() {
         long oldestMillis = timers.getNowMillis() - RETENTION_MILLIS;
         contentionByKey.values().removeIf(contention -> contention.lastConflictMillis < oldestMillis);
+        prefixFilter.clear();
         for (var iterator = conflictMillisByPrefix.entrySet().iterator(); iterator.hasNext(); ) {
-            if (iterator.next().getValue() < oldestMillis) {
+            var entry = iterator.next();
+            if (entry.getValue() < oldestMillis) {
                 iterator.remove();
+            } else {
+                prefixFilter.set(getFilterBit(entry.getKey()));
             }
         }
         timers.scheduleTask(SWEEP_MILLIS, this::removeExpired);

@@ -51,9 +51,7 @@ final class Coordinator {
                 continue;
             }
             attempt.recordDecision(Outcome.decode(stored.decision.outcome()), 0);
-            stored.decision
-                    .voteIds()
-                    .forEach(voteId -> attempt.getPart(voteId.shard()).setVoteId(voteId));
+            attempt.decodeVoteIds(stored.decision.voteIds());
             finisher.finalizeAttempt(attempt);
             if (attempt.isVoid()) {
                 // The ledger has it, or the outcome of a later attempt.
@@ -95,7 +93,7 @@ final class Coordinator {
         attempt.voidAttempt = voidAttempt;
         attempt.firstCaller = caller;
         attempt.retryTravelMillis = submit.roundTripMillis();
-        attempt.reportsTentative = leader.canUseNotice(caller);
+        attempt.reportsTentative = voidAttempt != null || leader.canUseNotice(caller);
         services.admission.addUndecided(1);
         deferHotParts(attempt, operations);
         sendToUnanswered(attempt);
@@ -311,7 +309,7 @@ final class Coordinator {
 
     private void appendDecision(Attempt attempt, Outcome outcome, boolean isRecovered) {
         ShardLeader leader = attempt.leader;
-        List<Position> voteIds = outcome.isCommitted() ? attempt.listVoteIds() : List.of();
+        byte[] voteIds = attempt.encodeVoteIds(outcome.isCommitted(), services.scratch);
         // Callers and participants already have an outcome that durable votes fixed in this term.
         boolean isAwaited = isRecovered || outcome instanceof Outcome.Voided;
         long decisionIndex = leader.appendCommand(
@@ -342,10 +340,7 @@ final class Coordinator {
         if (attempt.outcome != null || !attempt.leader.isServing()) {
             return;
         }
-        if (attempt.phase == Phase.VOTING
-                && !attempt.noticeSent
-                && !attempt.hasAllAnswers()
-                && services.timers.getNowMillis() - attempt.startMillis > getVoteTimeoutMillis(attempt)) {
+        if (attempt.phase == Phase.VOTING && !attempt.noticeSent && !attempt.hasAllAnswers() && hasTimedOut(attempt)) {
             releaseAttempt(attempt);
             appendDecision(attempt, new Outcome.Voided(attempt.getId()), false);
             return;
@@ -360,9 +355,16 @@ final class Coordinator {
         services.timers.scheduleTask(UNDECIDED_CHECK_MILLIS, attempt);
     }
 
-    /** A token's later attempts wait longer, or a wide transaction on slow nodes would be voided again and again. */
-    private long getVoteTimeoutMillis(Attempt attempt) {
-        return (attempt.voidAttempt == null ? 1L : 4L) * services.settings.voteTimeoutMillis();
+    /**
+     * A token's later attempts wait longer, and without limit once only the replication of their votes is missing.
+     * Otherwise a large transaction on slow nodes or links would be voided again and again.
+     */
+    private boolean hasTimedOut(Attempt attempt) {
+        long ageMillis = services.timers.getNowMillis() - attempt.startMillis;
+        return attempt.voidAttempt == null
+                ? ageMillis > services.settings.voteTimeoutMillis()
+                : ageMillis > 4L * services.settings.voteTimeoutMillis()
+                        && attempt.listVoteIds().size() < attempt.parts.length;
     }
 
     private void sendToUnanswered(Attempt attempt) {

@@ -1,6 +1,7 @@
 package wold.transaction;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -50,15 +51,30 @@ final class FieldCodec {
         return new Operation(reader.readBytes(), reader.readBytes());
     }
 
+    // Reasons and positions are in most messages, so they avoid the indirect calls of writeList.
     static void writeReasons(ByteWriter writer, List<Reason> reasons) {
-        writeList(
-                writer,
-                reasons,
-                (target, reason) -> target.writeByte(reason.code().ordinal()).writeNullableBytes(reason.detail()));
+        writer.writeVarint(reasons.size());
+        for (int index = 0; index < reasons.size(); index++) {
+            Reason reason = reasons.get(index);
+            writer.writeByte(reason.code().ordinal()).writeNullableBytes(reason.detail());
+        }
     }
 
     static List<Reason> readReasons(ByteReader reader) {
-        return readList(reader, source -> new Reason(source.readEnum(REASON_CODES), source.readNullableBytes()));
+        int count = reader.readCount();
+        if (count == 0) {
+            return List.of();
+        }
+        Reason[] reasons = new Reason[count];
+        Arrays.setAll(reasons, _ -> new Reason(reader.readEnum(REASON_CODES), reader.readNullableBytes()));
+        return List.of(reasons);
+    }
+
+    static void writePositions(ByteWriter writer, List<Position> positions) {
+        writer.writeVarint(positions.size());
+        for (int index = 0; index < positions.size(); index++) {
+            writePosition(writer, positions.get(index));
+        }
     }
 
     static <T extends @Nullable Object> void writeList(

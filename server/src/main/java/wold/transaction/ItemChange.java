@@ -14,11 +14,14 @@ record ItemChange(byte[] key, boolean isWrite, byte @Nullable [] value) {
     static final byte[] NO_CHANGES = new byte[0];
 
     static byte[] encodeAll(List<ItemChange> changes, ByteWriter scratch) {
-        scratch.truncate(0);
-        for (ItemChange change : changes) {
-            scratch.writeBytes(change.key).writeBoolean(change.isWrite).writeNullableBytes(change.value);
-        }
+        writeAll(scratch.truncate(0), changes);
         return scratch.toByteArray();
+    }
+
+    static void writeAll(ByteWriter writer, List<ItemChange> changes) {
+        for (ItemChange change : changes) {
+            writer.writeBytes(change.key).writeBoolean(change.isWrite).writeNullableBytes(change.value);
+        }
     }
 
     static List<ItemChange> decodeAll(byte[] encoded) {

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.raft.Replica;
+import wold.runtime.ByteWriter;
 import wold.runtime.PeerStatus;
 
 /** A serving leader's log for one term: appends commands, and delays actions and replies until the tail commits. */
@@ -73,8 +74,16 @@ abstract class LeaderLog {
         return replica.endEntry(urgent);
     }
 
-    long prefetchLog() {
-        return replica.prefetchAppend();
+    /** Appends a yes vote, and encodes its changes straight into the entry. */
+    long appendYesVote(Position attempt, List<ItemChange> changes) {
+        ByteWriter writer = replica.beginEntry();
+        CommandCodec.writeCommand(writer, new Command.Vote(attempt, List.of(), ItemChange.NO_CHANGES));
+        ItemChange.writeAll(writer, changes);
+        return replica.endEntry(true);
+    }
+
+    void announceAppend() {
+        replica.announceAppend();
     }
 
     Position getPosition(long index) {

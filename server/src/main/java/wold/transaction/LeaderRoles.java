@@ -1,5 +1,6 @@
 package wold.transaction;
 
+import org.jspecify.annotations.Nullable;
 import wold.raft.Replica;
 
 /** The roles that a loop plays for the shards that it leads. Passes each message to its role. */
@@ -93,34 +94,53 @@ final class LeaderRoles {
         }
     }
 
-    /** The first pass of {@link MessageBatch}. */
-    long prefetchSlots(ShardLeader leader, Message.LeaderMessage message) {
-        return leader.prefetchLog()
-                + switch (message) {
-                    case Message.Call call
-                    when call.request() instanceof Request.Submit submit ->
-                        coordinator.getAttempts().prefetchSlot(submit.token());
-                    case Message.Call call
-                    when call.request() instanceof Request.Write write ->
-                        items.prefetchItem(leader, write.operation().key());
-                    case Message.CoordinatorMessage fromCoordinator ->
-                        participant.prefetchSlots(leader, fromCoordinator);
-                    case Message.ParticipantMessage fromParticipant ->
-                        coordinator.getAttempts().prefetchSlot(fromParticipant.attempt());
-                    case Message.Call _, Message.OrphanRelease _ -> 0;
-                };
+    /** Reads the state that {@code count} messages will need. A null leader is skipped. */
+    long prefetchState(@Nullable ShardLeader[] leaders, Message.@Nullable LeaderMessage[] messages, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            ShardLeader leader = leaders[index];
+            sum += leader == null ? 0 : leader.prefetchFields();
+        }
+        for (int index = 0; index < count; index++) {
+            ShardLeader leader = leaders[index];
+            if (leader != null) {
+                announceMessage(leader, messages[index]);
+            }
+        }
+        sum += participant.prefetchAnnounced() + coordinator.getAttempts().prefetchAnnounced();
+        for (int index = 0; index < count; index++) {
+            ShardLeader leader = leaders[index];
+            sum += leader == null ? 0 : prefetchRest(leader, messages[index]);
+        }
+        return sum;
     }
 
-    /** The second pass of {@link MessageBatch}. */
-    long prefetchEntries(ShardLeader leader, Message.LeaderMessage message) {
-        return switch (message) {
-            case Message.Call call
-            when call.request() instanceof Request.Submit submit -> leader.ledger.prefetchSlot(submit.token());
-            case Message.Resolve resolve -> participant.prefetchVote(leader, resolve.attempt());
-            case Message.ParticipantMessage fromParticipant ->
-                coordinator.getAttempts().prefetchAttempt(fromParticipant.attempt());
-            case Message.Call _, Message.CoordinatorMessage _, Message.OrphanRelease _ -> 0;
-        };
+    private void announceMessage(ShardLeader leader, Message.@Nullable LeaderMessage message) {
+        if (message instanceof Message.VoteReport report) {
+            coordinator.getAttempts().announceId(report.attempt());
+            if (report.durable()) {
+                leader.announceAppend();
+            }
+        } else if (message instanceof Message.Call call) {
+            leader.announceAppend();
+            if (call.request() instanceof Request.Submit submit) {
+                coordinator.getAttempts().announceToken(submit.token());
+            } else if (call.request() instanceof Request.Write write) {
+                items.announceItem(leader, write.operation().key());
+            }
+        } else if (message instanceof Message.CoordinatorMessage fromCoordinator) {
+            participant.announceMessage(leader, fromCoordinator);
+        }
+    }
+
+    private long prefetchRest(ShardLeader leader, Message.@Nullable LeaderMessage message) {
+        if (message instanceof Message.VoteReport report) {
+            return coordinator.getAttempts().prefetchAttempt(report.attempt());
+        }
+        if (message instanceof Message.Call call && call.request() instanceof Request.Submit submit) {
+            return (long) leader.ledger.prefetchSlot(submit.token()) + leader.attempts.prefetchEnd();
+        }
+        return message instanceof Message.Prepare ? leader.marks.prefetchEnd() : 0;
     }
 
     private void handleRequest(ShardLeader leader, Caller caller, Request request) {

@@ -4,11 +4,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Messages for serving leaders, handled a few dozen at a time. Each message needs state that is cold in the CPU cache.
- * Java has no prefetch instruction, but the loads of a short loop overlap, so the batch first reads that state in two
- * passes: the table slots, and then the entries that they point to. See journal/cpu-per-transaction.md.
+ * Java has no prefetch instruction, but the loads of a short loop overlap, so the batch first reads that state in
+ * several passes. See journal/commit-path-cpu.md.
  */
 final class MessageBatch {
-    private static final int CAPACITY = 48;
+    private static final int CAPACITY = 96;
 
     private final LoopServices services;
     private final LeaderRoles roles;
@@ -42,17 +42,11 @@ final class MessageBatch {
 
     @SuppressWarnings("NullAway") // The first count elements of replicas and messages are set.
     void handleMessages() {
-        long sum = 0;
+
         for (int index = 0; index < count; index++) {
             leaders[index] = replicas[index].getLeader();
         }
-        for (int index = 0; index < count; index++) {
-            sum += leaders[index] == null ? 0 : roles.prefetchSlots(leaders[index], messages[index]);
-        }
-        for (int index = 0; index < count; index++) {
-            sum += leaders[index] == null ? 0 : roles.prefetchEntries(leaders[index], messages[index]);
-        }
-        prefetchSum += sum;
+        prefetchSum += roles.prefetchState(leaders, messages, count);
         for (int index = 0; index < count; index++) {
             replicas[index].handleMessage(senderIds[index], messages[index], services.timers.getNowMillis());
             messages[index] = null;

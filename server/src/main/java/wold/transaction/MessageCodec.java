@@ -61,7 +61,7 @@ final class MessageCodec {
             case Message.Notice notice -> {
                 ByteWriter writer = beginMessage(nodeId, address, Type.NOTICE).writeLong(notice.requestId());
                 ResultCodec.writeResult(writer, notice.result());
-                writeList(writer, notice.positions(), FieldCodec::writePosition);
+                FieldCodec.writePositions(writer, notice.positions());
                 writer.writeBoolean(notice.confirmsTerm());
             }
             case Message.Collected collected -> {

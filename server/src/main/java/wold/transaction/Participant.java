@@ -46,12 +46,13 @@ final class Participant {
             sum += marks.getElement(index).items.length;
         }
         for (int index = 0; index < marks.getAgedCount(); index++) {
-            sum += items.prefetchRemoval(marks.getElement(index));
+            items.announceRemoval(marks.getElement(index));
             if (marks.getElement(index) instanceof Vote vote) {
-                sum += votes.prefetchSlot(vote.hash) + services.watermarks.getDecidedIndex(vote.attemptShard);
+                votes.announceLookup(vote.hash);
+                sum += services.watermarks.getDecidedIndex(vote.attemptShard);
             }
         }
-        prefetchSum += sum;
+        prefetchSum += sum + prefetchAnnounced();
         marks.sweepElements(this::removeIfFinished);
         if (!droppedIndexes.isEmpty()) {
             leader.appendCommand(new Command.DropVotes(droppedIndexes.toLongArray()), false);
@@ -83,20 +84,18 @@ final class Participant {
         }
     }
 
-    long prefetchSlots(ShardLeader leader, Message.CoordinatorMessage message) {
-        long sum = votes.prefetchSlot(Vote.computeHash(leader, message.attempt()));
+    void announceMessage(ShardLeader leader, Message.CoordinatorMessage message) {
+        leader.announceAppend();
+        votes.announceLookup(Vote.computeHash(leader, message.attempt()));
         if (message instanceof Message.Prepare prepare) {
             for (int index = 0; index < prepare.operations().size(); index++) {
-                sum += items.prefetchItem(
-                        leader, prepare.operations().get(index).key());
+                items.announceItem(leader, prepare.operations().get(index).key());
             }
         }
-        return sum;
     }
 
-    long prefetchVote(ShardLeader leader, Position attempt) {
-        Vote vote = votes.getChain(Vote.computeHash(leader, attempt));
-        return vote == null ? 0 : vote.createdNanos + vote.index;
+    long prefetchAnnounced() {
+        return votes.prefetchAnnounced() + items.prefetchAnnounced();
     }
 
     void handleOrphanRelease(ShardLeader leader, Message.OrphanRelease release) {
@@ -162,15 +161,15 @@ final class Participant {
             }
         }
         boolean yes = changes.size() == operations.size();
-        var command = yes
-                ? new Command.Vote(prepare.attempt(), List.of(), ItemChange.encodeAll(changes, services.scratch))
-                : new Command.Vote(prepare.attempt(), reasons, ItemChange.NO_CHANGES);
+        long index = yes
+                ? leader.appendYesVote(prepare.attempt(), changes)
+                : leader.appendCommand(new Command.Vote(prepare.attempt(), reasons, ItemChange.NO_CHANGES), true);
         Vote vote = new Vote(
                 leader,
                 prepare.attempt(),
                 leader.term,
-                leader.appendCommand(command, true),
-                command.reasons(),
+                index,
+                yes ? List.of() : reasons,
                 services.context.clock().getNanos());
         items.addMark(vote, yes ? changes : List.of());
         if (!yes) {

@@ -55,6 +55,10 @@ final class ShardLeader extends LeaderLog {
         state.getDroppedTableIds().forEachInt(this::dropTable);
     }
 
+    long prefetchFields() {
+        return shard + firstTentativeIndex + highestFenceTerm + (collectedReads == null ? 0 : 1);
+    }
+
     void addAttempt(Attempt attempt) {
         attempts.addElement(attempt);
         requestSweep();

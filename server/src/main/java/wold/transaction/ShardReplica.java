@@ -103,7 +103,13 @@ final class ShardReplica implements StateMachine {
     }
 
     @Override
+    public long prefetchProgress() {
+        return leader == null ? 0 : leader.prefetchFields();
+    }
+
+    @Override
     public void onEntriesApplied() {
+        state.getLedger().indexNewRecords();
         if (leader != null) {
             long appliedIndex = replica.getAppliedIndex();
             services.watermarks.advanceIndexes(

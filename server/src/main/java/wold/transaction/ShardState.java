@@ -164,9 +164,9 @@ final class ShardState {
         }
         writer.writeVarint(votesByIndex.getValueCount());
         for (StoredVote vote : votesByIndex.listValues()) {
-            CommandCodec.writeCommand(
-                    writer.writeVarint(vote.term).writeVarint(vote.index),
-                    new Command.Vote(vote.attempt, vote.reasons, vote.changes));
+            FieldCodec.writePosition(writer.writeVarint(vote.term).writeVarint(vote.index), vote.attempt);
+            FieldCodec.writeReasons(writer, vote.reasons);
+            writer.writeBytes(vote.changes);
             writer.writeByte(vote.resolution.ordinal());
         }
         writer.writeVarint(fenceTermsByShard.size());
@@ -209,7 +209,10 @@ final class ShardState {
         }
         for (int count = reader.readCount(); count > 0; count--) {
             var vote = new StoredVote(
-                    reader.readVarlong(), reader.readVarlong(), (Command.Vote) CommandCodec.readCommand(reader));
+                    reader.readVarlong(),
+                    reader.readVarlong(),
+                    new Command.Vote(
+                            FieldCodec.readPosition(reader), FieldCodec.readReasons(reader), reader.readBytes()));
             vote.resolution = reader.readEnum(CommandCodec.RESOLUTIONS);
             votesByIndex.addValue(vote.index, vote);
         }

@@ -31,6 +31,11 @@ final class SweepList<T> {
         return (T) elements[index];
     }
 
+    /** Reads what {@link #addElement} needs. */
+    int prefetchEnd() {
+        return elementCount > 0 && elements[elementCount - 1] != null ? 1 : 0;
+    }
+
     void addElement(T element) {
         if (elementCount == elements.length) {
             elements = Arrays.copyOf(elements, 2 * elementCount);

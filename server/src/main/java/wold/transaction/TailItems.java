@@ -78,9 +78,13 @@ final class TailItems {
                 .value();
     }
 
-    int prefetchItem(ShardLeader leader, byte[] key) {
+    void announceItem(ShardLeader leader, byte[] key) {
         leader.store.announceRead(key);
-        return table.prefetchSlot(hashKey(key));
+        table.announceLookup(hashKey(key));
+    }
+
+    long prefetchAnnounced() {
+        return table.prefetchAnnounced();
     }
 
     /** Returns when the item's mark was created. The item must be marked. */
@@ -173,12 +177,10 @@ final class TailItems {
         mark.resumeReaders();
     }
 
-    long prefetchRemoval(Mark mark) {
-        long sum = 0;
+    void announceRemoval(Mark mark) {
         for (Item item : mark.items) {
-            sum += table.prefetchSlot(item.hash);
+            table.announceLookup(item.hash);
         }
-        return sum;
     }
 
     /** For a mark whose resolution the store reflects, or whose leader's term has ended. */

@@ -26,7 +26,7 @@ public final class LoopTransport implements Outbox {
     /** Bounds one iteration if handlers keep answering each other. */
     private static final int MAX_LOCAL_ROUNDS = 16;
     /** Few enough that the state of the first is still in the cache when the last is handled. */
-    private static final int PREFETCHED_MESSAGES = 32;
+    private static final int PREFETCHED_MESSAGES = 64;
 
     /**
      * A loop that was stopped for this long drops the messages that it holds for other nodes. Otherwise a paused node could
@@ -48,9 +48,6 @@ public final class LoopTransport implements Outbox {
     private final ArrayDeque<byte[]> ownFrames = new ArrayDeque<>();
     private final AtomicLong inboxBytes = new AtomicLong();
     private final ByteReader body = new ByteReader(new byte[0]);
-    /** Keeps the compiler from removing the prefetching reads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSum;
 
     private @Nullable Routes routes;
     private @Nullable Forwarder forwarder;
@@ -223,13 +220,12 @@ public final class LoopTransport implements Outbox {
     }
 
     private void prefetchMessages(FrameCursor cursor) {
-        long sum = 0;
+
         for (int remaining = PREFETCHED_MESSAGES; remaining > 0 && cursor.advanceMessage(); remaining--) {
             if (cursor.getType() > Transport.MAX_TRANSPORT_TYPE && isAddressedHere(cursor)) {
-                sum += handler.prefetchState(cursor.getAddress(), cursor.getType());
+                handler.announceMessage(cursor.getAddress(), cursor.getType());
             }
         }
-        prefetchSum += sum;
     }
 
     private boolean isAddressedHere(FrameCursor cursor) {

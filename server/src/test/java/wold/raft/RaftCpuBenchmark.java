@@ -81,9 +81,8 @@ final class RaftCpuBenchmark {
         long cpuNanos;
 
         @SuppressWarnings("UnusedVariable")
-        long prefetchSum;
-
         private final TestNode services;
+
         private final RaftHost host;
         private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
         private final ByteWriter[] inboxByStep = new ByteWriter[ONE_WAY_STEPS + 1];
@@ -159,7 +158,7 @@ final class RaftCpuBenchmark {
                                 && prefetchReader.hasRemaining();
                         count++) {
                     prefetchReader.readByte();
-                    prefetchSum += host.prefetchState(prefetchReader.readVarint(), prefetchReader.readByte());
+                    host.announceMessage(prefetchReader.readVarint(), prefetchReader.readByte());
                     prefetchReader.skip(prefetchReader.readInt());
                 }
 
@@ -178,7 +177,7 @@ final class RaftCpuBenchmark {
                                 && entry % BATCH_SIZE == 0
                                 && ahead < Math.min(entry + BATCH_SIZE, shards.length);
                         ahead++) {
-                    prefetchSum += replicas[shards[ahead]].prefetchAppend();
+                    replicas[shards[ahead]].announceAppend();
                 }
                 Replica replica = replicas[shards[entry]];
                 replica.beginEntry().writeRaw(COMMAND, 0, COMMAND.length);

@@ -68,15 +68,18 @@ class ReplicationTest {
     }
 
     @Test
-    void appliesCommittedEntriesInOneBatchPerInterval() {
-        var appliedCounts = new TreeSet<Long>();
-        for (int step = 0; step < 130; step++) {
+    void appliesOneBatchPerIntervalOnTheLeaderAndPerThreeOnAFollower() {
+        var leaderCounts = new TreeSet<Long>();
+        var followerCounts = new TreeSet<Long>();
+        for (int step = 0; step < 150; step++) {
             cluster.appendCommands(step < 100 ? 1 : 0);
             cluster.runFor(10);
-            appliedCounts.add(countCommands(cluster, 2));
+            leaderCounts.add(countCommands(cluster, 1));
+            followerCounts.add(countCommands(cluster, 2));
         }
 
-        assertThat(appliedCounts).hasSizeBetween(11, 13).endsWith(100L);
+        assertThat(leaderCounts).hasSizeBetween(11, 13).endsWith(100L);
+        assertThat(followerCounts).hasSizeBetween(4, 6).endsWith(100L);
     }
 
     @Test

@@ -115,7 +115,7 @@ class CodecTest {
     void decodesEveryCommandToWhatWasStored() {
         List<Command> commands = List.of(
                 new Command.Begin(TOKEN, PAYLOAD, new int[] {1023, 0, 1023}),
-                new Command.Decision(4, 5, VALUE, List.of(VOTE)),
+                new Command.Decision(4, 5, VALUE, KEY),
                 new Command.End(new long[] {4, 300}),
                 new Command.DropVotes(new long[] {1L << 40}),
                 new Command.Vote(ATTEMPT, REASONS, VALUE),

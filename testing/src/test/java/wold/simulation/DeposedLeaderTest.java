@@ -55,10 +55,11 @@ class DeposedLeaderTest {
         passRepeats.run();
         AtomicInteger finalizeCount = countMessages(RESOLVE);
         AtomicInteger acknowledgementCount = countMessages(FINALIZE_ACKNOWLEDGEMENT);
+        scenario.waitUntil("the coordinator repeats Finalize", () -> finalizeCount.get() > 0);
         scenario.scheduler.runFor(SECOND);
 
         assertThat(scenario.getLeader(REMOTE_SHARD)).isEqualTo(oldLeader);
-        assertThat(finalizeCount).hasPositiveValue();
+
         assertThat(acknowledgementCount).hasValue(0);
     }
 
@@ -106,6 +107,19 @@ class DeposedLeaderTest {
 
         passReplication.run();
         assertThat(scenario.resolveWrite(SITE_B, transaction)).isInstanceOf(Result.Cancelled.class);
+    }
+
+    @Test
+    void commitsTheSecondAttemptAlthoughItsVoteReplicatesSlowerThanEveryTimeout() {
+        Write transaction = scenario.createTransaction(key);
+        Runnable passReplication = dropReplication(oldLeader);
+        scenario.startWrite(SITE_A, transaction, _ -> {});
+        scenario.scheduler.runFor(3_900 * MILLISECOND);
+        passReplication.run();
+        scenario.commitWrite(SITE_A, transaction);
+
+        assertThat(scenario.simulation.inspector.sumStatistic(TransactionStatistics::voidCount))
+                .isEqualTo(1);
     }
 
     /** Drops what {@code leader} replicates for the remote shard, and returns the action that lets it pass again. */
