@@ -169,7 +169,7 @@ public final class Topology {
     }
 
     /**
-     * Returns up to {@code count} ACTIVE nodes of {@code site}, from the position that corresponds to that of
+     * Returns up to {@code count} ACTIVE nodes of {@code site}, evenly spaced from the position that corresponds to that of
      * {@code member} in its own site. They have the role of {@code member} if {@code site} has that role. In the founding
      * layout the first one is a replica peer of {@code member}.
      */
@@ -179,8 +179,10 @@ public final class Topology {
         int[] siteIds = idsBySite.getOrDefault(site, getActiveNodeIds(site));
         int rank = Math.max(0, Arrays.binarySearch(ownIds, member.id()));
         int firstIndex = rank * siteIds.length / Math.max(1, ownIds.length);
-        return IntStream.range(0, Math.min(count, siteIds.length))
-                .map(offset -> siteIds[(firstIndex + offset) % siteIds.length])
+        int selectedCount = Math.min(count, siteIds.length);
+        // Consecutive ids share a machine, and would fail together.
+        return IntStream.range(0, selectedCount)
+                .map(index -> siteIds[(firstIndex + index * siteIds.length / selectedCount) % siteIds.length])
                 .toArray();
     }
 

@@ -58,7 +58,7 @@ class ForwardingTableTest {
         createTables(members);
         assertThat(findPath(1, 4)).containsExactly(101, 103, 4);
         assertThat(findPath(1, 7)).containsExactly(101, 7);
-        assertThat(findPath(2, 13)).containsExactly(1, 101, 13);
+        assertThat(findPath(2, 4)).containsExactly(1, 101, 103, 4);
         suspectedIds.addAll(List.of(101, 103));
         assertThat(findPath(1, 4)).containsExactly(4);
     }

@@ -57,14 +57,15 @@ final class SimulatedCluster {
         faultPoints = new FaultPoints(scheduler);
         for (int site = 0; site < Topology.SITE_COUNT; site++) {
             for (int count = settings.nodeCountBySite().get(site); count > 0; count--) {
-                addMachine(site);
+                machines.add(
+                        new SimulatedMachine(this, machines.size() + 1, site, count <= settings.gatewaysPerSite()));
             }
         }
         founders = machines.stream().map(machine -> machine.member).toList();
     }
 
     SimulatedMachine addMachine(int site) {
-        var machine = new SimulatedMachine(this, machines.size() + 1, site);
+        var machine = new SimulatedMachine(this, machines.size() + 1, site, false);
         machines.add(machine);
         return machine;
     }

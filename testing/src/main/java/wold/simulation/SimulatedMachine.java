@@ -36,12 +36,12 @@ final class SimulatedMachine {
     private boolean poweredOn;
     private boolean destroyed;
 
-    SimulatedMachine(SimulatedCluster cluster, int nodeId, int site) {
+    SimulatedMachine(SimulatedCluster cluster, int nodeId, int site, boolean gatewayOnly) {
         String siteName = Character.toString('a' + site);
         String name = siteName + nodeId;
         this.cluster = cluster;
         this.site = site;
-        this.member = new Member(nodeId, name, siteName, name + ":1", "http://" + name);
+        this.member = new Member(nodeId, name, siteName, name + ":1", "http://" + name, gatewayOnly);
         this.disk = new SimulatedDisk(cluster.scheduler, this::reachDiskOperation);
     }
 

@@ -11,6 +11,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import org.agrona.collections.Long2LongHashMap;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.Network;
@@ -21,6 +22,7 @@ final class SimulatedNetwork {
     /** Older frames are lost. It bounds how late a duplicate can arrive, as signature expiry does for a real client. */
     static final long MAX_FRAME_AGE_NANOS = 2 * SECOND;
 
+    /** The highest id in a cluster with random faults. */
     static final int MAX_NODE_ID = 32;
 
     /** The last of the failure detector's message types, which the trace omits. */
@@ -59,7 +61,7 @@ final class SimulatedNetwork {
     private final Scheduler scheduler;
     private final List<SimulatedMachine> machines;
     private final SimulationSettings settings;
-    private final long[][] lastArrivalNanos = new long[MAX_NODE_ID + 1][MAX_NODE_ID + 1];
+    private final Long2LongHashMap lastArrivalNanosByLink = new Long2LongHashMap(-1);
     private final ByteReader body = new ByteReader(new byte[0]);
 
     /** {@code machines} lists the machine with id {@code n} at index {@code n - 1}, and may grow. */
@@ -162,8 +164,9 @@ final class SimulatedNetwork {
         long sentNanos = scheduler.getNanos();
         long arrivalNanos = sentNanos + drawLatency(sender, receiver) + extraNanos;
         if (extraNanos == 0) {
-            arrivalNanos = Math.max(arrivalNanos, lastArrivalNanos[sender.getId()][receiver.getId()]);
-            lastArrivalNanos[sender.getId()][receiver.getId()] = arrivalNanos;
+            long link = (long) sender.getId() << Integer.SIZE | receiver.getId();
+            arrivalNanos = Math.max(arrivalNanos, lastArrivalNanosByLink.get(link));
+            lastArrivalNanosByLink.put(link, arrivalNanos);
         }
         scheduler.scheduleTask(arrivalNanos - sentNanos, () -> deliverFrame(sender, receiver, frame, sentNanos));
     }

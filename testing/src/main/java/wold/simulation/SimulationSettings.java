@@ -18,6 +18,7 @@ import wold.transport.TransportSettings;
 /**
  * The topology and timing of one simulated cluster.
  *
+ * @param gatewaysPerSite how many of each site's founders hold no shards
  * @param siteDelayNanos the one-way delays between sites a and b, a and c, b and c
  * @param maxLoopDelayNanos the longest time from posting a task until its loop runs
  * @param preemptionProbability the chance that a background task blocks in a disk operation while all else runs on
@@ -25,6 +26,7 @@ import wold.transport.TransportSettings;
  */
 record SimulationSettings(
         List<Integer> nodeCountBySite,
+        int gatewaysPerSite,
         int shardCount,
         int replicaCount,
         int maxLoopCount,
@@ -47,6 +49,7 @@ record SimulationSettings(
     static SimulationSettings createStandard(int nodesPerSite, int shardCount) {
         return new SimulationSettings(
                 List.of(nodesPerSite, nodesPerSite, nodesPerSite),
+                0,
                 shardCount,
                 3,
                 2,
@@ -60,6 +63,25 @@ record SimulationSettings(
                 NEVER_NANOS);
     }
 
+    /** Returns settings for small nodes, which have one loop and tick rarely, and for the production repair delay. */
+    static SimulationSettings createLarge(int nodesPerSite, int gatewaysPerSite, int shardCount) {
+        SimulationSettings standard = createStandard(nodesPerSite, shardCount);
+        return new SimulationSettings(
+                standard.nodeCountBySite,
+                gatewaysPerSite,
+                shardCount,
+                standard.replicaCount,
+                1,
+                standard.siteDelayNanos,
+                20 * MILLISECOND,
+                standard.maxLoopDelayNanos,
+                0,
+                false,
+                standard.transaction,
+                standard.forwarding,
+                PlacementSettings.DEFAULT.replacementDelayNanos());
+    }
+
     static SimulationSettings drawSettings(Scheduler scheduler, boolean replacesDeadNodes) {
         int replicaCount = scheduler.drawChance(0.1) ? 5 : 3;
         int minNodeCount = replicaCount == 5 ? 2 : 1;
@@ -68,6 +90,7 @@ record SimulationSettings(
         long maxDelayNanos = scheduler.drawElement(List.of(2L, 10L, 40L, 40L, 80L)) * MILLISECOND;
         return new SimulationSettings(
                 scheduler.random.ints(3, minNodeCount, maxNodeCount + 1).boxed().toList(),
+                0,
                 scheduler.drawElement(List.of(1, 2, 2, 3, 3, 4, 6)),
                 replicaCount,
                 scheduler.random.nextInt(1, 4),
