@@ -32,8 +32,7 @@ sealed interface ControlMessage {
             case JOIN_REFUSAL -> new JoinRefusal(ClusterMapCodec.readString(reader));
             case HEARTBEAT -> Heartbeat.readFrom(reader);
             case COLLECTED_HEARTBEATS -> CollectedHeartbeats.readFrom(reader);
-            case LOOP_READINESS ->
-                new LoopReadiness(reader.readVarint(), ClusterMapCodec.readList(reader, ByteReader::readVarint));
+            case LOOP_READINESS -> new LoopReadiness(reader.readVarint(), Readiness.readFrom(reader));
             case FINISHED_MOVES -> new FinishedMoves(ClusterMapCodec.readList(reader, ClusterMapCodec::readMove));
             default -> throw new DecodingException("unknown control message type=" + type);
         };
@@ -89,17 +88,10 @@ sealed interface ControlMessage {
         }
     }
 
-    /**
-     * The sender is alive. Both lists are in the name order of the sites.
-     *
-     * @param roundTripNanosBySite 0 if it is not known
-     * @param unreadyCountBySite the shards that the sender leads and that the site could not take over
-     */
-    record Heartbeat(List<Long> roundTripNanosBySite, List<Integer> unreadyCountBySite) implements ControlMessage {
+    /** The sender is alive. Carries its round trip to each site, in name order; 0 if it is not known. */
+    record Heartbeat(List<Long> roundTripNanosBySite, Readiness readiness) implements ControlMessage {
         static Heartbeat readFrom(ByteReader reader) {
-            return new Heartbeat(
-                    ClusterMapCodec.readList(reader, ByteReader::readVarlong),
-                    ClusterMapCodec.readList(reader, ByteReader::readVarint));
+            return new Heartbeat(ClusterMapCodec.readList(reader, ByteReader::readVarlong), Readiness.readFrom(reader));
         }
 
         @Override
@@ -110,12 +102,12 @@ sealed interface ControlMessage {
         @Override
         public void writeTo(ByteWriter writer) {
             ClusterMapCodec.writeList(writer, roundTripNanosBySite, ByteWriter::writeVarint);
-            ClusterMapCodec.writeList(writer, unreadyCountBySite, (output, count) -> output.writeVarint(count));
+            readiness.writeTo(writer);
         }
     }
 
     /** One loop's part of the {@link Heartbeat}, sent to the control loop of its own node. */
-    record LoopReadiness(int loopIndex, List<Integer> unreadyCountBySite) implements ControlMessage {
+    record LoopReadiness(int loopIndex, Readiness readiness) implements ControlMessage {
         @Override
         public int getType() {
             return LOOP_READINESS;
@@ -123,8 +115,7 @@ sealed interface ControlMessage {
 
         @Override
         public void writeTo(ByteWriter writer) {
-            ClusterMapCodec.writeList(
-                    writer.writeVarint(loopIndex), unreadyCountBySite, (output, count) -> output.writeVarint(count));
+            readiness.writeTo(writer.writeVarint(loopIndex));
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import wold.placement.ControlMessage.Heartbeat;
 import wold.routing.Move;
 import wold.routing.NodeEntry;
@@ -22,6 +23,7 @@ final class LivenessTracker {
     private record Arrival(long nanos, Heartbeat heartbeat) {}
 
     private final PlacementSettings settings;
+    private final SlowNodeDetector slowNodes = new SlowNodeDetector();
     private final Map<Integer, Arrival> arrivalByNodeId = new HashMap<>();
 
     /** For how long a node has been silent while its site had a live node to take over. */
@@ -38,21 +40,23 @@ final class LivenessTracker {
 
     /**
      * Returns the share of the shards that {@code site} could not lead. Missing heartbeats can keep leaders from moving
-     * to a site, but only the reports of the shards' leaders make them leave one: a node whose heartbeats are lost on
+     * to a site, but only a slow node or the reports of the shards' leaders make them leave one: a node whose heartbeats are lost on
      * the way here may be serving normally.
      */
     double getUnavailableFraction(Topology topology, String site) {
         int siteIndex = topology.getSites().indexOf(site);
         int unreadyCount = arrivalByNodeId.values().stream()
                 .filter(arrival -> arrival.nanos() >= liveThresholdNanos)
-                .mapToInt(arrival -> arrival.heartbeat().unreadyCountBySite().get(siteIndex))
+                .mapToInt(arrival ->
+                        arrival.heartbeat().readiness().unreadyCountBySite().get(siteIndex))
                 .sum();
-        int silentCount = site.equals(topology.getLeaderSites().getFirst()) ? 0 : countSilentShards(topology, site);
-        return (double) Math.max(unreadyCount, silentCount) / (topology.getShardCount() + 1);
+        boolean isFirstSite = site.equals(topology.getLeaderSites().getFirst());
+        int unfitCount = countShardsWithout(topology, site, id -> !slowNodes.isSlow(id) && (isFirstSite || isLive(id)));
+        return (double) Math.max(unreadyCount, unfitCount) / (topology.getShardCount() + 1);
     }
 
-    /** Counts the shards that have no live voter in {@code site}. */
-    private int countSilentShards(Topology topology, String site) {
+    /** Counts the shards that have no voter in {@code site} that satisfies {@code isFit}. */
+    private static int countShardsWithout(Topology topology, String site, IntPredicate isFit) {
         int[][] voterIdsByShard = topology.copyReplicas();
         for (Move move : topology.getMoves().reversed()) {
             voterIdsByShard[move.shard()][move.slot()] = move.sourceId();
@@ -61,7 +65,7 @@ final class LivenessTracker {
         for (int[] voterIds : voterIdsByShard) {
             boolean available = false;
             for (int slot = 0; slot < voterIds.length; slot++) {
-                available |= topology.getSlotSite(slot).equals(site) && isLive(voterIds[slot]);
+                available |= topology.getSlotSite(slot).equals(site) && isFit.test(voterIds[slot]);
             }
             unavailableCount += available ? 0 : 1;
         }
@@ -90,6 +94,7 @@ final class LivenessTracker {
         // After a pause of this process, the heartbeats that would end the silence may still be unread.
         long elapsedNanos = Math.min(nowNanos - lastAdvanceNanos, silenceNanos / 2);
         lastAdvanceNanos = nowNanos;
+        slowNodes.advanceTime(topology, this::getTickMillis, nowNanos);
         for (String site : topology.getSites()) {
             int[] nodeIds = topology.getActiveNodeIds(site);
             if (Arrays.stream(topology.getHolderIds(site)).anyMatch(this::isLive)) {
@@ -98,6 +103,13 @@ final class LivenessTracker {
                         .forEach(nodeId -> replaceableNanosByNodeId.merge(nodeId, elapsedNanos, Long::sum));
             }
         }
+    }
+
+    private int getTickMillis(int nodeId) {
+        Arrival arrival = arrivalByNodeId.get(nodeId);
+        return arrival != null && isLive(nodeId)
+                ? arrival.heartbeat().readiness().tickMillis()
+                : 0;
     }
 
     /** Marks silent nodes DEAD and returned nodes ACTIVE. Returns {@code topology} itself if no state changes. */

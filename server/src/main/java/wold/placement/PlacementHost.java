@@ -45,7 +45,7 @@ public final class PlacementHost implements MessageHandler, Membership {
     private final Catalog catalog;
     private final ItemExpiry expiry;
     private final HeartbeatCollector collector;
-    private final ReadinessCounter readiness;
+    private final ReadinessMonitor readiness;
     private @Nullable MapGossip gossip;
     private @Nullable JoinProtocol join;
     private @Nullable LivenessTracker liveness;
@@ -72,7 +72,7 @@ public final class PlacementHost implements MessageHandler, Membership {
                 compiler,
                 shard -> collaborators.getLeaderStatus().apply(shard) != null);
         collector = new HeartbeatCollector(context);
-        readiness = new ReadinessCounter(context, collaborators.getLeaderStatus());
+        readiness = new ReadinessMonitor(context, collaborators.getLeaderStatus());
         Reporter reporter =
                 new Reporter(context, collaborators.peers(), collaborators.router(), collaborators.getLeaderStatus());
         if (context.getTopology().getShardCount() % loop.loopCount() == loop.loopIndex()) {
@@ -124,6 +124,7 @@ public final class PlacementHost implements MessageHandler, Membership {
             }
         }
         collaborators.router().tick();
+        readiness.tick();
         context.timers().runDueTasks();
         expiry.tick();
     }

@@ -40,13 +40,13 @@ final class Reporter {
     }
 
     /** Called on one loop of the node. */
-    void startHeartbeats(HeartbeatCollector collector, ReadinessCounter readiness) {
+    void startHeartbeats(HeartbeatCollector collector, ReadinessMonitor readiness) {
         context.timers()
                 .scheduleWithJitter(
                         context.settings().heartbeatIntervalNanos(), () -> sendHeartbeat(collector, readiness));
     }
 
-    private void sendHeartbeat(HeartbeatCollector collector, ReadinessCounter readiness) {
+    private void sendHeartbeat(HeartbeatCollector collector, ReadinessMonitor readiness) {
         Topology topology = context.getTopology();
         long intervalNanos =
                 context.settings().getHeartbeatIntervalNanos(topology.getNodes().size());
@@ -57,7 +57,7 @@ final class Reporter {
                     topology.getSites().stream()
                             .map(site -> measureRoundTripNanos(topology, site))
                             .toList(),
-                    readiness.sumUnreadyCounts()));
+                    readiness.getNodeReadiness()));
         }
     }
 

@@ -83,7 +83,7 @@ final class Election {
 
     /** Waits one stagger interval for each live voter that is preferred, other than {@code lostLeaderId}. */
     void scheduleCampaign(int lostLeaderId) {
-        int precedingCount = loop.starvation.isStarved() ? 2 : 0;
+        int precedingCount = loop.isStarved() ? 2 : 0;
         for (int nodeId : group.configuration.voters()) {
             if (nodeId != loop.nodeId
                     && nodeId != lostLeaderId

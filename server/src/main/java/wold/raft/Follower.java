@@ -124,8 +124,7 @@ final class Follower {
         if (sourceId == NO_NODE) {
             return;
         }
-        boolean isBusy =
-                loop.isShuttingDown || loop.isDiskStalled || loop.starvation.isStarved() || group.applier.hasBacklog();
+        boolean isBusy = loop.isShuttingDown || loop.isDiskStalled || loop.isStarved() || group.applier.hasBacklog();
         loop.outbox
                 .beginMessage(sourceId, group.shard, Message.ACKNOWLEDGEMENT)
                 .writeVarint(group.term)

@@ -354,7 +354,7 @@ final class Leader {
 
     private void reconcile() {
         long placementVersion = loop.placement.getVersion();
-        if ((placementVersion != settledPlacementVersion || loop.isHandingOff())
+        if ((placementVersion != settledPlacementVersion || loop.isShuttingDown)
                 && !isTransferring
                 && group.isConfigurationCommitted()) {
             settledPlacementVersion = Reconciler.reconcile(group, this) ? placementVersion : -1;

@@ -91,7 +91,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         long clockNanos = loop.context.clock().getNanos();
         long sweepNanos = RETRIES_PER_SWEEP * loop.settings.retryNanos();
         loop.nowNanos += Math.min(clockNanos - tickClockNanos, sweepNanos);
-        loop.starvation.recordTick(clockNanos - tickClockNanos);
+        loop.tickMeter.recordInterval(clockNanos - tickClockNanos);
         tickClockNanos = clockNanos;
         loop.isDiskStalled = loop.syncQueue.getStallNanos(loop.nowNanos) > 2 * loop.settings.heartbeatNanos();
         pollPeers();

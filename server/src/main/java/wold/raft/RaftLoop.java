@@ -11,10 +11,13 @@ import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
+import wold.runtime.TickMeter;
 
 /** The services, work queues and counters that the groups of one loop share. */
 final class RaftLoop {
     private static final int INITIAL_ENTRY_BYTES = 1024;
+    /** Admission control keeps the iterations of a merely overloaded loop far shorter. */
+    private static final long STARVED_TICK_NANOS = 50_000_000;
 
     final LoopContext context;
     final int nodeId;
@@ -30,7 +33,7 @@ final class RaftLoop {
     final @Nullable RaftGroup[] groupsByShard;
     final GroupPrefetcher prefetcher;
     final SyncQueue syncQueue = new SyncQueue(this);
-    final StarvationDetector starvation = new StarvationDetector();
+    final TickMeter tickMeter = new TickMeter();
     final SyncReports syncReports = new SyncReports(this);
     final ByteReader entryReader = new ByteReader(new byte[0]);
     final List<Peer> peers = new ArrayList<>();
@@ -101,9 +104,9 @@ final class RaftLoop {
         return nowNanos < laggingUntilNanos;
     }
 
-    /** Returns whether leaders should leave this loop, whatever their rank. */
-    boolean isHandingOff() {
-        return isShuttingDown || starvation.isHandoffDue();
+    /** Returns whether the loop is so slow that it should get no leaders that another voter can take. */
+    boolean isStarved() {
+        return tickMeter.getMeanNanos() > STARVED_TICK_NANOS;
     }
 
     void recordLag() {

@@ -2,9 +2,7 @@ package wold.raft;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Takes one step toward the desired voters and the preferred leader. The configuration must be committed. */
 final class Reconciler {
@@ -30,7 +28,7 @@ final class Reconciler {
         this.desiredVoters = findDesiredVoters();
     }
 
-    /** Returns whether no step can become due until the placement changes or the loop hands off its leaders. */
+    /** Returns whether no step can become due until the placement changes or the node shuts down. */
     static boolean reconcile(RaftGroup group, Leader leader) {
         var reconciler = new Reconciler(group, leader);
         if (reconciler.isSettled()) {
@@ -42,7 +40,7 @@ final class Reconciler {
 
     private boolean isSettled() {
         long ownRank = getRank(loop.nodeId);
-        return !loop.isHandingOff()
+        return !loop.isShuttingDown
                 && learners.isEmpty()
                 && group.configuration.exchangedVoters().isEmpty()
                 && voters.equals(desiredVoters)
@@ -54,11 +52,7 @@ final class Reconciler {
         if (loop.isShuttingDown || !voters.contains(loop.nodeId)) {
             transferLeadership(true);
         } else if (!isPlacementStale && !changeMembers() && desiredVoters.contains(loop.nodeId)) {
-            if (loop.starvation.isHandoffDue()) {
-                handOffLeadership();
-            } else {
-                transferLeadership(false);
-            }
+            transferLeadership(false);
         }
     }
 
@@ -146,36 +140,19 @@ final class Reconciler {
 
     /** Unless {@code isRequired}, transfers only to a desired voter of a better rank that is ready for it. */
     private boolean transferLeadership(boolean isRequired) {
-        Progress best = isRequired
-                ? findSuccessor(Long.MAX_VALUE, _ -> true)
-                : findSuccessor(getRank(loop.nodeId), this::isReady);
+        Progress best = null;
+        long bestRank = isRequired ? Long.MAX_VALUE : getRank(loop.nodeId);
+        for (Progress member : leader.members) {
+            if (member.canLead() && (isRequired || isReady(member)) && getRank(member.nodeId) < bestRank) {
+                best = member;
+                bestRank = getRank(member.nodeId);
+            }
+        }
         boolean isPaced = !leader.isIdle() && (loop.isShuttingDown || !isRequired);
         if (best != null && (!isPaced || best.peer.transferPacer.tryAcquireTransfer(best.isLagging()))) {
             leader.transfer.start(best);
         }
         return best != null;
-    }
-
-    /** The shards of a starved loop hardly serve, so their transfers are not paced. */
-    private void handOffLeadership() {
-        Progress best = findSuccessor(Long.MAX_VALUE, member -> !member.isLagging());
-        if (best != null) {
-            loop.starvation.recordHandoff();
-            leader.transfer.start(best);
-        }
-    }
-
-    /** Returns the best-ranked member that can lead, satisfies {@code filter} and ranks before {@code rankLimit}. */
-    private @Nullable Progress findSuccessor(long rankLimit, Predicate<Progress> filter) {
-        Progress best = null;
-        long bestRank = rankLimit;
-        for (Progress member : leader.members) {
-            if (member.canLead() && getRank(member.nodeId) < bestRank && filter.test(member)) {
-                best = member;
-                bestRank = getRank(member.nodeId);
-            }
-        }
-        return best;
     }
 
     /** A busy shard first finishes the transactions that its failover has delayed. */

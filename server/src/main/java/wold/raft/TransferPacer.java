@@ -6,9 +6,9 @@ package wold.raft;
  */
 final class TransferPacer {
     /** All of a loop's groups move within this many heartbeat intervals. */
-    private static final int HEARTBEATS_PER_HANDOVER = 3;
+    private static final int HEARTBEATS_PER_HANDOVER = 2;
     /** A lagging peer gets its leaders more slowly, but does get them, because split leaders cost latency. */
-    private static final int LAGGING_SLOWDOWN_FACTOR = 3;
+    private static final int LAGGING_SLOWDOWN_FACTOR = 4;
 
     private final RaftLoop loop;
     private long nextTransferNanos;

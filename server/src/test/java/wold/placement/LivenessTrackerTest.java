@@ -48,7 +48,7 @@ class LivenessTrackerTest {
             nowNanos += SECONDS.toNanos(1);
             for (int nodeId : liveIds) {
                 tracker.recordHeartbeat(
-                        nodeId, new ControlMessage.Heartbeat(List.of(0L, 0L, 0L), List.of(0, 0, 0)), nowNanos);
+                        nodeId, new ControlMessage.Heartbeat(List.of(0L, 0L, 0L), Readiness.NORMAL), nowNanos);
             }
             tracker.advanceTime(topology, nowNanos);
             topology = tracker.updateStates(topology);

@@ -57,13 +57,23 @@ class SlowNodeTest {
     }
 
     @Test
-    void leadersLeaveAStarvedNodeTogetherAndReturnLater() {
-        firstLeader.maxIterationNanos = 150 * MILLISECOND;
-        scheduler.runUntil(20 * SECOND, () -> isEveryShardLedFrom(SITE_B), () -> "site b does not lead");
+    void leadersLeaveASlowNodeTogetherAndReturnLater() {
+        firstLeader.maxIterationNanos = 50 * MILLISECOND;
+        scheduler.runUntil(25 * SECOND, () -> isEveryShardLedFrom(SITE_B), () -> "site b does not lead");
         firstLeader.maxIterationNanos = 0;
-        scheduler.runFor(30 * SECOND);
+        scheduler.runFor(270 * SECOND);
         assertThat(isEveryShardLedFrom(SITE_B)).isTrue();
         scenario.waitUntil("site a leads again", () -> isEveryShardLedFrom(SITE_A));
+    }
+
+    @Test
+    void leadersStayWhenOverloadSlowsTheirWholeSite() {
+        scheduler.runFor(5 * SECOND);
+        long electionCount = countElections();
+        firstLeader.maxIterationNanos = 150 * MILLISECOND;
+        secondLeader.maxIterationNanos = 80 * MILLISECOND;
+        scheduler.runFor(60 * SECOND);
+        assertThat(countElections()).isEqualTo(electionCount);
     }
 
     @Test
