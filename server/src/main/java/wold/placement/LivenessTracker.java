@@ -94,7 +94,7 @@ final class LivenessTracker {
         // After a pause of this process, the heartbeats that would end the silence may still be unread.
         long elapsedNanos = Math.min(nowNanos - lastAdvanceNanos, silenceNanos / 2);
         lastAdvanceNanos = nowNanos;
-        slowNodes.advanceTime(topology, this::getTickMillis, nowNanos);
+        slowNodes.advanceTime(topology, this::getTickMillis, nowNanos, elapsedNanos);
         for (String site : topology.getSites()) {
             int[] nodeIds = topology.getActiveNodeIds(site);
             if (Arrays.stream(topology.getHolderIds(site)).anyMatch(this::isLive)) {

@@ -67,6 +67,21 @@ class SlowNodeTest {
     }
 
     @Test
+    void leadersDoNotReturnToANodeThatIsSlowAsAFollower() {
+        Scenario.killMachine(firstLeader);
+        scenario.waitUntil("site b leads", () -> isEveryShardLedFrom(SITE_B));
+        firstLeader.maxIterationNanos = 50 * MILLISECOND;
+        firstLeader.startProcess();
+        scheduler.runFor(5 * SECOND);
+        long electionCount = countElections();
+        scheduler.runFor(60 * SECOND);
+        assertThat(countElections()).isEqualTo(electionCount);
+        assertThat(isEveryShardLedFrom(SITE_B)).isTrue();
+        firstLeader.maxIterationNanos = 0;
+        scheduler.runUntil(8 * SECOND, () -> isEveryShardLedFrom(SITE_A), () -> "site a does not lead");
+    }
+
+    @Test
     void leadersStayWhenOverloadSlowsTheirWholeSite() {
         scheduler.runFor(5 * SECOND);
         long electionCount = countElections();
