@@ -70,7 +70,12 @@ final class MarkOutcomes {
 
     /** Returns whether the read includes the write, excludes it, or cannot tell. */
     Resolution getResolution(ItemVersions.PendingWrite pending) {
-        Result.Votes votes = votesByAttempt.get(pending.attempt());
+        return resolveMark(
+                pending.voteId(), heldVoteIdsByAttempt.get(pending.attempt()), votesByAttempt.get(pending.attempt()));
+    }
+
+    /** {@code heldVoteIds} is the answer before the second pass, and {@code votes} the latest. */
+    static Resolution resolveMark(Position voteId, @Nullable List<Position> heldVoteIds, Result.@Nullable Votes votes) {
         if (votes == null || !votes.decided()) {
             return Resolution.PENDING;
         }
@@ -78,8 +83,7 @@ final class MarkOutcomes {
             return Resolution.RELEASED;
         }
         // A vote that a failover lost was cast again, perhaps after a write that this read excludes.
-        List<Position> heldVoteIds = heldVoteIdsByAttempt.get(pending.attempt());
-        return votes.voteIds().equals(heldVoteIds) && votes.voteIds().contains(pending.voteId())
+        return votes.voteIds().equals(heldVoteIds) && votes.voteIds().contains(voteId)
                 ? Resolution.INSTALLED
                 : Resolution.PENDING;
     }

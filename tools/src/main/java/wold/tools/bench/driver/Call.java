@@ -68,6 +68,8 @@ abstract sealed class Call permits TransactionCall, ReadCall {
                 } else if (failure == Failure.THROTTLED && driver.isLagging()) {
                     incrementCounter(Counter.DROPPED);
                     giveUp();
+                } else if (failure == Failure.CONFLICT && driver.policy.usesBackoff()) {
+                    driver.runExactlyAfter(delayMillis, () -> sendRequest(newToken));
                 } else {
                     driver.runLater(delayMillis, () -> sendRequest(newToken));
                 }

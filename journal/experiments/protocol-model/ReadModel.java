@@ -1,0 +1,256 @@
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/**
+ * A model of the multi-shard read that returns write marks. Each shard holds one item. Random schedules run three
+ * writers and two readers, and a search over all serial orders checks strict serializability.
+ */
+public class ReadModel {
+    static final int SHARD_COUNT = 3;
+    static final int WRITER_COUNT = 3;
+    static final int READER_COUNT = 2;
+    static final int MAX_FAILOVER_COUNT = 2;
+    static final int MAX_STEP_COUNT = 200;
+    static final int NEVER = Integer.MAX_VALUE;
+
+    enum Rule {
+        READ_WAITS_FOR_ALL_VOTES, READ_COMPARES_VOTE_IDS, READ_NEEDS_FINAL_OUTCOME, SECOND_PASS_SAME_TERM,
+        SECOND_PASS_COMPARISON, SECOND_PASS_TENTATIVE_REPORT, SECOND_PASS_DURABLE_VOTE
+    }
+
+    /** A yes vote. It is durable on two sites before its leader knows. Identity is the vote id. */
+    static final class Vote {
+        final Writer writer;
+        final List<Writer> baseValue;
+        boolean reported, durable, knownDurable;
+
+        Vote(Writer writer, List<Writer> baseValue) {
+            this.writer = writer;
+            this.baseValue = baseValue;
+        }
+    }
+
+    /** The value is the list of the item's writers. A lost resolution is repeated, so resolutions are never lost. */
+    static final class Shard {
+        List<Writer> value = List.of();
+        Vote mark;
+        int term;
+    }
+
+    static class Call {
+        final List<Integer> shardIndexes = new ArrayList<>();
+        /** The value that each shard must have in front of this call in the serial order. */
+        final Map<Integer, List<Writer>> seenValues = new HashMap<>();
+        int startStep = NEVER, endStep = NEVER;
+        boolean aborted;
+    }
+
+    static final class Writer extends Call {
+        final Map<Integer, Vote> votes = new HashMap<>();
+        /** What the coordinator holds. */
+        final Map<Integer, Vote> heldVotes = new HashMap<>();
+        boolean committed;
+
+        boolean holdsAllVotes() { return heldVotes.size() == shardIndexes.size(); }
+    }
+
+    record FirstPass(int term, List<Writer> value, Vote mark) {}
+
+    static final class Reader extends Call {
+        final Map<Integer, FirstPass> firstPasses = new HashMap<>();
+        final Map<Writer, Map<Integer, Vote>> inspectedVotes = new HashMap<>();
+        final List<Integer> validatedIndexes = new ArrayList<>();
+
+        List<Writer> listWriters() {
+            return firstPasses.values().stream().filter(pass -> pass.mark != null).map(pass -> pass.mark.writer).toList();
+        }
+    }
+
+    final Set<Rule> rules;
+    final SplittableRandom random;
+    final Shard[] shards = new Shard[SHARD_COUNT];
+    final List<Call> calls = new ArrayList<>();
+    final List<Runnable> actions = new ArrayList<>();
+    int step, failoverCount, includedMarkCount;
+
+    ReadModel(Set<Rule> rules, long seed) {
+        this.rules = rules;
+        random = new SplittableRandom(seed);
+        Arrays.setAll(shards, _ -> new Shard());
+        for (int index = 0; index < WRITER_COUNT + READER_COUNT; index++) {
+            Call call = index < WRITER_COUNT ? new Writer() : new Reader();
+            int firstIndex = random.nextInt(SHARD_COUNT);
+            int itemCount = index < WRITER_COUNT ? 1 + random.nextInt(2) : 2 + random.nextInt(2);
+            for (int offset = 0; offset < itemCount; offset++) call.shardIndexes.add((firstIndex + offset) % SHARD_COUNT);
+            calls.add(call);
+        }
+    }
+
+    /** Runs each call for a burst of steps, since an anomaly needs a whole transaction inside another. */
+    void runSchedule() {
+        Call call = calls.getFirst();
+        for (step = 0; step < MAX_STEP_COUNT; step++) {
+            if (random.nextInt(5) == 0) call = calls.get(random.nextInt(calls.size()));
+            if (call.startStep == NEVER) call.startStep = step;
+            actions.clear();
+            if (call instanceof Writer writer) writer.shardIndexes.forEach(index -> addWriterActions(writer, index));
+            if (call instanceof Reader reader && !reader.aborted && reader.endStep == NEVER) addReaderActions(reader);
+            if (failoverCount < MAX_FAILOVER_COUNT && random.nextInt(25) == 0) failOver(random.nextInt(SHARD_COUNT));
+            else if (!actions.isEmpty()) actions.get(random.nextInt(actions.size())).run();
+        }
+    }
+
+    void failOver(int index) {
+        Shard shard = shards[index];
+        failoverCount++;
+        shard.term++;
+        if (shard.mark != null && shard.mark.durable) {
+            shard.mark.knownDurable = true;
+        } else if (shard.mark != null) {
+            shard.mark.writer.votes.remove(index);
+            shard.mark = null;
+        }
+    }
+
+    void addWriterActions(Writer writer, int index) {
+        Shard shard = shards[index];
+        Vote vote = writer.votes.get(index);
+        if (vote == null) {
+            if (writer.aborted) return;
+            actions.add(() -> {
+                writer.aborted = shard.mark != null;
+                if (!writer.aborted) writer.votes.put(index, shard.mark = new Vote(writer, shard.value));
+            });
+            return;
+        }
+        if (!vote.reported && !vote.knownDurable) actions.add(() -> vote.reported = true);
+        if (!vote.durable) actions.add(() -> vote.durable = true);
+        if (vote.durable && !vote.knownDurable) actions.add(() -> vote.knownDurable = true);
+        if ((vote.reported || vote.knownDurable) && writer.heldVotes.get(index) != vote) actions.add(() -> writer.heldVotes.put(index, vote));
+        if (shard.mark == vote && (writer.committed || writer.aborted)) {
+            actions.add(() -> {
+                if (writer.committed) shard.value = appendWriter(shard.value, writer);
+                shard.mark = null;
+            });
+        }
+        if (!writer.holdsAllVotes() || writer.aborted) return;
+        // The client's site can answer before any leader knows that the votes are durable.
+        if (writer.endStep == NEVER && writer.heldVotes.values().stream().allMatch(held -> held.durable)) actions.add(() -> writer.endStep = step);
+        if (!writer.committed && writer.heldVotes.values().stream().allMatch(held -> held.knownDurable)) actions.add(() -> writer.committed = true);
+    }
+
+    void addReaderActions(Reader reader) {
+        for (int index : reader.shardIndexes) {
+            Shard shard = shards[index];
+            if (!reader.firstPasses.containsKey(index)) actions.add(() -> reader.firstPasses.put(index, new FirstPass(shard.term, shard.value, shard.mark)));
+        }
+        if (!actions.isEmpty()) return;
+        List<Writer> writers = reader.listWriters();
+        for (Writer writer : writers) {
+            if (!reader.inspectedVotes.containsKey(writer) && (writer.holdsAllVotes() || writer.aborted)) {
+                actions.add(() -> reader.inspectedVotes.put(writer, Map.copyOf(writer.heldVotes)));
+            }
+        }
+        boolean holdsAllVotes = reader.inspectedVotes.keySet().containsAll(writers);
+        if (!holdsAllVotes && rules.contains(Rule.READ_WAITS_FOR_ALL_VOTES)) return;
+        for (int index : reader.shardIndexes) {
+            if (!reader.validatedIndexes.contains(index)) actions.add(() -> validateShard(reader, index));
+        }
+        boolean knowsOutcomes = writers.stream().allMatch(writer -> writer.committed || writer.aborted);
+        if (holdsAllVotes && reader.validatedIndexes.size() == reader.shardIndexes.size()
+                && (knowsOutcomes || !rules.contains(Rule.READ_NEEDS_FINAL_OUTCOME))) {
+            actions.add(() -> finishRead(reader));
+        }
+    }
+
+    void validateShard(Reader reader, int index) {
+        Shard shard = shards[index];
+        FirstPass pass = reader.firstPasses.get(index);
+        boolean hasNewWrite = !shard.value.equals(pass.value)
+                && !(pass.mark != null && shard.value.equals(appendWriter(pass.value, pass.mark.writer)));
+        // A later leader knows neither the selection nor which of its inherited votes were reported.
+        boolean isSameTerm = shard.term == pass.term;
+        boolean hasNewMark = shard.mark != null && shard.mark != pass.mark
+                && (shard.mark.reported && rules.contains(Rule.SECOND_PASS_TENTATIVE_REPORT)
+                        || shard.mark.knownDurable && rules.contains(Rule.SECOND_PASS_DURABLE_VOTE));
+        reader.aborted = isSameTerm ? hasNewMark || hasNewWrite && rules.contains(Rule.SECOND_PASS_COMPARISON)
+                : rules.contains(Rule.SECOND_PASS_SAME_TERM);
+        reader.validatedIndexes.add(index);
+    }
+
+    void finishRead(Reader reader) {
+        reader.firstPasses.forEach((index, pass) -> {
+            boolean includesMark = pass.mark != null && !pass.mark.writer.aborted;
+            if (includesMark) {
+                Writer writer = pass.mark.writer;
+                reader.aborted |= writer.heldVotes.get(index) != pass.mark
+                        || rules.contains(Rule.READ_COMPARES_VOTE_IDS) && !writer.heldVotes.equals(reader.inspectedVotes.get(writer));
+            }
+            includedMarkCount += includesMark ? 1 : 0;
+            reader.seenValues.put(index, includesMark ? appendWriter(pass.value, pass.mark.writer) : pass.value);
+        });
+        reader.endStep = step;
+    }
+
+    static List<Writer> appendWriter(List<Writer> value, Writer writer) {
+        List<Writer> result = new ArrayList<>(value);
+        result.add(writer);
+        return result;
+    }
+
+    /** A writer that holds all its marks at the end is taken as committed, and any other unfinished one as aborted. */
+    boolean isSerializable() {
+        List<Call> effectiveCalls = new ArrayList<>();
+        for (Call call : calls) {
+            if (call instanceof Writer writer && !writer.aborted && writer.votes.size() == writer.shardIndexes.size()) {
+                writer.votes.forEach((index, vote) -> writer.seenValues.put(index, vote.baseValue));
+                effectiveCalls.add(writer);
+            } else if (!call.aborted && call.endStep != NEVER) {
+                effectiveCalls.add(call);
+            }
+        }
+        return hasSerialOrder(effectiveCalls, Map.of());
+    }
+
+    static boolean hasSerialOrder(List<Call> remaining, Map<Integer, List<Writer>> values) {
+        for (Call call : remaining) {
+            if (remaining.stream().anyMatch(other -> other.endStep < call.startStep)
+                    || call.shardIndexes.stream().anyMatch(index -> !call.seenValues.get(index).equals(values.getOrDefault(index, List.of())))) {
+                continue;
+            }
+            Map<Integer, List<Writer>> nextValues = new HashMap<>(values);
+            if (call instanceof Writer writer) writer.seenValues.forEach((index, value) -> nextValues.put(index, appendWriter(value, writer)));
+            if (hasSerialOrder(remaining.stream().filter(other -> other != call).toList(), nextValues)) return true;
+        }
+        return remaining.isEmpty();
+    }
+
+    /** Returns whether any schedule violates strict serializability. */
+    static boolean searchSchedules(String label, Set<Rule> rules, int scheduleCount) {
+        long includedMarkCount = 0;
+        for (int seed = 1; seed <= scheduleCount; seed++) {
+            ReadModel model = new ReadModel(rules, seed);
+            model.runSchedule();
+            includedMarkCount += model.includedMarkCount;
+            if (!model.isSerializable()) {
+                System.out.printf("%-40s no serial order at seed=%d%n", label, seed);
+                return true;
+            }
+        }
+        System.out.printf("%-40s no violation in %d schedules; reads included %d marks%n", label, scheduleCount, includedMarkCount);
+        return false;
+    }
+
+    public static void main(String[] arguments) {
+        int scheduleCount = Integer.parseInt(arguments[0]);
+        boolean failed = searchSchedules("all rules", EnumSet.allOf(Rule.class), scheduleCount);
+        for (Rule rule : Rule.values()) failed |= !searchSchedules("without " + rule, EnumSet.complementOf(EnumSet.of(rule)), scheduleCount);
+        System.exit(failed ? 1 : 0);
+    }
+}
