@@ -55,6 +55,10 @@ public final class WriteAction {
         return attributes;
     }
 
+    public ReturnValues getReturnValues() {
+        return returnValues;
+    }
+
     /** Returns the key of the item that this action is about. */
     public byte[] encodeKey(KeySchema schema) {
         return kind == Kind.PUT ? schema.encodeKeyOfItem(attributes) : schema.encodeKey(attributes);

@@ -25,7 +25,7 @@ final class Admission {
     private static final double DECAY_PER_TICK = 0.995;
 
     /**
-     * By the recent share of refusals, in steps of 5%. The retry hint reaches 1 s when half of all requests are refused:
+     * By the recent share of refusals, in thirtieths. The retry hint reaches 1 s when a third of all requests are refused:
      * earlier retries would be refused again, and would multiply the refusals (journal/overload.md).
      */
     private static final List<Response> OVERLOADED = IntStream.rangeClosed(0, 10)
@@ -65,7 +65,7 @@ final class Admission {
         }
         recentArrivalCount++;
         if (limit.isReached(RETRY_LIMIT_PERCENT) && (limit.isReached(100) || isRetry.getAsBoolean())) {
-            int step = (int) (20 * recentRefusalCount++ / recentArrivalCount);
+            int step = (int) (30 * recentRefusalCount++ / recentArrivalCount);
             return OVERLOADED.get(Math.min(step, OVERLOADED.size() - 1));
         }
         return null;

@@ -28,7 +28,7 @@ class AdmissionTest {
         IntStream.range(0, 900).forEach(_ -> admission.findRefusal(() -> false));
         IntStream.range(0, GatewaySettings.DEFAULT.maxInFlightRequests()).forEach(_ -> admission.admitRequest());
         assertThat(refuseRequests(1)).isEqualTo(Response.NO_RETRY_HINT);
-        assertThat(refuseRequests(110)).isEqualTo(200);
+        assertThat(refuseRequests(110)).isEqualTo(300);
         assertThat(refuseRequests(2_000)).isEqualTo(1_000);
     }
 

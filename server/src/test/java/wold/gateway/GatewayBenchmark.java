@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import wold.gateway.http.HttpSettings;
 import wold.gateway.signature.RequestSigner;
 import wold.gateway.signature.SignatureHeaders;
 import wold.item.Digest;
@@ -26,7 +27,7 @@ import wold.transaction.Result;
 
 /**
  * Measures the gateway's CPU time and allocation for one purchase, without sockets or a database. Arguments: the HTTP
- * version (1 or 2), the number of requests in one read, and optionally {@code conflict} to cancel every purchase.
+ * version (1 or 2), the number of requests in one read, and optionally {@code conflict} to cancel every purchase or {@code refuse} to refuse it as an overloaded node does.
  */
 final class GatewayBenchmark {
     private static final String HOST = "127.0.0.1:8000";
@@ -41,23 +42,28 @@ final class GatewayBenchmark {
             callbacks.add(callback);
         }
     });
-    private final Gateway gateway =
-            fixture.createGateway(Runnable::run, GatewayExtensions.NONE, GatewaySettings.DEFAULT);
-    private final EmbeddedChannel channel = new EmbeddedChannel(gateway.createChannelInitializer(null));
+    private final Gateway gateway;
+    private final EmbeddedChannel channel;
     private final byte[] body = GatewayFixture.readPurchase();
     private final RequestSigner.Signature signature = new RequestSigner(
                     GatewayFixture.ROOT_KEY.id(), GatewayFixture.ROOT_KEY.secret(), GatewayFixture.REGION)
             .sign(HOST, TARGET, body, 0, body.length, fixture.getWallMillis());
     private byte[] http2Head;
     private int nextStreamId = 1;
-    private Result result = new Result.Committed();
+    private final Result result;
+
+    private GatewayBenchmark(String outcome) {
+        GatewaySettings settings =
+                outcome.equals("refuse") ? new GatewaySettings(0, HttpSettings.DEFAULT) : GatewaySettings.DEFAULT;
+        gateway = fixture.createGateway(Runnable::run, GatewayExtensions.NONE, settings);
+        channel = new EmbeddedChannel(gateway.createChannelInitializer(null));
+        result = outcome.equals("conflict")
+                ? new Result.Cancelled(List.of(Reason.NONE, Reason.NONE, Reason.CONFLICT, Reason.NONE), 20)
+                : new Result.Committed();
+    }
 
     public static void main(String[] arguments) throws Http2Exception {
-        GatewayBenchmark benchmark = new GatewayBenchmark();
-        if (arguments.length > 2 && arguments[2].equals("conflict")) {
-            benchmark.result =
-                    new Result.Cancelled(List.of(Reason.NONE, Reason.NONE, Reason.CONFLICT, Reason.NONE), 20);
-        }
+        GatewayBenchmark benchmark = new GatewayBenchmark(arguments.length > 2 ? arguments[2] : "commit");
         benchmark.run(arguments[0].equals("2"), Integer.parseInt(arguments[1]));
     }
 

@@ -16,7 +16,7 @@ record ApiContext(
         ExpressionCompiler compiler,
         RequestDigests digests,
         JsonReader json,
-        ActionPatterns actionPatterns) {
+        LoopPatterns patterns) {
 
     static ApiContext create(Database database, Catalog catalog, String region, LoopContext loop) {
         return new ApiContext(
@@ -28,6 +28,6 @@ record ApiContext(
                 new ExpressionCompiler(),
                 new RequestDigests(),
                 new JsonReader(),
-                new ActionPatterns());
+                LoopPatterns.create());
     }
 }

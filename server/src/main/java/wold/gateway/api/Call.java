@@ -126,9 +126,14 @@ final class Call {
     }
 
     static boolean isTableDeleted(Result result) {
-        return (result instanceof Result.Refused refused && refused.cause() == Result.Cause.TABLE_DELETED)
-                || (result instanceof Result.Cancelled cancelled
-                        && cancelled.reasons().stream().anyMatch(reason -> reason.code() == Reason.Code.TABLE_DELETED));
+        if (result instanceof Result.Cancelled cancelled) {
+            for (Reason reason : cancelled.reasons()) {
+                if (reason.code() == Reason.Code.TABLE_DELETED) {
+                    return true;
+                }
+            }
+        }
+        return result instanceof Result.Refused refused && refused.cause() == Result.Cause.TABLE_DELETED;
     }
 
     private void restartAfterRefresh() {

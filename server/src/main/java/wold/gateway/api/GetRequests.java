@@ -13,6 +13,7 @@ import wold.gateway.json.JsonReader;
 import wold.item.Items;
 import wold.item.KeySchema;
 import wold.item.KeySchemaException;
+import wold.item.ScalarList;
 import wold.transaction.Result;
 
 /** GetItem and TransactGetItems. */
@@ -27,16 +28,37 @@ final class GetRequests {
             Parameter.CONSISTENT_READ,
             Parameter.RETURN_CAPACITY);
 
-    private record ItemRead(ItemReference item, ReadPlan plan) {
+    record ItemRead(ItemReference item, ReadPlan plan) {
         byte @Nullable [] projectItem(byte @Nullable [] storedItem) {
             return storedItem == null ? null : plan.projectItem(storedItem);
+        }
+    }
+
+    /** Reads the body of GetItem for {@link RequestPatterns}. */
+    record Syntax() implements RequestPatterns.Syntax<ItemRead> {
+        @Override
+        public ItemRead parseObject(ApiContext context) {
+            return compileRead(context, Parameters.readObject(context.json(), REQUEST_PARAMETERS));
+        }
+
+        @Override
+        public RequestPatterns.Statement<ItemRead> compileStatement(
+                ApiContext context, JsonReader json, ScalarList markers) {
+            Parameters parameters = Parameters.readObject(json, REQUEST_PARAMETERS);
+            ItemRead read = compileRead(context, parameters);
+            KeySchema schema = read.item().schema();
+            ReadPlan plan = read.plan();
+            return new RequestPatterns.Statement<>(
+                    schema,
+                    Parameters.require(parameters.key, "Key"),
+                    (key, _) -> new ItemRead(new ItemReference(schema, key), plan));
         }
     }
 
     private GetRequests() {}
 
     static Runnable prepareGetItem(Call call) {
-        ItemRead read = compileRead(call, Parameters.readObject(call.getJson(), REQUEST_PARAMETERS));
+        ItemRead read = call.getContext().patterns().gets().readObject(call.getContext());
         return () -> call.getContext().database().readItems(List.of(read.item().key()), false, result -> {
             if (result instanceof Result.Items found) {
                 call.respondWithObject(json -> Json.writeItemMember(
@@ -52,7 +74,7 @@ final class GetRequests {
         List<ItemRead> reads = new ArrayList<>(actions.size());
         for (Parameters action : actions) {
             try {
-                reads.add(compileRead(call, action));
+                reads.add(compileRead(call.getContext(), action));
             } catch (KeySchemaException e) {
                 Response response = Cancellations.describeInvalidKey(
                         actions.size(), reads.size(), Tables.parseName(action.tableName), e.getMessage());
@@ -94,10 +116,10 @@ final class GetRequests {
         });
     }
 
-    private static ItemRead compileRead(Call call, Parameters parameters) {
+    private static ItemRead compileRead(ApiContext context, Parameters parameters) {
         byte[] attributes = Parameters.require(parameters.key, "Key");
-        KeySchema schema = call.getContext().tables().resolveTable(parameters.tableName);
-        ReadPlan plan = call.getContext().compiler().compileRead(schema, parameters.getReadExpressions());
+        KeySchema schema = context.tables().resolveTable(parameters.tableName);
+        ReadPlan plan = context.compiler().compileRead(schema, parameters.getReadExpressions());
         return new ItemRead(new ItemReference(schema, schema.encodeKey(attributes)), plan);
     }
 

@@ -1,7 +1,12 @@
 package wold.gateway.api;
 
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import wold.expression.ProgramPattern;
 import wold.expression.WriteAction;
+import wold.item.ItemWriter;
 import wold.item.KeySchema;
+import wold.item.ScalarList;
 import wold.transaction.Operation;
 
 /** A validated write to one item. */
@@ -26,5 +31,19 @@ record ItemWrite(KeySchema schema, WriteAction action, Operation operation) {
                 .setReturnOldOnConditionFailure(parameters.returnOldOnFailure);
         byte[] program = context.compiler().compileWrite(schema, action);
         return new ItemWrite(schema, action, new Operation(action.encodeKey(schema), program));
+    }
+
+    /** For a write whose values are {@code markers}. {@code resultFactory} takes the operation for the actual values. */
+    <T> RequestPatterns.@Nullable Statement<T> createStatement(
+            ApiContext context, ScalarList markers, Function<Operation, T> resultFactory) {
+        if (context.compiler().checksValueContent(action)) {
+            return null;
+        }
+        var program = new ProgramPattern(operation.program(), markers);
+        ItemWriter scratch = context.patterns().programWriter();
+        return new RequestPatterns.Statement<>(
+                schema,
+                action.getAttributes(),
+                (key, variables) -> resultFactory.apply(new Operation(key, program.createProgram(variables, scratch))));
     }
 }

@@ -1,14 +1,33 @@
 package wold.gateway.api;
 
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import wold.gateway.json.JsonReader;
 import wold.item.KeySchema;
+import wold.item.ScalarList;
 import wold.transaction.Operation;
 
 /** One element of the list of TransactWriteItems, as it was read. */
 sealed interface TransactAction {
-    /** An action that matched one of the {@link ActionPatterns}. Its program still lacks the count of actions. */
+    /** An action that matched one of the {@link RequestPatterns}. Its program still lacks the count of actions. */
     record Compiled(KeySchema schema, Operation operation) implements TransactAction {}
+
+    /** Reads actions for {@link RequestPatterns}. */
+    record Syntax() implements RequestPatterns.Syntax<TransactAction> {
+        @Override
+        public TransactAction parseObject(ApiContext context) {
+            return Parsed.readAction(context.json());
+        }
+
+        @Override
+        public RequestPatterns.@Nullable Statement<TransactAction> compileStatement(
+                ApiContext context, JsonReader json, ScalarList markers) {
+            Parsed action = Parsed.readAction(json);
+            ItemWrite write = ItemWrite.compile(context, action.kind(), action.parameters(), 1);
+            KeySchema schema = write.schema();
+            return write.createStatement(context, markers, operation -> new Compiled(schema, operation));
+        }
+    }
 
     /** An action whose table, key and expressions are not validated yet. */
     record Parsed(WriteKind kind, Parameters parameters) implements TransactAction {

@@ -39,7 +39,7 @@ final class TransactWriteRequest implements Runnable {
                             json,
                             name,
                             Parameters.MAX_KEY_COUNT,
-                            _ -> context.actionPatterns().readAction(context));
+                            _ -> context.patterns().actions().readObject(context));
                 case "ClientRequestToken" -> tokenText = json.readString();
                 default -> Parameters.readOption(json, name, Parameters.WRITE_OPTIONS);
             }

@@ -1,30 +1,43 @@
 package wold.gateway.api;
 
-import java.util.Arrays;
-import java.util.List;
 import java.util.Set;
-import wold.expression.ReturnValues;
+import org.jspecify.annotations.Nullable;
 import wold.gateway.http.Response;
 import wold.gateway.json.Json;
+import wold.gateway.json.JsonReader;
 import wold.item.Items;
+import wold.item.ScalarList;
 import wold.transaction.Operation;
 import wold.transaction.Result;
 
 /** PutItem, UpdateItem and DeleteItem. */
 final class WriteItemRequest implements Runnable {
-    private static final List<Set<Parameter>> PARAMETERS_BY_KIND = Arrays.stream(WriteKind.values())
-            .map(WriteKind::listRequestParameters)
-            .toList();
-
     private final Call call;
     private final ItemWrite write;
-    private final ReturnValues returnValues;
+
+    /** After a match, the write's action has markers for values. Only its expressions and options are used. */
+    record Syntax(WriteKind kind, Set<Parameter> allowed) implements RequestPatterns.Syntax<ItemWrite> {
+        @Override
+        public ItemWrite parseObject(ApiContext context) {
+            return readWrite(context, context.json());
+        }
+
+        @Override
+        public RequestPatterns.@Nullable Statement<ItemWrite> compileStatement(
+                ApiContext context, JsonReader json, ScalarList markers) {
+            ItemWrite write = readWrite(context, json);
+            return write.createStatement(
+                    context, markers, operation -> new ItemWrite(write.schema(), write.action(), operation));
+        }
+
+        private ItemWrite readWrite(ApiContext context, JsonReader json) {
+            return ItemWrite.compile(context, kind, Parameters.readObject(json, allowed), 1);
+        }
+    }
 
     WriteItemRequest(Call call, WriteKind kind) {
         this.call = call;
-        Parameters parameters = Parameters.readObject(call.getJson(), PARAMETERS_BY_KIND.get(kind.ordinal()));
-        returnValues = parameters.returnValues;
-        write = ItemWrite.compile(call.getContext(), kind, parameters, 1);
+        write = call.getContext().patterns().writesByKind().get(kind.ordinal()).readObject(call.getContext());
     }
 
     @Override
@@ -44,7 +57,7 @@ final class WriteItemRequest implements Runnable {
     }
 
     private void respondWithAttributes(Result.Written written) {
-        byte[] item = switch (returnValues) {
+        byte[] item = switch (write.action().getReturnValues()) {
             case NONE -> null;
             case ALL_OLD, UPDATED_OLD -> written.oldItem();
             case ALL_NEW, UPDATED_NEW -> written.newItem();

@@ -164,9 +164,8 @@ public final class JsonReader {
         scanner.setPosition(position);
     }
 
-    /** Returns a hash that is equal for all actions that match one pattern. */
-    public int hashNextBytes() {
-        return scanner.hashNextBytes();
+    public int hashNextBytes(int count) {
+        return scanner.hashNextBytes(count);
     }
 
     /** Returns a recorder for the value that starts at {@code start} and has just been read. */

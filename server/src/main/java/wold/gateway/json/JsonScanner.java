@@ -26,9 +26,6 @@ final class JsonScanner {
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-    /** No attribute value starts earlier than in <code>{"Put":{"Item":{"k":{"S":"</code>. */
-    private static final int HASHED_BYTES = 24;
-
     private static final int SYMBOL_SLOT_BITS = 10;
     private static final int MAX_SYMBOL_BYTES = 256;
     private static final int MAX_INTEGER_DIGITS = 18;
@@ -99,10 +96,10 @@ final class JsonScanner {
         return true;
     }
 
-    /** Returns a hash of the next {@link #HASHED_BYTES} bytes, or of the whole words that remain. */
-    int hashNextBytes() {
+    /** Returns a hash of the next {@code count} bytes, or of the whole words that remain. */
+    int hashNextBytes(int count) {
         long hash = 0;
-        int end = Math.min(limit, position + HASHED_BYTES);
+        int end = Math.min(limit, position + count);
         for (int offset = position; offset + Long.BYTES <= end; offset += Long.BYTES) {
             hash = (Long.rotateLeft(hash, 29) + (long) LONG_VIEW.get(input, offset)) * HASH_MULTIPLIER;
         }

@@ -9,13 +9,15 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares a gateway that has learned the patterns of a request's actions with one that has never seen them. */
-class ActionPatternsTest {
+class RequestPatternsTest {
     private static final Pattern VALUE = Pattern.compile("(?<=\"[SNB]\":)\"[^\"]*\"");
     private static final List<String> REPLACEMENTS = Stream.of(
                     "'0'",
@@ -69,15 +71,42 @@ class ActionPatternsTest {
         repeatRequest(request);
         var random = new SplittableRandom(5);
         for (int round = 0; round < 500; round++) {
-            String changed = VALUE.matcher(request)
-                    .replaceAll(value -> Matcher.quoteReplacement(
-                            random.nextInt(4) > 0
-                                    ? value.group()
-                                    : REPLACEMENTS.get(random.nextInt(REPLACEMENTS.size()))));
+            String changed = replaceValues(request, random);
             assertThat(describeEffect(trained, changed))
                     .as("%.2000s", changed)
                     .isEqualTo(describeEffect(new GatewayFixture(), changed));
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+                    PutItem | {'TableName':'events','Item':{'member_id':{'S':'m'},'event_id':{'S':'e'},'n':{'N':'1'}}}
+                    DeleteItem | {'Key':{'member_id':{'S':'m'}},'TableName':'accounts','ReturnValues':'ALL_OLD'}
+                    UpdateItem | {'TableName':'accounts','Key':{'member_id':{'S':'m'}},'UpdateExpression':'SET a = :a',\
+                    'ExpressionAttributeValues':{':a':{'N':'1'}},'ReturnValues':'UPDATED_NEW'}
+                    GetItem | {'TableName':'accounts','Key':{'member_id':{'S':'x'}},'ProjectionExpression':'member_id'}
+                    """)
+    void givesTheSameRepliesToRequestsForOneItem(String operation, String singleQuoted) {
+        String request = singleQuoted.replace('\'', '"');
+        IntStream.range(0, 100).forEach(_ -> trained.call(operation, singleQuoted));
+        var random = new SplittableRandom(6);
+        for (int round = 0; round < 300; round++) {
+            byte[] changed = replaceValues(request, random).getBytes(UTF_8);
+            assertThat(callOnKnownItem(trained, operation, changed))
+                    .isEqualTo(callOnKnownItem(new GatewayFixture(), operation, changed));
+        }
+    }
+
+    private static String callOnKnownItem(GatewayFixture fixture, String operation, byte[] body) {
+        fixture.database.operations.clear();
+        fixture.call("PutItem", "{'TableName':'accounts','Item':{'member_id':{'S':'x'},'b':{'N':'2'}}}");
+        return fixture.call(operation, body).getText() + formatOperations(fixture);
+    }
+
+    private static String replaceValues(String request, SplittableRandom random) {
+        return VALUE.matcher(request)
+                .replaceAll(value -> Matcher.quoteReplacement(
+                        random.nextInt(4) > 0 ? value.group() : REPLACEMENTS.get(random.nextInt(REPLACEMENTS.size()))));
     }
 
     @Test
@@ -117,12 +146,14 @@ class ActionPatternsTest {
         fixture.database.operations.clear();
         String reply =
                 fixture.call("TransactWriteItems", request.getBytes(UTF_8)).getText();
+        return fixture.database.operations.isEmpty() ? reply : formatOperations(fixture);
+    }
+
+    private static String formatOperations(GatewayFixture fixture) {
         HexFormat hex = HexFormat.of();
-        return fixture.database.operations.isEmpty()
-                ? reply
-                : fixture.database.operations.stream()
-                        .map(operation -> hex.formatHex(operation.key()) + "=" + hex.formatHex(operation.program()))
-                        .toList()
-                        .toString();
+        return fixture.database.operations.stream()
+                .map(operation -> hex.formatHex(operation.key()) + "=" + hex.formatHex(operation.program()))
+                .toList()
+                .toString();
     }
 }
