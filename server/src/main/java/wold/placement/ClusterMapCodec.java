@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -31,6 +32,25 @@ final class ClusterMapCodec {
 
     private ClusterMapCodec() {}
 
+    /** The members of a topology, and their encoding. */
+    record MemberList(List<Member> members, byte[] encoded) {
+        static final MemberList EMPTY = new MemberList(List.of(), new byte[0]);
+
+        static MemberList createFrom(Topology topology) {
+            List<Member> members =
+                    topology.getNodes().stream().map(NodeEntry::member).toList();
+            ByteWriter writer = new ByteWriter(4096);
+            writeList(writer, members, ClusterMapCodec::writeMember);
+            return new MemberList(members, writer.toByteArray());
+        }
+
+        /** Compares references, which {@link #decode} preserves. */
+        @SuppressWarnings("ReferenceEquality")
+        boolean isUsedBy(Topology topology) {
+            return !members.isEmpty() && topology.getNodes().getFirst().member() == members.getFirst();
+        }
+    }
+
     static byte[] encode(ClusterMap map) {
         ByteWriter writer = new ByteWriter(4096).writeByte(FORMAT_VERSION);
         writer.writeLong(map.clusterId()).writeVarint(map.version());
@@ -48,6 +68,11 @@ final class ClusterMapCodec {
     }
 
     static ClusterMap decode(byte[] encoded) {
+        return decode(encoded, MemberList.EMPTY);
+    }
+
+    /** Reuses {@code known} if the map has those members. Decoding thousands would stall a loop at every version. */
+    static ClusterMap decode(byte[] encoded, MemberList known) {
         ByteReader reader;
         try (GZIPInputStream input = new GZIPInputStream(new ByteArrayInputStream(encoded))) {
             reader = new ByteReader(input.readAllBytes());
@@ -61,17 +86,15 @@ final class ClusterMapCodec {
         return new ClusterMap(
                 reader.readLong(),
                 reader.readVarlong(),
-                readTopology(reader),
+                readTopology(reader, known),
                 reader.readVarint(),
                 indexBy(readList(reader, ClusterMapCodec::readTable), TableDefinition::name),
                 indexBy(readList(reader, ClusterMapCodec::readAccessKey), AccessKey::id));
     }
 
     private static void writeTopology(ByteWriter writer, Topology topology) {
-        writeList(writer, topology.getNodes(), (_, node) -> {
-            writeMember(writer, node.member());
-            writer.writeByte(node.state().ordinal());
-        });
+        writer.writeBytes(MemberList.createFrom(topology).encoded());
+        topology.getNodes().forEach(node -> writer.writeByte(node.state().ordinal()));
         writer.writeVarint(topology.getShardCount()).writeByte(topology.getSlotCount());
         for (int slot = 0; slot < topology.getSlotCount(); slot++) {
             for (int shard = 0; shard <= topology.getShardCount(); shard++) {
@@ -82,9 +105,16 @@ final class ClusterMapCodec {
         writeList(writer, topology.getLeaderSites(), ClusterMapCodec::writeString);
     }
 
-    private static Topology readTopology(ByteReader reader) {
-        List<NodeEntry> nodes =
-                readList(reader, _ -> new NodeEntry(readMember(reader), reader.readEnum(NodeEntry.State.values())));
+    private static Topology readTopology(ByteReader reader, MemberList known) {
+        byte[] encodedMembers = reader.readBytes();
+        List<Member> members = Arrays.equals(encodedMembers, known.encoded())
+                ? known.members()
+                : readList(new ByteReader(encodedMembers), ClusterMapCodec::readMember);
+        NodeEntry.State[] states = NodeEntry.State.values();
+        List<NodeEntry> nodes = new ArrayList<>(members.size());
+        for (Member member : members) {
+            nodes.add(new NodeEntry(member, reader.readEnum(states)));
+        }
         int[][] replicasByShard = new int[reader.readCount() + 1][reader.readByte()];
         for (int slot = 0; slot < replicasByShard[0].length; slot++) {
             for (int[] replicas : replicasByShard) {

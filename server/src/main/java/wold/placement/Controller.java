@@ -25,6 +25,9 @@ final class Controller {
     /** Beyond this count the entries of the removed nodes with the lowest ids are forgotten. */
     private static final int MAX_REMOVED_NODES = 1000;
 
+    /** Every node processes every version of the map, so a larger cluster puts more changes into each. */
+    private static final long STEP_NANOS_PER_NODE = 1_000_000;
+
     private final ControlContext context;
     private final MetadataClient metadata;
     private final TableDropper dropper;
@@ -32,6 +35,7 @@ final class Controller {
     private final LivenessTracker liveness;
     private final LeaderSiteSelector siteSelector;
     private final Set<Move> finishedMoves = new HashSet<>();
+    private long nextStepNanos = Long.MIN_VALUE;
     private boolean updating;
     private boolean dropping;
 
@@ -63,6 +67,11 @@ final class Controller {
     }
 
     void runStep() {
+        if (context.getNanos() < nextStepNanos) {
+            return;
+        }
+        nextStepNanos = context.getNanos()
+                + STEP_NANOS_PER_NODE * context.getTopology().getNodes().size();
         ClusterMap map = context.getMap();
         finishedMoves.retainAll(new HashSet<>(map.topology().getMoves()));
         if (!updating && !planTopology(map).equals(map.topology())) {

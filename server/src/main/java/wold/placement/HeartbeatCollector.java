@@ -1,6 +1,8 @@
 package wold.placement;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -43,7 +45,9 @@ final class HeartbeatCollector {
                 .filter(node -> node.getSite().equals(entry.getSite()))
                 .toList();
         int groupSize = Math.ceilDiv(topology.getNodes().size(), GROUP_COUNT);
-        int start = siteNodes.indexOf(entry) / groupSize * groupSize;
+        int start = Collections.binarySearch(siteNodes, entry, Comparator.comparingInt(NodeEntry::getId))
+                / groupSize
+                * groupSize;
         List<NodeEntry> group = siteNodes.subList(start, Math.min(start + groupSize, siteNodes.size()));
         List<Integer> ids = new ArrayList<>();
         for (int part = 0; part < COLLECTORS_PER_GROUP; part++) {

@@ -13,6 +13,7 @@ public final class MapCache {
     private final Network network;
     private volatile ClusterMap map;
     private byte[] encodedMap;
+    private ClusterMapCodec.MemberList memberList;
 
     /** Starts from the saved map, or from the founding map if there is none. Blocks. */
     public MapCache(ClusterMap foundingMap, List<Seed> seeds, MapFiles files, Network network) {
@@ -21,6 +22,7 @@ public final class MapCache {
         this.network = network;
         map = files.loadMap(foundingMap);
         encodedMap = ClusterMapCodec.encode(map);
+        memberList = ClusterMapCodec.MemberList.createFrom(map.topology());
         for (NodeEntry node : map.topology().getNodes()) {
             network.registerPeer(node.getId(), node.member().peerAddress());
         }
@@ -48,17 +50,19 @@ public final class MapCache {
         if (version <= map.version()) {
             return;
         }
-        ClusterMap newMap = ClusterMapCodec.decode(encoded);
+        ClusterMap newMap = ClusterMapCodec.decode(encoded, memberList);
         if (newMap.version() != version || newMap.clusterId() != map.clusterId()) {
             throw Invariants.createViolation(
                     "expected map version=%d of clusterId=%x, got version=%d of clusterId=%x",
                     version, map.clusterId(), newMap.version(), newMap.clusterId());
         }
-        // A node must be reachable before any loop sees the map that lists it.
-        for (NodeEntry node : newMap.topology().getNodes()) {
-            Member member = node.member();
-            if (!map.topology().hasMember(member)) {
-                network.registerPeer(member.id(), member.peerAddress());
+        if (!memberList.isUsedBy(newMap.topology())) {
+            memberList = ClusterMapCodec.MemberList.createFrom(newMap.topology());
+            // A node must be reachable before any loop sees the map that lists it.
+            for (Member member : memberList.members()) {
+                if (!map.topology().hasMember(member)) {
+                    network.registerPeer(member.id(), member.peerAddress());
+                }
             }
         }
         encodedMap = encoded;

@@ -23,7 +23,7 @@ final class MapGossip {
     private final int[] seedIds;
     private int[] neighborIds = {};
     private int neighborIndex;
-    private int silentIntervalCount = MAX_SILENT_INTERVALS;
+    private int silentIntervalCount;
     private long requestedVersion;
 
     MapGossip(ControlContext context, int[] seedIds) {
