@@ -10,16 +10,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import wold.runtime.Clock;
+import wold.runtime.ManualClock;
 
 /** The router is on node 1. Shard 0 is on the nodes 1, 2 and 3; shard 3 is on 4, 5 and 6. */
-class ShardRouterTest implements Clock, LocalReplicas {
+class ShardRouterTest implements LocalReplicas {
+    private final ManualClock clock = new ManualClock(1);
     private final Set<Integer> suspectedIds = new HashSet<>();
     private final Map<Integer, Integer> localLeaderByShard = new HashMap<>();
     private final Topology topology = Topologies.createTopology(2, 4, 3);
     private final ShardRouter router =
-            new ShardRouter(Topologies.createMember("a", 0), topology, this, suspectedIds::contains, this);
-    private long nowNanos = 1;
+            new ShardRouter(Topologies.createMember("a", 0), topology, clock, suspectedIds::contains, this);
 
     @Test
     void prefersLocalReplicaThenHintThenMap() {
@@ -45,7 +45,7 @@ class ShardRouterTest implements Clock, LocalReplicas {
     void remoteShardStopsBeingLeaderlessWithoutAnyReply() {
         suspectedIds.add(4);
         assertThat(router.isLeaderless(3)).isTrue();
-        nowNanos += Duration.ofSeconds(1).toNanos();
+        clock.nowNanos += Duration.ofSeconds(1).toNanos();
         assertThat(router.isLeaderless(3)).isFalse();
         assertThat(router.isLeaderless(4)).isFalse();
         suspectedIds.clear();
@@ -74,7 +74,7 @@ class ShardRouterTest implements Clock, LocalReplicas {
         localLeaderByShard.put(0, 2);
         router.recordRedirect(0, 2, 3);
         assertThat(router.getTarget(0)).isEqualTo(3);
-        nowNanos += Duration.ofSeconds(1).toNanos();
+        clock.nowNanos += Duration.ofSeconds(1).toNanos();
         assertThat(router.getTarget(0)).isEqualTo(2);
     }
 
@@ -93,7 +93,7 @@ class ShardRouterTest implements Clock, LocalReplicas {
     void redirectWithoutLeaderMarksShardLeaderlessForShortTime() {
         router.recordRedirect(3, 4, NO_NODE);
         assertThat(router.isLeaderless(3)).isTrue();
-        nowNanos += Duration.ofSeconds(1).toNanos();
+        clock.nowNanos += Duration.ofSeconds(1).toNanos();
         assertThat(router.isLeaderless(3)).isFalse();
     }
 
@@ -117,16 +117,6 @@ class ShardRouterTest implements Clock, LocalReplicas {
         suspectedIds.add(6);
         router.tick();
         assertThat(router.canReachMajority()).isFalse();
-    }
-
-    @Override
-    public long getNanos() {
-        return nowNanos;
-    }
-
-    @Override
-    public long getWallMillis() {
-        return 0;
     }
 
     @Override

@@ -6,24 +6,13 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import wold.item.KeyLayout;
-import wold.runtime.Clock;
+import wold.runtime.ManualClock;
 
 class ContentionTrackerTest {
     private static final long MILLISECOND_NANOS = 1_000_000;
     private static final byte[] KEY = {0, 0, 0, 2, 1, 1, 1, 1};
 
-    private long nowNanos = 1_000 * MILLISECOND_NANOS;
-    private final Clock clock = new Clock() {
-        @Override
-        public long getNanos() {
-            return nowNanos;
-        }
-
-        @Override
-        public long getWallMillis() {
-            return 0;
-        }
-    };
+    private final ManualClock clock = new ManualClock(1_000 * MILLISECOND_NANOS);
     private final TimerWheel timers = new TimerWheel(clock);
     private final ContentionTracker tracker = new ContentionTracker(timers, clock, new Random(1));
 
@@ -46,9 +35,9 @@ class ContentionTrackerTest {
     void plansAWriterThatLostItsSlotInFrontOfAYoungerOne() {
         recordHold(42);
         assertThat(assignSlot(1, 42)).isEqualTo(45);
-        nowNanos += MILLISECOND_NANOS;
+        clock.nowNanos += MILLISECOND_NANOS;
         assertThat(assignSlot(2, 42)).isEqualTo(89);
-        nowNanos += 44 * MILLISECOND_NANOS;
+        clock.nowNanos += 44 * MILLISECOND_NANOS;
         // Writer 2 is due in 45 ms.
         assertThat(assignSlot(1, 42)).isEqualTo(44);
     }
@@ -64,7 +53,7 @@ class ContentionTrackerTest {
         recordHold(42);
         int delayMillis = 0;
         for (int conflictCount = 0; conflictCount < 25; conflictCount++) {
-            nowNanos += delayMillis * MILLISECOND_NANOS;
+            clock.nowNanos += delayMillis * MILLISECOND_NANOS;
             delayMillis = assignSlot(1, 42);
         }
         assertThat(delayMillis).isEqualTo(55);
@@ -98,7 +87,7 @@ class ContentionTrackerTest {
         assertThat(tracker.isHot(KeyLayout.getPrefix(KEY))).isTrue();
         assertThat(tracker.listContendedKeys()).singleElement().matches(key -> key.conflictCount() == 2);
         for (int second = 0; second < 12; second++) {
-            nowNanos += 1_000 * MILLISECOND_NANOS;
+            clock.nowNanos += 1_000 * MILLISECOND_NANOS;
             timers.tick();
         }
         assertThat(tracker.isHot(KeyLayout.getPrefix(KEY))).isFalse();
@@ -106,13 +95,13 @@ class ContentionTrackerTest {
     }
 
     private void recordHold(int holdMillis) {
-        nowNanos += 100 * MILLISECOND_NANOS;
-        tracker.recordHold(nowNanos - holdMillis * MILLISECOND_NANOS);
+        clock.nowNanos += 100 * MILLISECOND_NANOS;
+        tracker.recordHold(clock.nowNanos - holdMillis * MILLISECOND_NANOS);
     }
 
     /** The conflict is with a mark that has just been created. */
     private int assignSlot(int writerId, int retryTravelMillis) {
-        return tracker.assignSlot(new ItemKey(KEY), nowNanos, retryTravelMillis, writerId);
+        return tracker.assignSlot(new ItemKey(KEY), clock.nowNanos, retryTravelMillis, writerId);
     }
 
     private int[] assignSlots(int count, int retryTravelMillis) {

@@ -5,21 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import wold.runtime.Clock;
+import wold.runtime.ManualClock;
 
 class LargeScanQueueTest {
-    private long nowNanos;
-    private final TimerWheel timers = new TimerWheel(new Clock() {
-        @Override
-        public long getNanos() {
-            return nowNanos;
-        }
-
-        @Override
-        public long getWallMillis() {
-            return 0;
-        }
-    });
+    private final ManualClock clock = new ManualClock();
+    private final TimerWheel timers = new TimerWheel(clock);
     private final LargeScanQueue queue = new LargeScanQueue(timers);
     private final List<String> startedScans = new ArrayList<>();
     private final List<Runnable> freeActions = new ArrayList<>();
@@ -45,7 +35,7 @@ class LargeScanQueueTest {
     @Test
     void reclaimsTheSlotsOfScansThatNeverEnd() {
         submitScans("a", "b", "c", "d", "e");
-        nowNanos += LargeScanQueue.SLOT_TIMEOUT_MILLIS * 1_000_000L;
+        clock.nowNanos += LargeScanQueue.SLOT_TIMEOUT_MILLIS * 1_000_000L;
         timers.tick();
         assertThat(startedScans).containsExactly("a", "b", "c", "d");
     }

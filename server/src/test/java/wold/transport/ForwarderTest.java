@@ -10,20 +10,20 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import wold.runtime.Clock;
 import wold.runtime.FaultInjector;
 import wold.runtime.LoopContext;
+import wold.runtime.ManualClock;
 import wold.runtime.Network;
 import wold.runtime.Routes;
 
 /** Nodes 1, 2 and 3 have two loops each and form a line, so node 2 forwards between the others. */
-class ForwarderTest implements Clock {
+class ForwarderTest {
     private static final int LOOP_COUNT = 2;
     private static final int TYPE = 48;
 
     private record Delivery(int loopIndex, int senderId, int address, int value) {}
 
-    private long nowNanos;
+    private final ManualClock clock = new ManualClock();
     private final Endpoint first = new Endpoint(1);
     private final Endpoint middle = new Endpoint(2);
     private final Endpoint last = new Endpoint(3);
@@ -89,20 +89,12 @@ class ForwarderTest implements Clock {
     }
 
     private void advanceTime(long durationNanos, Runnable eachStep) {
-        for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; nowNanos += MILLISECOND / 10) {
+        for (long endNanos = clock.nowNanos + durationNanos;
+                clock.nowNanos < endNanos;
+                clock.nowNanos += MILLISECOND / 10) {
             eachStep.run();
             endpoints.stream().filter(endpoint -> !endpoint.paused).forEach(Endpoint::runIteration);
         }
-    }
-
-    @Override
-    public long getNanos() {
-        return nowNanos;
-    }
-
-    @Override
-    public long getWallMillis() {
-        return 0;
     }
 
     private final class Endpoint implements Network, Routes {
@@ -121,7 +113,7 @@ class ForwarderTest implements Clock {
                             nodeId,
                             index,
                             LOOP_COUNT,
-                            ForwarderTest.this,
+                            clock,
                             new SplittableRandom(nodeId),
                             tasks::add,
                             FaultInjector.NONE))

@@ -7,13 +7,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
-import wold.runtime.Clock;
 import wold.runtime.FaultInjector;
 import wold.runtime.LoopContext;
+import wold.runtime.ManualClock;
 import wold.runtime.Network;
 
 /** Two transports, with two and three loops, joined by a link of 20 ms each way on a manual clock. */
-final class TransportPair implements Clock {
+final class TransportPair {
     static final long MILLISECOND = 1_000_000;
     private static final long LINK_DELAY_NANOS = 20 * MILLISECOND;
 
@@ -21,9 +21,9 @@ final class TransportPair implements Clock {
 
     private record Frame(long dueNanos, int senderId, byte[] bytes) {}
 
+    private final ManualClock clock = new ManualClock();
     final Endpoint first = new Endpoint(1, 2, 1);
     Endpoint second = new Endpoint(2, 3, 2);
-    private long nowNanos;
 
     final class Endpoint implements Network {
         final int nodeId;
@@ -43,13 +43,7 @@ final class TransportPair implements Clock {
             List<LoopContext> contexts = new ArrayList<>();
             for (int i = 0; i < loopCount; i++) {
                 contexts.add(new LoopContext(
-                        nodeId,
-                        i,
-                        loopCount,
-                        TransportPair.this,
-                        new SplittableRandom(seed),
-                        tasks::add,
-                        FaultInjector.NONE));
+                        nodeId, i, loopCount, clock, new SplittableRandom(seed), tasks::add, FaultInjector.NONE));
             }
             transport = new Transport(contexts, this, TransportSettings.DEFAULT);
             for (int i = 0; i < loopCount; i++) {
@@ -79,7 +73,8 @@ final class TransportPair implements Clock {
             }
             if (!outboundLost) {
                 (receiverId == 1 ? first : second)
-                        .inbound.add(new Frame(nowNanos + LINK_DELAY_NANOS, nodeId, Arrays.copyOf(array, length)));
+                        .inbound.add(
+                                new Frame(clock.nowNanos + LINK_DELAY_NANOS, nodeId, Arrays.copyOf(array, length)));
             }
         }
 
@@ -89,7 +84,7 @@ final class TransportPair implements Clock {
         /** Ticks before it reads, which is the worst order for a node that wakes from a pause. */
         private void runIteration() {
             transport.getLoop(0).tick();
-            while (!inbound.isEmpty() && inbound.peek().dueNanos() <= nowNanos) {
+            while (!inbound.isEmpty() && inbound.peek().dueNanos() <= clock.nowNanos) {
                 Frame frame = inbound.remove();
                 transport.receiveFrame(frame.senderId(), frame.bytes());
             }
@@ -106,7 +101,7 @@ final class TransportPair implements Clock {
     /** Runs {@code eachStep} before every step of 5 ms. */
     void advanceMillis(long millis, Runnable eachStep) {
         for (long elapsed = 0; elapsed < millis; elapsed += 5) {
-            nowNanos += 5 * MILLISECOND;
+            clock.nowNanos += 5 * MILLISECOND;
             eachStep.run();
             for (Endpoint endpoint : List.of(first, second)) {
                 if (!endpoint.paused) {
@@ -118,15 +113,5 @@ final class TransportPair implements Clock {
 
     void advanceMillis(long millis) {
         advanceMillis(millis, () -> {});
-    }
-
-    @Override
-    public long getNanos() {
-        return nowNanos;
-    }
-
-    @Override
-    public long getWallMillis() {
-        return 0;
     }
 }

@@ -44,10 +44,13 @@ class LargeClusterTest {
         assertThat(commitOnEveryShard("healthy")).isLessThan(SECOND);
 
         // A machine has three consecutive nodes. The victims share no shard, are unevenly spaced, and include the
-// metadata group's leader.
+        // metadata group's leader.
         int machineCount = Math.max(3, cluster.machines.size() / 300);
         List<Integer> victimIds = IntStream.range(0, machineCount)
-                .map(index -> getTopology().getReplicas(SHARD_COUNT - index * (index + 3) * SHARD_COUNT / (machineCount * (machineCount + 3)))[index % 3])
+                .map(index -> getTopology()
+                        .getReplicas(
+                                SHARD_COUNT - index * (index + 3) * SHARD_COUNT / (machineCount * (machineCount + 3)))[
+                        index % 3])
                 .flatMap(id -> IntStream.of(id, id - 1, id - 2))
                 .boxed()
                 .toList();
