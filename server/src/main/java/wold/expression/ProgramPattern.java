@@ -53,7 +53,7 @@ public final class ProgramPattern {
             position = steps[index];
             int step = steps[index + 1];
             if (step >= 0) {
-                scratch.writeValue(variables.getValue(step));
+                variables.copyValue(step, scratch);
             } else if (step == END_CONTAINER) {
                 scratch.endSortedContainer();
             } else {

@@ -1,5 +1,7 @@
 package wold.item;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.math.BigDecimal;
 
 /**
@@ -33,12 +35,12 @@ final class Decimals {
     /** Exceeds the length of any text, so an exponent that saturates here is out of range whatever the digits are. */
     private static final long EXPONENT_SATURATION = 1L << 40;
 
-    private static final int MAX_QUOTED_CHARS = 64;
+    private static final int MAX_QUOTED_BYTES = 64;
 
     private Decimals() {}
 
     /** Writes the payload of the number in {@code text} and returns the offset after it. */
-    static int parseNumber(char[] text, int offset, int length, byte[] target, int targetOffset) {
+    static int parseNumber(byte[] text, int offset, int length, byte[] target, int targetOffset) {
         int end = offset + length;
         int position = offset;
         boolean negative = length > 0 && text[position] == '-';
@@ -50,7 +52,7 @@ final class Decimals {
         int firstNonZero = -1;
         int lastNonZero = -1;
         for (; position < end; position++) {
-            char next = text[position];
+            byte next = text[position];
             if (next >= '1' && next <= '9') {
                 firstNonZero = firstNonZero < 0 ? position : firstNonZero;
                 lastNonZero = position;
@@ -93,7 +95,7 @@ final class Decimals {
         return writeTerminator(target, output, negative);
     }
 
-    private static long parseExponent(char[] text, int offset, int markerIndex, int end) {
+    private static long parseExponent(byte[] text, int offset, int markerIndex, int end) {
         int position = markerIndex + 1;
         boolean negative = position < end && text[position] == '-';
         if (negative || (position < end && text[position] == '+')) {
@@ -125,10 +127,10 @@ final class Decimals {
             return encodeUnscaled(sum, lowest, target, targetOffset);
         }
         BigDecimal addend = right.getDecimal();
-        char[] text = left.getDecimal()
+        byte[] text = left.getDecimal()
                 .add(subtract ? addend.negate() : addend)
                 .toString()
-                .toCharArray();
+                .getBytes(UTF_8);
         return parseNumber(text, 0, text.length, target, targetOffset);
     }
 
@@ -244,8 +246,8 @@ final class Decimals {
         }
     }
 
-    private static ValidationException createSyntaxError(char[] text, int offset, int length) {
+    private static ValidationException createSyntaxError(byte[] text, int offset, int length) {
         return new ValidationException("The parameter cannot be converted to a numeric value: "
-                + new String(text, offset, Math.min(length, MAX_QUOTED_CHARS)));
+                + new String(text, offset, Math.min(length, MAX_QUOTED_BYTES), UTF_8));
     }
 }

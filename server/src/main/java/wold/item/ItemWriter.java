@@ -154,20 +154,6 @@ public final class ItemWriter {
         return this;
     }
 
-    public ItemWriter writeString(char[] text, int offset, int charCount) {
-        int position = beginScalar(ValueType.S, charCount);
-        byte[] target = array;
-        for (int index = 0; index < charCount; index++) {
-            char next = text[offset + index];
-            if (next >= 0x80) {
-                return writeNonAsciiString(new String(text, offset, charCount));
-            }
-            target[position + index] = (byte) next;
-        }
-        length = position + charCount;
-        return this;
-    }
-
     private ItemWriter writeNonAsciiString(String text) {
         // getBytes would replace an unpaired surrogate with '?', and so map distinct strings to one key.
         for (int index = 0; index < text.length(); ) {
@@ -182,12 +168,13 @@ public final class ItemWriter {
     }
 
     public ItemWriter writeNumber(String text) {
-        return writeNumber(text.toCharArray(), 0, text.length());
+        byte[] bytes = text.getBytes(UTF_8);
+        return writeNumber(bytes, 0, bytes.length);
     }
 
-    public ItemWriter writeNumber(char[] text, int offset, int charCount) {
+    public ItemWriter writeNumber(byte[] text, int offset, int count) {
         int payloadOffset = beginNumber();
-        return finishNumber(Decimals.parseNumber(text, offset, charCount, array, payloadOffset));
+        return finishNumber(Decimals.parseNumber(text, offset, count, array, payloadOffset));
     }
 
     public ItemWriter writeNumber(long number) {

@@ -34,6 +34,11 @@ public final class ScalarList {
         return Value.wrap(writer.getArray(), offsets[index]);
     }
 
+    public void copyValue(int index, ItemWriter target) {
+        target.writeEncoded(
+                writer.getArray(), offsets[index], index + 1 < count ? offsets[index + 1] : writer.getLength());
+    }
+
     /** Returns the index of the first value that equals {@code value}, or -1. */
     public int findIndex(Value value) {
         for (int index = 0; index < count; index++) {

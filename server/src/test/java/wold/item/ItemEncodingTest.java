@@ -85,13 +85,9 @@ class ItemEncodingTest {
     }
 
     @Test
-    void encodesCharacterSlicesLikeStrings() {
+    void decodesStringsWithCharactersOfEveryLength() {
         for (String text : List.of("", "ascii", "aé€\uD83D\uDE00")) {
-            byte[] encoded = new ItemWriter()
-                    .writeString(("[" + text + "]").toCharArray(), 1, text.length())
-                    .toByteArray();
-            assertThat(Value.wrap(encoded)).isEqualTo(Value.ofString(text));
-            assertThat(Value.wrap(encoded).getString()).isEqualTo(text);
+            assertThat(Value.ofString(text).getString()).isEqualTo(text);
         }
     }
 

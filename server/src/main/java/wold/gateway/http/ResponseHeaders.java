@@ -64,7 +64,9 @@ final class ResponseHeaders {
     byte[] encodeHttp1Head(Response response) {
         head.truncate(0)
                 .writeAscii("HTTP/1.1 ")
-                .writeAscii(HttpResponseStatus.valueOf(response.status()).toString());
+                .writeAscii(Integer.toString(response.status()))
+                .writeByte(' ')
+                .writeAscii(HttpResponseStatus.valueOf(response.status()).reasonPhrase());
         listHeaders(
                 response,
                 (name, value) -> head.writeAscii("\r\n")

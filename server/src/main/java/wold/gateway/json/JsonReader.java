@@ -26,7 +26,6 @@ public final class JsonReader {
     /** Its nesting limit also bounds this class's recursion. */
     private final ItemWriter writer = new ItemWriter();
 
-    private final char[] digits = new char[64];
     private final JsonPattern.@Nullable Recorder recorder;
     private String memberName = "";
 
@@ -315,15 +314,11 @@ public final class JsonReader {
 
     private void copyNumber(ItemWriter target) {
         String text = scanString();
-        int length = scanner.getStringLength();
-        if (text != null || length > digits.length) {
-            target.writeNumber(text == null ? scanner.createString() : text);
-            return;
+        if (text == null) {
+            target.writeNumber(scanner.getInput(), scanner.getStringOffset(), scanner.getStringLength());
+        } else {
+            target.writeNumber(text);
         }
-        for (int index = 0; index < length; index++) {
-            digits[index] = (char) scanner.getInput()[scanner.getStringOffset() + index];
-        }
-        target.writeNumber(digits, 0, length);
     }
 
     private void copyBinary(ItemWriter target) {

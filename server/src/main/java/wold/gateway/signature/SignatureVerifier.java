@@ -36,6 +36,12 @@ public final class SignatureVerifier {
 
     private final Map<AsciiString, Long> secondsByTimestamp = new HashMap<>();
 
+    // Most requests repeat the previous one's credential and timestamp, and a comparison touches less memory than a
+    // map.
+    private @Nullable Credential lastCredential;
+    private AsciiString lastTimestamp = AsciiString.of("19700101T000000Z");
+    private long lastSecond;
+
     /** The headers of a request. */
     public interface Headers {
         /** Returns the header's value, or its values joined by commas. */
@@ -44,6 +50,7 @@ public final class SignatureVerifier {
     }
 
     private record Credential(
+            AsciiString prefix,
             Verification.Verified success,
             AsciiString day,
             SigningKey signingKey,
@@ -63,7 +70,10 @@ public final class SignatureVerifier {
         AsciiString authorization = AsciiString.of(header);
         int prefixLength = Math.max(0, authorization.length() - CanonicalRequest.SIGNATURE_CHARS);
         AsciiString prefix = authorization.subSequence(0, prefixLength, false);
-        Credential cached = credentials.get(prefix);
+        if (lastCredential == null || !lastCredential.prefix().equals(prefix)) {
+            lastCredential = credentials.get(prefix);
+        }
+        Credential cached = lastCredential;
         if (cached != null) {
             AccessKey accessKey = cached.success().accessKey();
             if (accessKey.equals(accessKeys.apply(accessKey.id()))) {
@@ -97,6 +107,7 @@ public final class SignatureVerifier {
                     + ", but the scope is " + scope);
         }
         var credential = new Credential(
+                copyText(prefix),
                 new Verification.Verified(accessKey),
                 AsciiString.of(day),
                 new SigningKey(accessKey.secret(), day, region),
@@ -105,6 +116,7 @@ public final class SignatureVerifier {
         Verification result = verifyRequest(credential, authorization, headers, body, length, wallMillis);
         if (result instanceof Verification.Verified) {
             putBounded(credentials, prefix, credential);
+            lastCredential = credential;
         }
         return result;
     }
@@ -141,16 +153,15 @@ public final class SignatureVerifier {
     }
 
     private @Nullable Verification checkTimestamp(AsciiString timestamp, AsciiString day, long nowSecond) {
-        Long second = secondsByTimestamp.get(timestamp);
-        if (second == null) {
+        if (!timestamp.equals(lastTimestamp)) {
             try {
-                second = Instant.from(SignatureHeaders.TIMESTAMP_FORMAT.parse(timestamp))
-                        .getEpochSecond();
+                lastSecond = parseTimestamp(timestamp);
             } catch (DateTimeException e) {
                 return new Verification.Incomplete("X-Amz-Date must have the form 20270106T093000Z, got " + timestamp);
             }
-            putBounded(secondsByTimestamp, timestamp, second);
+            lastTimestamp = copyText(timestamp);
         }
+        long second = lastSecond;
         if (!timestamp.startsWith(day)) {
             return new Verification.Invalid("the scope's date " + day + " is not that of X-Amz-Date " + timestamp);
         }
@@ -165,10 +176,25 @@ public final class SignatureVerifier {
         return null;
     }
 
+    private long parseTimestamp(AsciiString timestamp) {
+        Long second = secondsByTimestamp.get(timestamp);
+        if (second == null) {
+            second = Instant.from(SignatureHeaders.TIMESTAMP_FORMAT.parse(timestamp))
+                    .getEpochSecond();
+            putBounded(secondsByTimestamp, timestamp, second);
+        }
+        return second;
+    }
+
+    /** A header's value is a view of a buffer that later requests overwrite. */
+    private static AsciiString copyText(AsciiString text) {
+        return new AsciiString(text.toByteArray(), false);
+    }
+
     private static <V> void putBounded(Map<AsciiString, V> cache, AsciiString key, V value) {
         if (cache.size() >= MAX_CACHE_ENTRIES) {
             cache.clear();
         }
-        cache.put(new AsciiString(key.toByteArray(), false), value);
+        cache.put(copyText(key), value);
     }
 }
