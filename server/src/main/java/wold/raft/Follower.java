@@ -134,7 +134,8 @@ final class Follower {
                 .writeVarint(round)
                 .writeByte((group.recovery != null ? Message.RECOVERING_FLAG : 0)
                         | (isBusy ? Message.BUSY_FLAG : 0)
-                        | (loop.isLagging() || loop.isWarmingUp ? Message.LAGGING_FLAG : 0));
+                        | (loop.isLagging() ? Message.LAGGING_FLAG : 0)
+                        | (loop.isWarmingUp ? Message.WARMING_UP_FLAG : 0));
         loop.outbox.endMessage();
         if (leaderBatch == 0) {
             inferCommit(index);

@@ -30,6 +30,8 @@ sealed interface Message {
     int BUSY_FLAG = 2;
     /** Flag of an acknowledgement: the sender's loop is behind with its work, so optional transfers should wait. */
     int LAGGING_FLAG = 4;
+    /** Flag of an acknowledgement: the sender has yet to compile the leader's code, so optional transfers must wait. */
+    int WARMING_UP_FLAG = 8;
 
     int getType();
 

@@ -99,12 +99,12 @@ final class Progress {
     }
 
     boolean canLead() {
-        return isVoter() && (flags & ~Message.LAGGING_FLAG) == 0 && isCaughtUp();
+        return isVoter() && (flags & ~(Message.LAGGING_FLAG | Message.WARMING_UP_FLAG)) == 0 && isCaughtUp();
     }
 
     /** Returns whether the member lags because its node has just started, so that waiting for it pays. */
     boolean isWarmingUp() {
-        return isLagging() && peer.isRecentlyStarted();
+        return (flags & Message.WARMING_UP_FLAG) != 0 || (isLagging() && peer.isRecentlyStarted());
     }
 
     boolean isLagging() {

@@ -112,7 +112,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         }
     }
 
-    /** While the JVM is compiling the leader's code, busy leaders are as slow to move here as to a lagging loop. */
+    /** While the JVM is compiling the leader's code, a busy leader moves here only if it must. */
     public void setWarmingUp(boolean isWarmingUp) {
         loop.isWarmingUp = isWarmingUp;
     }

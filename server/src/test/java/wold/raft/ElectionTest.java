@@ -154,6 +154,19 @@ class ElectionTest {
     }
 
     @Test
+    void keepsBusyShardsFromAPreferredNodeUntilItHasWarmedUp() {
+        cluster.getNode(2).host.setWarmingUp(true);
+        runUnderLoad(1_000, () -> {});
+        cluster.leaderPreference = List.of(2, 1, 3);
+
+        runUnderLoad(60_000, () -> {});
+        assertThat(cluster.isEveryShardServedBy(1)).isTrue();
+        cluster.getNode(2).host.setWarmingUp(false);
+        runUnderLoad(4_000, () -> {});
+        assertThat(cluster.isEveryShardServedBy(2)).isTrue();
+    }
+
+    @Test
     void transfersSlowlyToALaggingNodeThatStartedLongAgo() {
         Runnable reportLag = () -> cluster.getNode(2).host.recordMeanLoopLag(MILLISECONDS.toNanos(20));
         runUnderLoad(30_000, reportLag);

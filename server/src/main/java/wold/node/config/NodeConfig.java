@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wold.node.NodeIdentity;
+import wold.node.warmup.WarmUp;
 import wold.placement.Seed;
 import wold.routing.Member;
 import wold.transport.Transport;
@@ -78,8 +79,15 @@ public record NodeConfig(
                 table.hasKey("marker_directory") ? table.getPath("marker_directory") : Path.of("/dev/shm"),
                 resources,
                 table.getInt("loop_period_micros", 0, 5000, DEFAULT_LOOP_PERIOD_MICROS),
-                table.hasKey("warm_up") ? table.getBoolean("warm_up") : resources.canAffordWarmUp(nodesPerMachine),
+                table.hasKey("warm_up")
+                        ? table.getBoolean("warm_up")
+                        : !self.gatewayOnly() && resources.canAffordWarmUp(nodesPerMachine),
                 tls);
+    }
+
+    public List<String> createJvmOptions() {
+        return Stream.concat(resources.createJvmOptions().stream(), warmUp ? WarmUp.JVM_OPTIONS.stream() : Stream.of())
+                .toList();
     }
 
     public Path getMarkerFile() {

@@ -103,15 +103,6 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+UseTransparentHugePages",
                 "-XX:+ExitOnOutOfMemoryError",
-                // Compiles the branches that no profile has seen too, so that a rare event discards no compiled code.
-                "-XX:PerMethodTrapLimit=0",
-                "-XX:PerBytecodeTrapLimit=0",
-                "-XX:-UseTypeSpeculation",
-                // Keeps compiled code that is unused, as the leader's is on a follower (journal/failover.md).
-                "-XX:NmethodSweepActivity=0",
-                // Copies of the server's code inside the warm-up's own methods would cost compilation time for nothing.
-                "-XX:CompileCommand=quiet",
-                "-XX:CompileCommand=MaxNodeLimit,wold.node.warmup.*::*,2000",
                 // A memory-mapped statistics file can block a safepoint behind the disk.
                 "-XX:+PerfDisableSharedMem",
                 "-Dio.netty.leakDetection.level=disabled",

@@ -52,10 +52,6 @@ public final class Server {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
     private static final int MAX_STALL_SECONDS = 10;
     private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
-    /** Covers the time in which peers notice the node and start to send what it has missed. */
-    private static final long CATCH_UP_SETTLE_NANOS = MILLISECONDS.toNanos(700);
-
-    private static final long CATCH_UP_TIMEOUT_NANOS = SECONDS.toNanos(30);
     private static final long HANDOVER_TIMEOUT_NANOS = SECONDS.toNanos(16);
     private static final long REQUEST_TIMEOUT_NANOS = SECONDS.toNanos(5);
     /** Serves the requests that clients sent before they learned of the shutdown. */
@@ -68,8 +64,7 @@ public final class Server {
     private final Phaser replayBarrier;
     private final TcpNetwork network;
     private final Node node;
-    private volatile boolean starting = true;
-    private volatile boolean warmingUp;
+    private final Startup startup;
     private volatile boolean draining;
     private int nextClientLoopIndex;
 
@@ -99,6 +94,7 @@ public final class Server {
                 threads.stream().map(LoopThread::getEventLoop).toList());
         node = openNode(config, trustDisk, contexts, network);
         network.setReceiver(node.getTransport());
+        startup = new Startup(node, loops);
         replayBarrier = new Phaser(loopCount + 1);
         OperatorApi operatorApi = new OperatorApi(this::collectSnapshot);
         for (int i = 0; i < loopCount; i++) {
@@ -123,11 +119,11 @@ public final class Server {
         Thread.setDefaultUncaughtExceptionHandler(Server::haltProcess);
         LOG.info("starting {} with {}", config.identity().self(), config.resources());
         Server server = new Server(config, trustDisk);
-        if (config.warmUp() && !config.identity().self().gatewayOnly() && WarmUp.hasOptimizingCompiler()) {
-            server.startWarmUp();
+        if (config.warmUp() && WarmUp.hasOptimizingCompiler()) {
+            server.startup.startWarmUp(config.identity().replicaCount());
         }
         server.startServing();
-        Thread.ofPlatform().name("startup").daemon().start(server::admitClientsAfterCatchUp);
+        Thread.ofPlatform().name("startup").daemon().start(server.startup::admitClients);
         server.watchLoops();
     }
 
@@ -145,35 +141,6 @@ public final class Server {
                 "listening for clients on {} and for peers on {}",
                 config.clientListenAddress(),
                 config.peerListenAddress());
-    }
-
-    private void startWarmUp() {
-        warmingUp = true;
-        loops.forEach(
-                loop -> loop.thread.execute(() -> loop.components.getRaft().setWarmingUp(true)));
-        WarmUp.startWarmUp(config.identity().replicaCount(), () -> {
-            loops.forEach(loop -> loop.thread.execute(() -> {
-                loop.components.getRaft().setWarmingUp(false);
-                loop.components.getTransactions().recordWarmUp();
-            }));
-            warmingUp = false;
-        });
-    }
-
-    /** A node that applies a backlog with uncompiled code would delay or throttle clients that other nodes can serve. */
-    private void admitClientsAfterCatchUp() {
-        long startNanos = System.nanoTime();
-        long laggingNanos = startNanos;
-        while (System.nanoTime() - laggingNanos < CATCH_UP_SETTLE_NANOS
-                && System.nanoTime() - startNanos < CATCH_UP_TIMEOUT_NANOS) {
-            LockSupport.parkNanos(POLL_INTERVAL_NANOS);
-            if (sumOverLoops(loop -> loop.components.getRaft().isLagging() ? 1 : 0) > 0) {
-                laggingNanos = System.nanoTime();
-            }
-        }
-        loops.forEach(loop -> loop.thread.execute(() -> loop.gateway.setStarting(false)));
-        starting = false;
-        LOG.info("admitting clients");
     }
 
     /** A stuck loop would keep its shards indefinitely, because loop 0 goes on answering pings. */
@@ -249,8 +216,8 @@ public final class Server {
         return new ProcessSnapshot(
                 status.join(),
                 gateways,
-                starting,
-                warmingUp,
+                !startup.isAdmittingClients(),
+                startup.isWarmingUp(),
                 draining,
                 loops.stream()
                         .mapToLong(loop -> loop.thread.getIterationCount())

@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.storage.file.Libc;
@@ -16,15 +17,28 @@ import wold.storage.file.Libc;
  * failover runs in the interpreter, and also invalidates the follower's compiled code (journal/failover.md).
  */
 public final class WarmUp {
+    /** What keeps the compiled code valid until a failover. journal/failover.md has the measurements. */
+    public static final List<String> JVM_OPTIONS = List.of(
+            // Compiles the branches that no profile has seen too, so that a rare event discards no compiled code.
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0",
+            "-XX:-UseTypeSpeculation",
+            // Keeps compiled code that is unused, as the leader's is on a follower.
+            "-XX:NmethodSweepActivity=0",
+            // Copies of the server's code inside this package's methods would cost compilation time for nothing.
+            "-XX:CompileCommand=quiet",
+            "-XX:CompileCommand=MaxNodeLimit," + WarmUp.class.getPackageName() + ".*::*,2000");
+
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-    private static final int NICENESS = 10;
+    private static final int NICENESS = 4;
     /** Fixed, so that every node runs the schedule that the test runs. */
     static final long SEED = 1;
 
     private static final int SLICE_REQUEST_COUNT = 3000;
+    private static final int MIN_SLICE_COUNT = 8;
     private static final int MAX_SLICE_COUNT = 20;
-    /** The compiler counts as idle when it works for less than this share of a slice. */
-    private static final int IDLE_COMPILER_PERCENT = 30;
+    /** The compiler counts as idle when it works for less than this during a slice. */
+    private static final int IDLE_COMPILER_MILLIS = 100;
 
     private WarmUp() {}
 
@@ -74,13 +88,13 @@ public final class WarmUp {
     /** The JVM compiles a method only while it is being called. Real traffic may keep the compiler busy, hence the limit. */
     private static void runUntilCompiled(ShadowScenario scenario) {
         CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-        for (int slice = 0, idleCount = 0; slice < MAX_SLICE_COUNT && idleCount < 2; slice++) {
-            long startNanos = System.nanoTime();
-            long startCompilerMillis = compiler.getTotalCompilationTime();
+        for (int sliceCount = 1; sliceCount <= MAX_SLICE_COUNT; sliceCount++) {
+            long startMillis = compiler.getTotalCompilationTime();
             scenario.runRequests(SLICE_REQUEST_COUNT);
-            long compilerMillis = compiler.getTotalCompilationTime() - startCompilerMillis;
-            long elapsedMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-            idleCount = 100 * compilerMillis < IDLE_COMPILER_PERCENT * elapsedMillis ? idleCount + 1 : 0;
+            if (sliceCount >= MIN_SLICE_COUNT
+                    && compiler.getTotalCompilationTime() - startMillis < IDLE_COMPILER_MILLIS) {
+                return;
+            }
         }
     }
 

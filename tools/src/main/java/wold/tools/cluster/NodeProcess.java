@@ -17,7 +17,7 @@ record NodeProcess(long pid, Path configFile) {
         List<String> command = new ArrayList<>();
         command.add("setsid");
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(NodeConfig.readFile(configFile).resources().createJvmOptions());
+        command.addAll(NodeConfig.readFile(configFile).createJvmOptions());
         command.addAll(System.getenv()
                 .getOrDefault("WOLD_JAVA_OPTIONS", "")
                 .replace(' ', '\n')

@@ -24,7 +24,7 @@ public final class ServerCommand implements Runnable {
     public void run() {
         NodeConfig config = NodeConfig.readFile(configFile);
         if (printJvmOptions) {
-            System.out.println(String.join(" ", config.resources().createJvmOptions()));
+            System.out.println(String.join(" ", config.createJvmOptions()));
         } else {
             Server.runNode(config, trustDisk);
         }

@@ -1,0 +1,98 @@
+package wold.node.process;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wold.node.Node;
+import wold.node.NodeStatus;
+import wold.node.warmup.WarmUp;
+import wold.raft.ReplicaStatus;
+
+/** Keeps leaders and clients away from a started node for as long as other nodes would serve them better. */
+final class Startup {
+    private static final Logger LOG = LoggerFactory.getLogger(Startup.class);
+    private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+    /** Covers the time in which peers notice the node and start to send what it has missed. */
+    private static final long SETTLE_NANOS = MILLISECONDS.toNanos(700);
+
+    private static final long CATCH_UP_TIMEOUT_NANOS = SECONDS.toNanos(30);
+    private static final long WARM_UP_TIMEOUT_NANOS = SECONDS.toNanos(60);
+    /** More entries than this in {@link #SETTLE_NANOS} mean that other nodes serve over 1,000 transactions/s. */
+    private static final long BUSY_ENTRY_COUNT = 5000;
+
+    private final Node node;
+    private final List<ServerLoop> loops;
+    private volatile boolean isAdmittingClients;
+    private volatile boolean isWarmingUp;
+
+    Startup(Node node, List<ServerLoop> loops) {
+        this.node = node;
+        this.loops = loops;
+    }
+
+    boolean isAdmittingClients() {
+        return isAdmittingClients;
+    }
+
+    boolean isWarmingUp() {
+        return isWarmingUp;
+    }
+
+    /** Called before the loops start, so that the compiler's first profiles include the leader's branches. */
+    void startWarmUp(int replicaCount) {
+        isWarmingUp = true;
+        loops.forEach(
+                loop -> loop.thread.execute(() -> loop.components.getRaft().setWarmingUp(true)));
+        WarmUp.startWarmUp(replicaCount, () -> {
+            loops.forEach(loop -> loop.thread.execute(() -> {
+                loop.components.getRaft().setWarmingUp(false);
+                loop.components.getTransactions().recordWarmUp();
+            }));
+            isWarmingUp = false;
+        });
+    }
+
+    /** Blocks while the node has a backlog, and in a busy cluster also while it warms up: it would throttle clients. */
+    void admitClients() {
+        long startNanos = System.nanoTime();
+        long laggingNanos = startNanos;
+        long entryCount = countEntries();
+        while (System.nanoTime() - startNanos < CATCH_UP_TIMEOUT_NANOS
+                && System.nanoTime() - laggingNanos < SETTLE_NANOS) {
+            LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+            if (isLagging()) {
+                laggingNanos = System.nanoTime();
+            }
+        }
+        while (isWarmingUp && System.nanoTime() - startNanos < WARM_UP_TIMEOUT_NANOS) {
+            long previousEntryCount = entryCount;
+            entryCount = countEntries();
+            if (entryCount - previousEntryCount < BUSY_ENTRY_COUNT) {
+                break;
+            }
+            LockSupport.parkNanos(SETTLE_NANOS);
+        }
+        loops.forEach(loop -> loop.thread.execute(() -> loop.gateway.setStarting(false)));
+        isAdmittingClients = true;
+        LOG.info("admitting clients");
+    }
+
+    private boolean isLagging() {
+        return loops.stream()
+                .anyMatch(loop ->
+                        loop.submitQuery(loop.components.getRaft()::isLagging).join());
+    }
+
+    private long countEntries() {
+        CompletableFuture<NodeStatus> status = new CompletableFuture<>();
+        node.collectStatus(status::complete);
+        return status.join().replicas().stream()
+                .mapToLong(ReplicaStatus::lastIndex)
+                .sum();
+    }
+}
