@@ -11,6 +11,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.DecodingException;
@@ -32,6 +33,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private int peerId;
     private @Nullable PeerIdentity peer;
     private long delayNanos;
+    private boolean compressesFrames;
     private boolean closedQuietly;
 
     private Connection(Lane lane, Channel channel, int peerId) {
@@ -59,7 +61,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             return false;
         }
         long sendMicros = settings.conditions().getTimestampMicros();
-        channel.write(codec.encodeFrame(channel.alloc(), array, length, sendMicros), channel.voidPromise());
+        channel.write(
+                codec.encodeFrame(channel.alloc(), array, length, sendMicros, compressesFrames), channel.voidPromise());
         if (channel.isActive()) {
             channel.flush();
         }
@@ -151,6 +154,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         lane.network.recordIdentity(sender);
         peer = sender;
         peerId = sender.nodeId();
+        // Within one machine, bytes cost less than compressing them.
+        compressesFrames = channel.remoteAddress() instanceof InetSocketAddress remote
+                && channel.localAddress() instanceof InetSocketAddress local
+                && !remote.getAddress().isLoopbackAddress()
+                && !remote.getAddress().equals(local.getAddress());
         delayNanos = settings.conditions().getDelayNanos(sender);
         if (!dialed) {
             writeHandshake();

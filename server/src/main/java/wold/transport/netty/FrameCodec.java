@@ -9,12 +9,16 @@ import wold.runtime.DecodingException;
 
 /**
  * The frames of one connection. Each is a length, a CRC32C of what follows, the send time in wall-clock microseconds (0
- * unless delay is injected) and the payload.
+ * unless delay is injected) and the payload. If the length's sign bit is set, the payload is compressed; the
+ * checksum covers it before compression.
  */
 final class FrameCodec {
     private static final int CHECKSUM_OFFSET = 4;
     private static final int SEND_TIME_OFFSET = 8;
     private static final int HEADER_BYTES = 16;
+    private static final int COMPRESSED_FLAG = Integer.MIN_VALUE;
+    /** A smaller frame fits one packet, and has little repetition. */
+    private static final int MIN_COMPRESSED_BYTES = 1024;
 
     private final CRC32C checksum = new CRC32C();
     private final ByteBuffer outboundHeader = ByteBuffer.allocate(HEADER_BYTES);
@@ -23,13 +27,19 @@ final class FrameCodec {
     private byte @Nullable [] payload;
     private int payloadLength;
 
-    ByteBuf encodeFrame(ByteBufAllocator allocator, byte[] array, int length, long sendMicros) {
+    ByteBuf encodeFrame(ByteBufAllocator allocator, byte[] array, int length, long sendMicros, boolean mayCompress) {
         outboundHeader.putInt(0, length).putLong(SEND_TIME_OFFSET, sendMicros);
         outboundHeader.putInt(CHECKSUM_OFFSET, computeChecksum(outboundHeader, array, length));
-        return allocator
-                .directBuffer(HEADER_BYTES + length)
-                .writeBytes(outboundHeader.array())
-                .writeBytes(array, 0, length);
+        boolean compresses = mayCompress && length >= MIN_COMPRESSED_BYTES;
+        int capacity = compresses ? FrameCompressor.getMaxLength(length) : length;
+        ByteBuf frame = allocator.directBuffer(HEADER_BYTES + capacity).writeBytes(outboundHeader.array());
+        int compressedLength = compresses
+                ? FrameCompressor.compressPayload(
+                        array, length, frame.nioBuffer(HEADER_BYTES, capacity).slice())
+                : length;
+        return compressedLength < length
+                ? frame.setInt(0, compressedLength | COMPRESSED_FLAG).writerIndex(HEADER_BYTES + compressedLength)
+                : frame.writeBytes(array, 0, length);
     }
 
     /** Consumes {@code input} up to the end of the next frame and returns its payload, or null if it is incomplete. */
@@ -40,8 +50,8 @@ final class FrameCodec {
             if (headerLength < HEADER_BYTES) {
                 return null;
             }
-            int length = inboundHeader.getInt(0);
-            if (length < 0 || length > maxLength) {
+            int length = inboundHeader.getInt(0) & ~COMPRESSED_FLAG;
+            if (length > maxLength) {
                 throw new DecodingException("frame length=" + length + " is outside 0.." + maxLength);
             }
             target = new byte[length];
@@ -50,6 +60,9 @@ final class FrameCodec {
         payloadLength += copyAvailable(input, target, payloadLength);
         if (payloadLength < target.length) {
             return null;
+        }
+        if ((inboundHeader.getInt(0) & COMPRESSED_FLAG) != 0) {
+            target = FrameCompressor.decompressPayload(target, maxLength);
         }
         if (computeChecksum(inboundHeader, target, target.length) != inboundHeader.getInt(CHECKSUM_OFFSET)) {
             throw new DecodingException("checksum mismatch in a frame of length=" + target.length);

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import wold.runtime.DecodingException;
 
 class FrameCodecTest {
-    private static final int MAX_LENGTH = 1000;
+    private static final int MAX_LENGTH = 5000;
 
     @Property(seed = "1", tries = 300)
     void decodesFramesFromChunksOfAnySize(
@@ -48,8 +48,44 @@ class FrameCodecTest {
 
     @Test
     void refusesOversizedFrameFromItsHeader() {
-        byte[] header = Arrays.copyOf(encodeStream(List.of(new byte[MAX_LENGTH + 1])), 16);
-        assertThatThrownBy(() -> decodeStream(header, 16, new ArrayList<>())).hasMessageContaining("length=1001");
+        byte[] header = Arrays.copyOf(encodeStream(List.of(createRandomBytes(MAX_LENGTH + 1))), 16);
+        assertThatThrownBy(() -> decodeStream(header, 16, new ArrayList<>())).hasMessageContaining("length=5001");
+    }
+
+    @Test
+    void compressesOnlyLargeRepetitiveFrames() {
+        byte[] repetitive = Arrays.copyOf(createRandomBytes(100), MAX_LENGTH);
+        List<byte[]> payloads = List.of(repetitive, createRandomBytes(2000), new byte[1000]);
+        List<byte[]> decoded = new ArrayList<>();
+        byte[] stream = encodeStream(payloads);
+        decodeStream(stream, 7, decoded);
+
+        assertThat(stream).hasSizeBetween(3100, 3300);
+        assertThat(decoded).containsExactlyElementsOf(payloads);
+    }
+
+    @Test
+    void refusesFrameThatWouldDecompressAboveTheLimit() {
+        byte[] stream = encodeStream(List.of(new byte[MAX_LENGTH + 1]));
+        assertThatThrownBy(() -> decodeStream(stream, 64, new ArrayList<>())).hasMessageContaining("length=5001");
+    }
+
+    @Test
+    void yieldsNoAlteredPayloadFromADamagedCompressedFrame() {
+        byte[] payload = Arrays.copyOf(createRandomBytes(100), 2000);
+        int rejectedCount = 0;
+        for (int bitIndex = 0; bitIndex < 1000; bitIndex++) {
+            byte[] stream = encodeStream(List.of(payload));
+            stream[bitIndex / 8] ^= (byte) (1 << bitIndex % 8);
+            List<byte[]> decoded = new ArrayList<>();
+            try {
+                decodeStream(stream, 64, decoded);
+            } catch (DecodingException exception) {
+                rejectedCount++;
+            }
+            assertThat(decoded).allMatch(frame -> Arrays.equals(frame, payload));
+        }
+        assertThat(rejectedCount).isGreaterThan(900);
     }
 
     @Test
@@ -68,10 +104,17 @@ class FrameCodecTest {
         }
     }
 
+    private static byte[] createRandomBytes(int length) {
+        byte[] bytes = new byte[length];
+        new Random(length).nextBytes(bytes);
+        return bytes;
+    }
+
     private static byte[] encodeStream(List<byte[]> payloads) {
         var stream = new ByteArrayOutputStream();
         for (byte[] payload : payloads) {
-            ByteBuf frame = new FrameCodec().encodeFrame(UnpooledByteBufAllocator.DEFAULT, payload, payload.length, 5);
+            ByteBuf frame =
+                    new FrameCodec().encodeFrame(UnpooledByteBufAllocator.DEFAULT, payload, payload.length, 5, true);
             stream.writeBytes(ByteBufUtil.getBytes(frame));
             frame.release();
         }
