@@ -1,5 +1,7 @@
 package wold.placement;
 
+import java.util.Objects;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -20,7 +22,10 @@ final class LivenessTracker {
     /** A node counts as live until it has missed this many heartbeats. */
     private static final int MAX_MISSED_HEARTBEATS = 4;
 
-    private record Arrival(long nanos, Heartbeat heartbeat) {}
+    /** Shortens the delay for a node after whose last heartbeat a new one has joined its site, presumably to replace it. */
+    private static final int SUCCESSOR_SPEEDUP = 6;
+
+    private record Arrival(long firstNanos, long nanos, Heartbeat heartbeat) {}
 
     private final PlacementSettings settings;
     private final SlowNodeDetector slowNodes = new SlowNodeDetector();
@@ -40,8 +45,8 @@ final class LivenessTracker {
 
     /**
      * Returns the share of the shards that {@code site} could not lead. Missing heartbeats can keep leaders from moving
-     * to a site, but only a slow node or the reports of the shards' leaders make them leave one: a node whose heartbeats are lost on
-     * the way here may be serving normally.
+     * to a site, but only a slow node or the reports of the shards' leaders make them leave one: a node whose
+     * heartbeats are lost on the way here may be serving normally.
      */
     double getUnavailableFraction(Topology topology, String site) {
         int siteIndex = topology.getSites().indexOf(site);
@@ -73,7 +78,8 @@ final class LivenessTracker {
     }
 
     void recordHeartbeat(int nodeId, Heartbeat heartbeat, long nowNanos) {
-        arrivalByNodeId.put(nodeId, new Arrival(nowNanos, heartbeat));
+        Arrival previous = arrivalByNodeId.get(nodeId);
+        arrivalByNodeId.put(nodeId, new Arrival(previous == null ? nowNanos : previous.firstNanos(), nowNanos, heartbeat));
         replaceableNanosByNodeId.remove(nodeId);
     }
 
@@ -96,11 +102,21 @@ final class LivenessTracker {
         lastAdvanceNanos = nowNanos;
         slowNodes.advanceTime(topology, this::getTickMillis, nowNanos, elapsedNanos);
         for (String site : topology.getSites()) {
-            int[] nodeIds = topology.getActiveNodeIds(site);
-            if (Arrays.stream(topology.getHolderIds(site)).anyMatch(this::isLive)) {
-                Arrays.stream(nodeIds)
-                        .filter(nodeId -> !isLive(nodeId))
-                        .forEach(nodeId -> replaceableNanosByNodeId.merge(nodeId, elapsedNanos, Long::sum));
+            Arrays.stream(topology.getHolderIds(site))
+                    .filter(this::isLive)
+                    .mapToLong(nodeId -> Objects.requireNonNull(arrivalByNodeId.get(nodeId)).firstNanos())
+                    .max()
+                    .ifPresent(joinNanos -> addSilence(topology.getActiveNodeIds(site), joinNanos, elapsedNanos));
+        }
+    }
+
+    /** {@code joinNanos} is when the site's newest live node was first heard. */
+    private void addSilence(int[] nodeIds, long joinNanos, long elapsedNanos) {
+        for (int nodeId : nodeIds) {
+            if (!isLive(nodeId)) {
+                Arrival arrival = arrivalByNodeId.get(nodeId);
+                int speedup = arrival != null && arrival.nanos() < joinNanos ? SUCCESSOR_SPEEDUP : 1;
+                replaceableNanosByNodeId.merge(nodeId, speedup * elapsedNanos, Long::sum);
             }
         }
     }

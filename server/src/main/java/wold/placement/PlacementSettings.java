@@ -8,7 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  *
  * @param gossipIntervalNanos the interval at which a node compares its map version with one neighbor
  * @param heartbeatIntervalNanos the interval of a node's heartbeat to the metadata group; longer in large clusters
- * @param controlIntervalNanos the interval of the controller's steps and of reports of finished moves
+ * @param controlIntervalNanos the interval of the controller's steps and of reports of finished moves; longer in large clusters
  * @param updateTimeoutNanos for how long a change of the map, or the deletion of a table, is retried
  * @param replacementDelayNanos the silence after which a node's replicas move to other nodes of its site
  * @param leaderSiteDelayNanos for how long, beyond two heartbeats, another site order must be better before leaders move
@@ -41,6 +41,11 @@ public record PlacementSettings(
     /** Bounds the heartbeats of the whole cluster, before they are collected, to 1,000 per second. */
     long getHeartbeatIntervalNanos(int nodeCount) {
         return Math.max(heartbeatIntervalNanos, MILLISECONDS.toNanos(nodeCount));
+    }
+
+    /** Every node fetches, decodes and stores each version of the map, so this bounds those copies to 1,000 per second. */
+    long getControlIntervalNanos(int nodeCount) {
+        return Math.max(controlIntervalNanos, MILLISECONDS.toNanos(nodeCount));
     }
 
     public PlacementSettings withReplacementDelayNanos(long newReplacementDelayNanos) {

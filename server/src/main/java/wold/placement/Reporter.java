@@ -36,7 +36,7 @@ final class Reporter {
         this.peers = peers;
         this.router = router;
         this.getLeaderStatus = getLeaderStatus;
-        context.timers().schedulePeriodic(context.settings().controlIntervalNanos(), this::reportFinishedMoves);
+        context.timers().scheduleWithJitter(context.settings().controlIntervalNanos(), this::reportFinishedMoves);
     }
 
     /** Called on one loop of the node. */
@@ -80,6 +80,7 @@ final class Reporter {
 
     private void reportFinishedMoves() {
         Topology topology = context.getTopology();
+        context.timers().scheduleOnce(context.settings().getControlIntervalNanos(topology.getNodes().size()), this::reportFinishedMoves);
         List<Move> finished = topology.getMoves().stream()
                 .filter(move -> isFinished(topology, move))
                 .toList();

@@ -83,7 +83,8 @@ final class Election {
 
     /** Waits one stagger interval for each live voter that is preferred, other than {@code lostLeaderId}. */
     void scheduleCampaign(int lostLeaderId) {
-        int precedingCount = loop.isStarved() ? 2 : 0;
+        // Every loop is slow while it starts, which is no reason to give up a first election.
+        int precedingCount = lostLeaderId != NO_NODE && loop.isStarved() ? 2 : 0;
         for (int nodeId : group.configuration.voters()) {
             if (nodeId != loop.nodeId
                     && nodeId != lostLeaderId

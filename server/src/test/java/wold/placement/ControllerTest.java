@@ -86,6 +86,31 @@ class ControllerTest {
     }
 
     @Test
+    void replacesDeadNodeSoonAfterItsSuccessorJoins() {
+        cluster.runFor(2_000);
+        cluster.stopNode(1);
+        cluster.runFor(5_000);
+        cluster.startNode(createMember("a", 2));
+        cluster.runUntil(7_000, () -> getTopology().hasState(1, State.DEAD));
+        cluster.runFor(5_000);
+        assertThat(List.of(countReplicas(4), countReplicas(7))).containsExactly(128L, 128L);
+    }
+
+    @Test
+    void largeClusterChangesItsMapLessOftenDuringRepairs() {
+        cluster = new ControlPlaneCluster(170, 255);
+        cluster.runFor(2_000);
+        for (int index = 0; index < 20; index++) {
+            cluster.stopNode(createMember("c", index).id());
+            cluster.runFor(200);
+        }
+        cluster.runFor(33_000);
+        assertThat(getTopology().getMoves()).isEmpty();
+        assertThat(countReplicas(createMember("c", 19).id())).isZero();
+        assertThat(cluster.listMaps().getFirst().version()).isBetween(0L, 0L);
+    }
+
+    @Test
     void joinsThroughSeedAfterAllFoundersWereRemoved() {
         cluster = new ControlPlaneCluster(1, 255);
         Topologies.SITES.forEach(site -> cluster.startNode(createMember(site, 1)));
