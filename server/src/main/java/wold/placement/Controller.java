@@ -25,9 +25,6 @@ final class Controller {
     /** Beyond this count the entries of the removed nodes with the lowest ids are forgotten. */
     private static final int MAX_REMOVED_NODES = 1000;
 
-    /** Every node processes every version of the map, so a larger cluster puts more changes into each. */
-    private static final long STEP_NANOS_PER_NODE = 1_000_000;
-
     private final ControlContext context;
     private final MetadataClient metadata;
     private final TableDropper dropper;
@@ -71,7 +68,8 @@ final class Controller {
             return;
         }
         nextStepNanos = context.getNanos()
-                + STEP_NANOS_PER_NODE * context.getTopology().getNodes().size();
+                + context.settings()
+                        .getMapIntervalNanos(context.getTopology().getNodes().size());
         ClusterMap map = context.getMap();
         finishedMoves.retainAll(new HashSet<>(map.topology().getMoves()));
         if (!updating && !planTopology(map).equals(map.topology())) {
@@ -103,6 +101,7 @@ final class Controller {
                 topology.getLeaderSites(),
                 (site, otherSite) -> liveness.getRoundTripNanos(topology, site, otherSite),
                 site -> liveness.getUnavailableFraction(topology, site),
+                liveness.isReturnAllowed(),
                 nowNanos);
         return leaderSites.equals(topology.getLeaderSites()) ? topology : topology.withLeaderSites(leaderSites);
     }

@@ -18,7 +18,7 @@ final class LeaderSiteSelector {
     private static final int MIN_GAIN_PERCENT = 15;
 
     /** Below this share of the shards, moving every leader costs more than it gains. */
-    private static final double MIN_UNAVAILABLE_FRACTION = 0.05;
+    static final double MIN_UNAVAILABLE_FRACTION = 0.05;
     /** In a busy cluster a few replicas are behind at any time, which must not prevent the return to the name order. */
     private static final double RETURN_TOLERANCE_FRACTION = 0.01;
 
@@ -40,8 +40,9 @@ final class LeaderSiteSelector {
             List<String> current,
             ToLongBiFunction<String, String> roundTripNanos,
             ToDoubleFunction<String> unavailableFraction,
+            boolean isReturnAllowed,
             long nowNanos) {
-        List<String> best = orderPair(findNearestPair(current, roundTripNanos), unavailableFraction);
+        List<String> best = orderPair(findNearestPair(current, roundTripNanos), unavailableFraction, isReturnAllowed);
         if (!best.equals(proposal)) {
             proposal = best;
             proposalSinceNanos = nowNanos;
@@ -49,12 +50,13 @@ final class LeaderSiteSelector {
         return nowNanos - proposalSinceNanos >= delayNanos ? best : current;
     }
 
-    private static List<String> orderPair(List<String> order, ToDoubleFunction<String> unavailableFraction) {
+    private static List<String> orderPair(
+            List<String> order, ToDoubleFunction<String> unavailableFraction, boolean isReturnAllowed) {
         String first = order.get(0);
         String second = order.get(1);
         double excess = unavailableFraction.applyAsDouble(first) - unavailableFraction.applyAsDouble(second);
         boolean swap = excess > MIN_UNAVAILABLE_FRACTION
-                || (excess >= -RETURN_TOLERANCE_FRACTION && second.compareTo(first) < 0);
+                || (isReturnAllowed && excess >= -RETURN_TOLERANCE_FRACTION && second.compareTo(first) < 0);
         return swap ? List.of(second, first, order.get(2)) : order;
     }
 

@@ -1,12 +1,11 @@
 package wold.placement;
 
-import java.util.Objects;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import wold.placement.ControlMessage.Heartbeat;
 import wold.routing.Move;
@@ -29,6 +28,7 @@ final class LivenessTracker {
 
     private final PlacementSettings settings;
     private final SlowNodeDetector slowNodes = new SlowNodeDetector();
+    private final ReturnBackoff returnBackoff = new ReturnBackoff();
     private final Map<Integer, Arrival> arrivalByNodeId = new HashMap<>();
 
     /** For how long a node has been silent while its site had a live node to take over. */
@@ -60,6 +60,11 @@ final class LivenessTracker {
         return (double) Math.max(unreadyCount, unfitCount) / (topology.getShardCount() + 1);
     }
 
+    /** Returns whether leaders may move only to restore the name order of the sites. */
+    boolean isReturnAllowed() {
+        return returnBackoff.isReturnAllowed();
+    }
+
     /** Counts the shards that have no voter in {@code site} that satisfies {@code isFit}. */
     private static int countShardsWithout(Topology topology, String site, IntPredicate isFit) {
         int[][] voterIdsByShard = topology.copyReplicas();
@@ -79,7 +84,8 @@ final class LivenessTracker {
 
     void recordHeartbeat(int nodeId, Heartbeat heartbeat, long nowNanos) {
         Arrival previous = arrivalByNodeId.get(nodeId);
-        arrivalByNodeId.put(nodeId, new Arrival(previous == null ? nowNanos : previous.firstNanos(), nowNanos, heartbeat));
+        arrivalByNodeId.put(
+                nodeId, new Arrival(previous == null ? nowNanos : previous.firstNanos(), nowNanos, heartbeat));
         replaceableNanosByNodeId.remove(nodeId);
     }
 
@@ -100,11 +106,18 @@ final class LivenessTracker {
         // After a pause of this process, the heartbeats that would end the silence may still be unread.
         long elapsedNanos = Math.min(nowNanos - lastAdvanceNanos, silenceNanos / 2);
         lastAdvanceNanos = nowNanos;
-        slowNodes.advanceTime(topology, this::getTickMillis, nowNanos, elapsedNanos);
+        if (settings.avoidsSlowNodes()) {
+            slowNodes.advanceTime(topology, this::getTickMillis, nowNanos, elapsedNanos);
+        }
+        String firstSite = topology.getLeaderSites().getFirst();
+        double silentFraction =
+                (double) countShardsWithout(topology, firstSite, this::isLive) / (topology.getShardCount() + 1);
+        returnBackoff.advanceTime(firstSite, silentFraction > LeaderSiteSelector.MIN_UNAVAILABLE_FRACTION, nowNanos);
         for (String site : topology.getSites()) {
             Arrays.stream(topology.getHolderIds(site))
                     .filter(this::isLive)
-                    .mapToLong(nodeId -> Objects.requireNonNull(arrivalByNodeId.get(nodeId)).firstNanos())
+                    .mapToLong(nodeId ->
+                            Objects.requireNonNull(arrivalByNodeId.get(nodeId)).firstNanos())
                     .max()
                     .ifPresent(joinNanos -> addSilence(topology.getActiveNodeIds(site), joinNanos, elapsedNanos));
         }

@@ -12,6 +12,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param updateTimeoutNanos for how long a change of the map, or the deletion of a table, is retried
  * @param replacementDelayNanos the silence after which a node's replicas move to other nodes of its site
  * @param leaderSiteDelayNanos for how long, beyond two heartbeats, another site order must be better before leaders move
+ * @param avoidsSlowNodes whether all leaders leave a site in which one node stays far slower than the others. With one
+ *     starved machine that raised goodput from 100/s to 1,490/s. It is off because a node with hot shards looks the same,
+ *     and moving every leader disturbs a busy cluster; turn it on where machines can lose their CPU to other tenants
+ *     and nodes have similar loads (journal/stable-leadership.md)
  * @param maxMovesPerNode the unfinished moves toward one node; a move from a live node has a lower limit
  * @param expiryRowsPerSecond per loop, the unexpired rows that item expiry may scan
  * @param expiryPassIntervalNanos the shortest interval between the starts of two expiry scans of a shard
@@ -23,6 +27,7 @@ public record PlacementSettings(
         long updateTimeoutNanos,
         long replacementDelayNanos,
         long leaderSiteDelayNanos,
+        boolean avoidsSlowNodes,
         int maxMovesPerNode,
         int expiryRowsPerSecond,
         long expiryPassIntervalNanos) {
@@ -34,6 +39,7 @@ public record PlacementSettings(
             SECONDS.toNanos(5),
             SECONDS.toNanos(30),
             SECONDS.toNanos(1),
+            false,
             64,
             5_000,
             SECONDS.toNanos(10));
@@ -43,12 +49,16 @@ public record PlacementSettings(
         return Math.max(heartbeatIntervalNanos, MILLISECONDS.toNanos(nodeCount));
     }
 
-    /** Every node fetches, decodes and stores each version of the map, so this bounds those copies to 1,000 per second. */
-    long getControlIntervalNanos(int nodeCount) {
-        return Math.max(controlIntervalNanos, MILLISECONDS.toNanos(nodeCount));
+    /** Every node processes every version of the map, so a larger cluster puts more changes into each. */
+    long getMapIntervalNanos(int nodeCount) {
+        return MILLISECONDS.toNanos(nodeCount);
     }
 
     public PlacementSettings withReplacementDelayNanos(long newReplacementDelayNanos) {
+        return withPolicies(newReplacementDelayNanos, avoidsSlowNodes);
+    }
+
+    public PlacementSettings withPolicies(long newReplacementDelayNanos, boolean newAvoidsSlowNodes) {
         return new PlacementSettings(
                 gossipIntervalNanos,
                 heartbeatIntervalNanos,
@@ -56,6 +66,7 @@ public record PlacementSettings(
                 updateTimeoutNanos,
                 newReplacementDelayNanos,
                 leaderSiteDelayNanos,
+                newAvoidsSlowNodes,
                 maxMovesPerNode,
                 expiryRowsPerSecond,
                 expiryPassIntervalNanos);

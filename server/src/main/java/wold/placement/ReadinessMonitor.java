@@ -75,14 +75,12 @@ final class ReadinessMonitor {
         return countBySite;
     }
 
-    /** A node that warms up delays the return of its site, but is no reason to leave it. */
+    /** A node that is busy or warms up delays the return of its site, but is no reason to leave it. */
     private boolean isSiteReady(Topology topology, String site, ReplicaStatus status) {
         boolean isFirstSite = site.equals(topology.getLeaderSites().getFirst());
-        for (int nodeId : status.successorIds()) {
+        for (int nodeId : isFirstSite ? status.caughtUpIds() : status.successorIds()) {
             NodeEntry node = topology.getNode(nodeId);
-            if (node != null
-                    && node.getSite().equals(site)
-                    && (isFirstSite || !status.warmingUpIds().contains(nodeId))) {
+            if (node != null && node.getSite().equals(site)) {
                 return true;
             }
         }

@@ -80,7 +80,11 @@ final class Reporter {
 
     private void reportFinishedMoves() {
         Topology topology = context.getTopology();
-        context.timers().scheduleOnce(context.settings().getControlIntervalNanos(topology.getNodes().size()), this::reportFinishedMoves);
+        PlacementSettings settings = context.settings();
+        long intervalNanos = Math.max(
+                settings.controlIntervalNanos(),
+                settings.getMapIntervalNanos(topology.getNodes().size()));
+        context.timers().scheduleOnce(intervalNanos, this::reportFinishedMoves);
         List<Move> finished = topology.getMoves().stream()
                 .filter(move -> isFinished(topology, move))
                 .toList();

@@ -277,8 +277,8 @@ final class RaftGroup implements Replica {
                 log.getLastIndex(),
                 getAppliedIndex(),
                 leader == null ? 0 : leader.getMaxLagEntries(),
-                leader == null ? List.of() : leader.listMemberIds(Progress::canLead),
-                leader == null ? List.of() : leader.listMemberIds(Progress::isWarmingUp),
+                leader == null ? List.of() : leader.listMemberIds(member -> member.isVoter() && member.isCaughtUp()),
+                leader == null ? List.of() : leader.listMemberIds(member -> member.canLead() && !member.isWarmingUp()),
                 waitReason,
                 awaitedNodeId);
     }

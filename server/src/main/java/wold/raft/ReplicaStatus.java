@@ -8,8 +8,8 @@ import java.util.List;
  * @param leaderId the leader of {@code term}, or {@code PeerStatus.NO_NODE}
  * @param configuration the newest configuration in the log, which may be uncommitted
  * @param maxLagEntries on a leader, the most entries that a member has not acknowledged; elsewhere 0
- * @param successorIds on a leader, the other voters that are caught up and could take over; elsewhere empty
- * @param warmingUpIds on a leader, the members that lag because their node has just started; elsewhere empty
+ * @param caughtUpIds on a leader, the other voters that follow its live log; elsewhere empty
+ * @param successorIds those of {@code caughtUpIds} that are neither too busy to lead nor still warming up
  * @param awaitedNodeId a node that {@code waitReason} refers to, or {@code PeerStatus.NO_NODE}
  */
 public record ReplicaStatus(
@@ -24,8 +24,8 @@ public record ReplicaStatus(
         long lastIndex,
         long appliedIndex,
         long maxLagEntries,
+        List<Integer> caughtUpIds,
         List<Integer> successorIds,
-        List<Integer> warmingUpIds,
         WaitReason waitReason,
         int awaitedNodeId) {
 

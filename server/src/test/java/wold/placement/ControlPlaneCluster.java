@@ -157,7 +157,7 @@ final class ControlPlaneCluster implements Clock {
                     1,
                     0,
                     successorIds,
-                    List.of(),
+                    successorIds,
                     reason,
                     0);
         }

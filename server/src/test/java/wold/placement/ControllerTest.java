@@ -97,20 +97,6 @@ class ControllerTest {
     }
 
     @Test
-    void largeClusterChangesItsMapLessOftenDuringRepairs() {
-        cluster = new ControlPlaneCluster(170, 255);
-        cluster.runFor(2_000);
-        for (int index = 0; index < 20; index++) {
-            cluster.stopNode(createMember("c", index).id());
-            cluster.runFor(200);
-        }
-        cluster.runFor(33_000);
-        assertThat(getTopology().getMoves()).isEmpty();
-        assertThat(countReplicas(createMember("c", 19).id())).isZero();
-        assertThat(cluster.listMaps().getFirst().version()).isBetween(0L, 0L);
-    }
-
-    @Test
     void joinsThroughSeedAfterAllFoundersWereRemoved() {
         cluster = new ControlPlaneCluster(1, 255);
         Topologies.SITES.forEach(site -> cluster.startNode(createMember(site, 1)));

@@ -51,7 +51,11 @@ class LeaderSiteSelectorTest {
     void swapsPairWhileFirstSiteLacksManyReplicas(String current, double aFraction, double bFraction, String expected) {
         List<String> order = new LeaderSiteSelector(0)
                 .selectOrder(
-                        List.of(current.split("", 3)), (_, _) -> 0, Map.of("a", aFraction, "b", bFraction)::get, 0);
+                        List.of(current.split("", 3)),
+                        (_, _) -> 0,
+                        Map.of("a", aFraction, "b", bFraction)::get,
+                        true,
+                        0);
         assertThat(String.join("", order)).isEqualTo(expected);
     }
 
@@ -62,6 +66,7 @@ class LeaderSiteSelectorTest {
                 (site, other) ->
                         MILLISECONDS.toNanos(millisByPair.get(site.compareTo(other) < 0 ? site + other : other + site)),
                 _ -> 0,
+                true,
                 nowNanos);
         return String.join("", order);
     }

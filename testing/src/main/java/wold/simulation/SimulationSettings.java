@@ -149,6 +149,7 @@ record SimulationSettings(
                         placement.updateTimeoutNanos(),
                         replacementDelayNanos,
                         scheduler.drawLogUniform(500 * MILLISECOND, placement.leaderSiteDelayNanos()),
+                        placement.avoidsSlowNodes(),
                         scheduler.random.nextInt(1, 4),
                         placement.expiryRowsPerSecond(),
                         placement.expiryPassIntervalNanos()));

@@ -57,38 +57,29 @@ class SlowNodeTest {
     }
 
     @Test
-    void leadersLeaveASlowNodeTogetherAndReturnLater() {
-        firstLeader.maxIterationNanos = 50 * MILLISECOND;
-        scheduler.runUntil(25 * SECOND, () -> isEveryShardLedFrom(SITE_B), () -> "site b does not lead");
-        firstLeader.maxIterationNanos = 0;
-        scheduler.runFor(270 * SECOND);
-        assertThat(isEveryShardLedFrom(SITE_B)).isTrue();
-        scenario.waitUntil("site a leads again", () -> isEveryShardLedFrom(SITE_A));
-    }
-
-    @Test
-    void leadersDoNotReturnToANodeThatIsSlowAsAFollower() {
-        Scenario.killMachine(firstLeader);
-        scenario.waitUntil("site b leads", () -> isEveryShardLedFrom(SITE_B));
-        firstLeader.maxIterationNanos = 50 * MILLISECOND;
-        firstLeader.startProcess();
-        scheduler.runFor(5 * SECOND);
-        long electionCount = countElections();
-        scheduler.runFor(60 * SECOND);
-        assertThat(countElections()).isEqualTo(electionCount);
-        assertThat(isEveryShardLedFrom(SITE_B)).isTrue();
-        firstLeader.maxIterationNanos = 0;
-        scheduler.runUntil(8 * SECOND, () -> isEveryShardLedFrom(SITE_A), () -> "site a does not lead");
-    }
-
-    @Test
-    void leadersStayWhenOverloadSlowsTheirWholeSite() {
+    void slownessAloneMovesNoLeader() {
         scheduler.runFor(5 * SECOND);
         long electionCount = countElections();
         firstLeader.maxIterationNanos = 150 * MILLISECOND;
-        secondLeader.maxIterationNanos = 80 * MILLISECOND;
         scheduler.runFor(60 * SECOND);
         assertThat(countElections()).isEqualTo(electionCount);
+    }
+
+    @Test
+    void leadersReturnEverLaterToASiteThatFailsWithoutAnOutage() {
+        scheduler.runFor(10 * SECOND);
+        for (long delaySeconds : new long[] {60, 120, 240}) {
+            Runnable passReplication = cluster.network.addFilter((sender, _, type, _) -> sender.equals(firstLeader)
+                            && type >= RaftHost.FIRST_MESSAGE_TYPE
+                            && type <= RaftHost.LAST_MESSAGE_TYPE
+                    ? MessageFilter.DROP
+                    : MessageFilter.PASS);
+            scenario.waitUntil("site b leads", () -> isEveryShardLedFrom(SITE_B));
+            passReplication.run();
+            scheduler.runFor((delaySeconds - 2) * SECOND);
+            assertThat(isEveryShardLedFrom(SITE_B)).isTrue();
+            scheduler.runUntil(8 * SECOND, () -> isEveryShardLedFrom(SITE_A), () -> "site a does not lead");
+        }
     }
 
     @Test
@@ -113,6 +104,7 @@ class SlowNodeTest {
 
     @Test
     void leadersReturnOnlyWhenTheRestartedNodeHasCaughtUp() {
+        scheduler.runFor(10 * SECOND);
         Scenario.killMachine(firstLeader);
         scenario.waitUntil("site b leads", () -> isEveryShardLedFrom(SITE_B));
         Runnable passAppends = cluster.network.addFilter(

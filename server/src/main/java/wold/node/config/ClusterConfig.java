@@ -25,6 +25,7 @@ public record ClusterConfig(
         AccessKey initialKey,
         List<Member> founders,
         int replacementDelaySeconds,
+        boolean avoidsSlowNodes,
         List<InjectedDelay> injectedDelays,
         @Nullable Path isolationFile) {
     public static final int DEFAULT_REPLACEMENT_DELAY_SECONDS =
@@ -40,6 +41,7 @@ public record ClusterConfig(
             "founders",
             "founders_file",
             "replacement_delay_seconds",
+            "avoid_slow_nodes",
             "injected_delays",
             "isolation_file");
     private static final int MAX_ROUND_TRIP_MILLIS = 1000;
@@ -72,6 +74,7 @@ public record ClusterConfig(
                         true),
                 founders,
                 table.getInt("replacement_delay_seconds", 5, 86_400, DEFAULT_REPLACEMENT_DELAY_SECONDS),
+                table.getBoolean("avoid_slow_nodes"),
                 table.getTables("injected_delays", List.of("from_site", "to_site", "round_trip_millis")).stream()
                         .map(delay -> new InjectedDelay(
                                 readSite(delay, "from_site", sites),

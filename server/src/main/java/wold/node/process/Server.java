@@ -244,8 +244,9 @@ public final class Server {
                 defaults.raft().withMaxLogBytes(resources.getRaftLogBytes() / resources.loopCount()),
                 defaults.transaction().withMaxLedgerBytes(resources.getLedgerBytes() / resources.loopCount()),
                 defaults.placement()
-                        .withReplacementDelayNanos(
-                                SECONDS.toNanos(config.cluster().replacementDelaySeconds())));
+                        .withPolicies(
+                                SECONDS.toNanos(config.cluster().replacementDelaySeconds()),
+                                config.cluster().avoidsSlowNodes()));
         try {
             // The directory holds the access keys.
             Files.createDirectories(

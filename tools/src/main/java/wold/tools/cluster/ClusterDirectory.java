@@ -83,6 +83,7 @@ public final class ClusterDirectory {
                         key,
                         founders,
                         ClusterConfig.DEFAULT_REPLACEMENT_DELAY_SECONDS,
+                        false,
                         profile.listDelays(),
                         isolationFile)));
         if (file.caFile() != null) {
