@@ -101,7 +101,7 @@ final class Controller {
                 topology.getLeaderSites(),
                 (site, otherSite) -> liveness.getRoundTripNanos(topology, site, otherSite),
                 site -> liveness.getUnavailableFraction(topology, site),
-                liveness.isReturnAllowed(),
+                liveness.isSwapAllowed(),
                 nowNanos);
         return leaderSites.equals(topology.getLeaderSites()) ? topology : topology.withLeaderSites(leaderSites);
     }

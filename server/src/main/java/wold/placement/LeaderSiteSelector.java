@@ -40,9 +40,10 @@ final class LeaderSiteSelector {
             List<String> current,
             ToLongBiFunction<String, String> roundTripNanos,
             ToDoubleFunction<String> unavailableFraction,
-            boolean isReturnAllowed,
+            boolean isSwapAllowed,
             long nowNanos) {
-        List<String> best = orderPair(findNearestPair(current, roundTripNanos), unavailableFraction, isReturnAllowed);
+        List<String> nearest = findNearestPair(current, roundTripNanos);
+        List<String> best = isSwapAllowed ? orderPair(nearest, unavailableFraction) : nearest;
         if (!best.equals(proposal)) {
             proposal = best;
             proposalSinceNanos = nowNanos;
@@ -50,13 +51,12 @@ final class LeaderSiteSelector {
         return nowNanos - proposalSinceNanos >= delayNanos ? best : current;
     }
 
-    private static List<String> orderPair(
-            List<String> order, ToDoubleFunction<String> unavailableFraction, boolean isReturnAllowed) {
+    private static List<String> orderPair(List<String> order, ToDoubleFunction<String> unavailableFraction) {
         String first = order.get(0);
         String second = order.get(1);
         double excess = unavailableFraction.applyAsDouble(first) - unavailableFraction.applyAsDouble(second);
         boolean swap = excess > MIN_UNAVAILABLE_FRACTION
-                || (isReturnAllowed && excess >= -RETURN_TOLERANCE_FRACTION && second.compareTo(first) < 0);
+                || (excess >= -RETURN_TOLERANCE_FRACTION && second.compareTo(first) < 0);
         return swap ? List.of(second, first, order.get(2)) : order;
     }
 

@@ -28,7 +28,7 @@ final class LivenessTracker {
 
     private final PlacementSettings settings;
     private final SlowNodeDetector slowNodes = new SlowNodeDetector();
-    private final ReturnBackoff returnBackoff = new ReturnBackoff();
+    private final SwapBackoff swapBackoff = new SwapBackoff();
     private final Map<Integer, Arrival> arrivalByNodeId = new HashMap<>();
 
     /** For how long a node has been silent while its site had a live node to take over. */
@@ -60,9 +60,9 @@ final class LivenessTracker {
         return (double) Math.max(unreadyCount, unfitCount) / (topology.getShardCount() + 1);
     }
 
-    /** Returns whether leaders may move only to restore the name order of the sites. */
-    boolean isReturnAllowed() {
-        return returnBackoff.isReturnAllowed();
+    /** Returns whether the first two sites may be swapped now. */
+    boolean isSwapAllowed() {
+        return swapBackoff.isSwapAllowed();
     }
 
     /** Counts the shards that have no voter in {@code site} that satisfies {@code isFit}. */
@@ -112,7 +112,7 @@ final class LivenessTracker {
         String firstSite = topology.getLeaderSites().getFirst();
         double silentFraction =
                 (double) countShardsWithout(topology, firstSite, this::isLive) / (topology.getShardCount() + 1);
-        returnBackoff.advanceTime(firstSite, silentFraction > LeaderSiteSelector.MIN_UNAVAILABLE_FRACTION, nowNanos);
+        swapBackoff.advanceTime(firstSite, silentFraction > LeaderSiteSelector.MIN_UNAVAILABLE_FRACTION, nowNanos);
         for (String site : topology.getSites()) {
             Arrays.stream(topology.getHolderIds(site))
                     .filter(this::isLive)

@@ -7,7 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * Delays the return of the leaders to a site that they left although its nodes kept running. Such a site looks healthy
  * as soon as it has no leaders, and every move of all leaders disturbs a busy cluster (journal/stable-leadership.md).
  */
-final class ReturnBackoff {
+final class SwapBackoff {
     private static final long MIN_DELAY_NANOS = MINUTES.toNanos(1);
     private static final long MAX_DELAY_NANOS = MINUTES.toNanos(16);
     /** The delay doubles if the leaders leave again within this time after they were free to return. */
@@ -19,7 +19,7 @@ final class ReturnBackoff {
     private long outageUntilNanos = Long.MIN_VALUE;
     private long returnNanos = Long.MIN_VALUE;
     private long delayNanos;
-    private boolean isReturnAllowed = true;
+    private boolean isSwapAllowed = true;
 
     /** {@code hasOutage} is whether many nodes of {@code newFirstSite} are silent. */
     void advanceTime(String newFirstSite, boolean hasOutage, long nowNanos) {
@@ -33,10 +33,10 @@ final class ReturnBackoff {
         if (hasOutage) {
             outageUntilNanos = nowNanos + OUTAGE_MEMORY_NANOS;
         }
-        isReturnAllowed = nowNanos >= returnNanos;
+        isSwapAllowed = nowNanos >= returnNanos || hasOutage;
     }
 
-    boolean isReturnAllowed() {
-        return isReturnAllowed;
+    boolean isSwapAllowed() {
+        return isSwapAllowed;
     }
 }
