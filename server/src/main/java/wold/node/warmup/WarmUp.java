@@ -19,10 +19,6 @@ import wold.storage.file.Libc;
 public final class WarmUp {
     /** What keeps the compiled code valid until a failover. journal/failover.md has the measurements. */
     public static final List<String> JVM_OPTIONS = List.of(
-            // Compiles the branches that no profile has seen too, so that a rare event discards no compiled code.
-            "-XX:PerMethodTrapLimit=0",
-            "-XX:PerBytecodeTrapLimit=0",
-            "-XX:-UseTypeSpeculation",
             // Keeps compiled code that is unused, as the leader's is on a follower.
             "-XX:NmethodSweepActivity=0",
             // Copies of the server's code inside this package's methods would cost compilation time for nothing.
@@ -34,8 +30,11 @@ public final class WarmUp {
     /** Fixed, so that every node runs the schedule that the test runs. */
     static final long SEED = 1;
 
+    /** A rare branch discards the code that was compiled without it, and one pass misses many of them. */
+    private static final int PASS_COUNT = 2;
+
     private static final int SLICE_REQUEST_COUNT = 3000;
-    private static final int MIN_SLICE_COUNT = 8;
+    private static final int MIN_SLICE_COUNT = 4;
     private static final int MAX_SLICE_COUNT = 20;
     /** The compiler counts as idle when it works for less than this during a slice. */
     private static final int IDLE_COMPILER_MILLIS = 100;
@@ -67,8 +66,10 @@ public final class WarmUp {
         long commitCount;
         try (ShadowScenario scenario = new ShadowScenario(SEED, replicaCount)) {
             scenario.createTables();
-            for (ShadowScenario.Fault fault : ShadowScenario.Fault.values()) {
-                scenario.runRound(fault);
+            for (int pass = 0; pass < PASS_COUNT; pass++) {
+                for (ShadowScenario.Fault fault : ShadowScenario.Fault.values()) {
+                    scenario.runRound(fault);
+                }
             }
             runUntilCompiled(scenario);
             commitCount = scenario.getCommitCount();
