@@ -101,6 +101,7 @@ public final class Figures {
             report.addLine("burst")
                     .add("factor", schedule.burstFactor())
                     .addDecimal("goodput_per_s", 1000.0 * burst.goodCount / schedule.burstMillis(), 0)
+                    .addDecimal("errors_per_s", 1000.0 * burst.errorCount / schedule.burstMillis(), 0)
                     .add("recovery_ms", timeline.findRecoveryMillis(burstEndMillis, schedule.getEndMillis()));
         }
     }
