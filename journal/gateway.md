@@ -24,7 +24,7 @@ HTTP/1.1, one request per read, took 9.4 and 11.9 µs with Jackson, and 9.2 µs 
 
 **HTTP/2.** The first version, in the commit "Serve the DynamoDB API over HTTP/1.1 and HTTP/2", used Netty's
 `Http2ConnectionHandler` with a frame listener, which was expected to be cheap. It cost more than HTTP/1.1: a stream object
-with flow-control state, and several buffers and promises for each response. Netty still parses frames and decodes HPACK.
+with flow-control state, and several buffers and promises for each response. Netty still parses frames.
 The gateway keeps the stream table and the send windows, and Netty's full stack is the client in the tests. Response
 headers avoid the dynamic table, which makes them longer but the same on every connection, so they can be cached.
 
@@ -36,7 +36,7 @@ to Jackson, and a seeded fuzzer compares the two. The guess was a gain of 3 µs;
 **Refusals.** A profile of an overloaded node showed a tenth of the gateway's samples in encoding response headers, mostly
 those of the same throttling response. They are now cached like a commit's. The gain was not measured.
 
-## What remains
+## The profile after these changes
 
 Shares of the HTTP/2 profile after the first two changes: JSON to encoded maps 41%, SigV4 23% (SHA-256 itself 15%), compiling the
 actions 12%, HPACK decoding 7%, the response 3%. No method other than SHA-256 has more than 6%.
@@ -68,14 +68,67 @@ samples) allocated 6.0 KB per transaction in the gateway's own classes before an
 transaction did not change measurably: at that rate the cost of each loop iteration dominates. The gain at saturation was
 not measured.
 
-Not built:
+Reusing peer frames (2.6 KB per transaction over three nodes) was not built. It needs reference counts, because a frame
+waits in a queue after the read that produced it.
 
-- Reusing Netty's header map saves 140 bytes. The entries and decoded values (0.6 KB here, 1.1 KB with a real client)
-  would need another HPACK decoder.
-- Reusing `Parameters`, `WriteAction` and the encoded maps of an action saves about 1.2 KB, but needs slices of a shared
-  buffer in every signature from the JSON reader to the template cache.
-- Reusing peer frames (2.6 KB per transaction over three nodes) needs reference counts, because a frame waits in a queue
-  after the read that produced it.
+## Request patterns and headers in place
+
+A loop sees about four requests per iteration, and the rest of the iteration evicts the gateway's code and tables from the
+L2 cache: the lookup of a parameter's name in a map of 22 entries was 1.2% of a node's profile. A faster parser would not
+help, so the aim was to run less code.
+
+| change | commit | what it replaces |
+| --- | --- | --- |
+| Header blocks are decoded into a reused list whose values are views of the block. An indexed header is validated once | 4a3415c | Netty's HPACK decoder and header map. Netty still parses frames and decodes Huffman strings, and its encoder is the oracle in the test |
+| The usual HTTP/1.1 head is parsed into the same list; any other goes to Netty | 4a3415c | A string for each name and value, and message objects |
+| One receive buffer per loop; response heads cached per loop | 4a3415c | A pooled buffer per read; a cache per connection, which the many connections of HTTP/1.1 seldom hit |
+| Patterns of transaction actions | f0e023d | Parsing, sorting members, the template lookup and binding |
+| Patterns of `GetItem` and of single writes | 3dc1ab5 | The same |
+
+A pattern is the text of an action without its `S`, `N` and `B` values. To learn one, the ordinary parser and compiler run
+on the action with a distinct marker for each value, and the markers are then located in the key and the program. There is
+no second compiler that could disagree. A match compares the text between the values, encodes each value with the
+parser's own code, and copies it into the program. Any failure restarts the action in the parser, which keeps the errors
+and their order. Actions whose validity depends on a value (`BETWEEN`, `attribute_type`) are never learned, and sets are
+part of the text, so actions with changing sets, names or list lengths are parsed as before. One miss in 61 is learned.
+Patterns of whole requests were rejected: a transaction's actions vary in number and order.
+
+Two followers of one local cluster ran the old and the new gateway at the same time, at 11,000 transactions/s over HTTP/2
+with one loop each (one 18 s profile; followers with equal code differed by 1%). Figures are µs per transaction on one
+node, which receives a third of the requests.
+
+| stage | old | new |
+| --- | --- | --- |
+| JSON and validation | 3.9 | 1.9 |
+| items and expressions | 2.3 | 1.1 |
+| HTTP/2 framing | 2.3 | 1.5 |
+| SigV4 | 1.3 | 1.4 |
+| client sockets | 2.1 | 2.3 |
+| sum | 11.9 | 8.2 |
+| the loop's whole time in user space | 22.7 | 19.1 |
+
+That is 11 µs over three sites. The first two rows are mostly the patterns' gain and the third is the headers'; the
+changes were not measured apart in any other way. `GatewayBenchmark`, three runs each on a busy machine:
+
+| arguments | old: median µs, bytes allocated | new |
+| --- | --- | --- |
+| `2 20` | 7.0, 8.8, 9.1; 4,305 | 4.5, 5.5, 6.2; 1,780 |
+| `1 1` | 9.6, 10.3, 11.2; 5,800 | 5.8, 6.2, 6.7; 2,200 |
+| `2 20 refuse` | 1.0, 1.1, 1.1; 1,130 | 0.7, 1.0, 1.1; 380 |
+
+The aim was to halve the sum, and it fell by 31%. No method outside SHA-256 now has more than 0.7% of a follower's
+profile. Writing responses is nearly all kernel time, and half of that wakes the client's thread. Over HTTP/1.1 each
+response is a system call of its own, which cost about 17 µs on loopback.
+
+Failures and wrong guesses:
+
+- **Comparing the credential and the timestamp with the previous request's** (db9bf84) instead of two map lookups did not
+  reduce SigV4. The profiler had attributed inlined hashing to the timestamp check.
+- **Less unrolling and inlining** (`LoopUnrollLimit=0`, `FreqInlineSize=100`, `InlineSmallCode=1000`, no range check
+  elimination) was meant to shrink the code that each iteration reloads. The follower with these options used 26.4 µs in
+  user space, and the other 25.7.
+- **Compiling without uncommon traps** (`PerMethodTrapLimit=0`), which [failover](failover.md) wanted, cost 15% and 12% of a
+  follower's time in user space, in two such pairs without a warm-up.
 
 ## What went wrong
 
