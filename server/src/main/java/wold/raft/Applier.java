@@ -18,6 +18,7 @@ final class Applier {
     private static final int MAX_DEFERRED_ENTRIES = 1024;
 
     private static final int CATCH_UP_BATCH_ENTRIES = 512;
+    private static final byte[] NO_BYTES = {};
     /** A leader keeps its tail state until it has applied it, but nothing waits for a follower. */
     private static final int INTERVALS_PER_FOLLOWER_BATCH = 3;
 
@@ -190,7 +191,9 @@ final class Applier {
         if (entryCount == 0) {
             return;
         }
-        ByteReader reader = loop.entryReader;
+        loop.prefetcher.prefetchSpan(log, appliedIndex, appliedIndex + entryCount);
+        // A young reader needs no collector barrier when it is pointed at the log's array.
+        ByteReader reader = new ByteReader(NO_BYTES);
         for (long endIndex = appliedIndex + entryCount; appliedIndex < endIndex; ) {
             long index = ++appliedIndex;
             int kind = log.readEntry(index, reader);
@@ -202,6 +205,7 @@ final class Applier {
                 previous.getMembers().forEach(group::notifyIfRemoved);
             }
         }
+        target.onEntriesApplied();
         hasBacklog = group.commitIndex - appliedIndex > MAX_DEFERRED_ENTRIES;
         if (hasBacklog) {
             loop.recordLag();
@@ -210,7 +214,6 @@ final class Applier {
         if (group.leader != null) {
             group.leader.onApplied(appliedIndex);
         }
-        target.onEntriesApplied();
     }
 
     private void applyCommand(StateMachine target, long index, ByteReader command) {

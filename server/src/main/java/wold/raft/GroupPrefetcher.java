@@ -52,6 +52,10 @@ final class GroupPrefetcher {
         }
     }
 
+    void prefetchSpan(RaftLog log, long previousIndex, long endIndex) {
+        prefetchSum += log.prefetchSpan(previousIndex, endIndex);
+    }
+
     private long readGroups() {
         long sum = 0;
         for (int index = 0; index < shardCount; index++) {
@@ -66,10 +70,7 @@ final class GroupPrefetcher {
             RaftGroup group = groupsByShard[appendShards[index]];
             sum += group == null ? 0 : group.log.prefetchArrays() + group.storage.getLastBatch();
         }
-        for (int index = 0; index < appendCount; index++) {
-            RaftGroup group = groupsByShard[appendShards[index]];
-            sum += group == null ? 0 : group.log.prefetchTail();
-        }
+
         for (int index = 0; index < shardCount; index++) {
             RaftGroup group = groupsByShard[shards[index]];
             sum += group == null || group.leader == null ? 0 : group.leader.prefetchMembers();

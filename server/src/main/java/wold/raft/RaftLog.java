@@ -35,7 +35,7 @@ final class RaftLog {
     private static final int MAX_BUSY_CAPACITY_BYTES = 4 << 20;
     private static final int RETAINED_TERM_RUNS = 16;
     private static final int CACHE_LINE_BYTES = 64;
-    private static final int PREFETCHED_LINES = 6;
+    private static final int MAX_PREFETCHED_SPAN_BYTES = 64 << 10;
 
     private record TermRun(long firstIndex, long term) {}
 
@@ -155,11 +155,13 @@ final class RaftLog {
         return (long) bytes.length + endOffsets.length;
     }
 
-    /** Reads the lines that the next few entries will overwrite. */
-    long prefetchTail() {
-        long sum = endOffsets[(int) (lastIndex - originIndex)];
-        for (int line = 0; line < PREFETCHED_LINES; line++) {
-            sum += bytes[Math.min(tailOffset + line * CACHE_LINE_BYTES, bytes.length - 1)];
+    /** Reads the entries after {@code previousIndex} through {@code endIndex}, or their first part if they are large. */
+    long prefetchSpan(long previousIndex, long endIndex) {
+        int startOffset = getEndOffset(previousIndex);
+        int endOffset = Math.min(getEndOffset(endIndex), startOffset + MAX_PREFETCHED_SPAN_BYTES);
+        long sum = 0;
+        for (int offset = startOffset; offset < endOffset; offset += CACHE_LINE_BYTES) {
+            sum += bytes[offset];
         }
         return sum;
     }

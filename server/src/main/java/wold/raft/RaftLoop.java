@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
-import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
@@ -35,7 +34,7 @@ final class RaftLoop {
     final SyncQueue syncQueue = new SyncQueue(this);
     final TickMeter tickMeter = new TickMeter();
     final SyncReports syncReports = new SyncReports(this);
-    final ByteReader entryReader = new ByteReader(new byte[0]);
+
     final List<Peer> peers = new ArrayList<>();
     /** Leaders with urgent entries or confirmations to send at the end of this iteration. */
     final ArrayDeque<Leader> dirtyLeaders = new ArrayDeque<>();

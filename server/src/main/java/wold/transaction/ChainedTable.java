@@ -22,7 +22,7 @@ final class ChainedTable<T extends ChainedTable.Entry<T>> {
     private static final int INITIAL_SLOT_COUNT = 16;
     private static final int MAX_ANNOUNCED_COUNT = 256;
     /** Every other entry in a chain is a cache miss, so most slots stay empty. */
-    private static final int SLOTS_PER_ENTRY = 5;
+    private static final int SLOTS_PER_ENTRY = 16;
 
     private @Nullable Object[] slots = new Object[INITIAL_SLOT_COUNT];
     private int entryCount;

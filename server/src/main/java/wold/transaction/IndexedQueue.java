@@ -3,6 +3,7 @@ package wold.transaction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ final class IndexedQueue<T> {
 
     private int endSlot;
     private int valueCount;
+    private int lastFoundSlot;
 
     int getValueCount() {
         return valueCount;
@@ -54,8 +56,7 @@ final class IndexedQueue<T> {
 
     /** Returns the lowest index from {@code minIndex} on whose value matches, or {@code defaultIndex}. */
     long findFirstIndex(long minIndex, Predicate<T> predicate, long defaultIndex) {
-        int firstSlot = findSlot(minIndex);
-        for (int slot = firstSlot < 0 ? -firstSlot - 1 : firstSlot; slot < endSlot; slot++) {
+        for (int slot = findSlotFrom(minIndex); slot < endSlot; slot++) {
             T value = (T) values[slot];
             if (value != null && predicate.test(value)) {
                 return indexes[slot];
@@ -64,19 +65,35 @@ final class IndexedQueue<T> {
         return defaultIndex;
     }
 
+    void visitValuesFrom(long minIndex, Consumer<T> visitor) {
+        for (int slot = findSlotFrom(minIndex); slot < endSlot; slot++) {
+            if (values[slot] != null) {
+                visitor.accept((T) values[slot]);
+            }
+        }
+    }
+
     /** Returns the values in index order. */
     List<T> listValues() {
         List<T> list = new ArrayList<>(valueCount);
-        for (int slot = 0; slot < endSlot; slot++) {
-            if (values[slot] != null) {
-                list.add((T) values[slot]);
-            }
-        }
+        visitValuesFrom(0, list::add);
         return list;
     }
 
+    private int findSlotFrom(long minIndex) {
+        int slot = Arrays.binarySearch(indexes, 0, endSlot, minIndex);
+        return slot < 0 ? -slot - 1 : slot;
+    }
+
     private int findSlot(long index) {
-        return Arrays.binarySearch(indexes, 0, endSlot, index);
+        // Lookups come in nearly ascending order, so the next slot usually matches and saves the search's
+        // mispredictions.
+        int nextSlot = lastFoundSlot + 1;
+        int slot = nextSlot < endSlot && indexes[nextSlot] == index
+                ? nextSlot
+                : Arrays.binarySearch(indexes, 0, endSlot, index);
+        lastFoundSlot = slot < 0 ? lastFoundSlot : slot;
+        return slot;
     }
 
     private void compactSlots() {

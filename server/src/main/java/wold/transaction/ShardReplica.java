@@ -109,7 +109,11 @@ final class ShardReplica implements StateMachine {
 
     @Override
     public void onEntriesApplied() {
-        state.getLedger().indexNewRecords();
+        state.finishBatch();
+        publishWatermarks();
+    }
+
+    private void publishWatermarks() {
         if (leader != null) {
             long appliedIndex = replica.getAppliedIndex();
             services.watermarks.advanceIndexes(
@@ -120,6 +124,7 @@ final class ShardReplica implements StateMachine {
     @Override
     public void onServingStarted() {
         leader = roles.startServing(replica, state);
+        publishWatermarks();
         releaseHeldMessages();
     }
 
