@@ -205,7 +205,7 @@ final class Applier {
                 previous.getMembers().forEach(group::notifyIfRemoved);
             }
         }
-        target.onEntriesApplied();
+
         hasBacklog = group.commitIndex - appliedIndex > MAX_DEFERRED_ENTRIES;
         if (hasBacklog) {
             loop.recordLag();
@@ -214,6 +214,7 @@ final class Applier {
         if (group.leader != null) {
             group.leader.onApplied(appliedIndex);
         }
+        target.onEntriesApplied();
     }
 
     private void applyCommand(StateMachine target, long index, ByteReader command) {

@@ -1,6 +1,5 @@
 package wold.transaction;
 
-import java.util.Arrays;
 import java.util.List;
 import wold.item.Digest;
 
@@ -18,7 +17,7 @@ sealed interface Command {
     record End(long[] beginIndexes) implements Command {}
 
     /** A no vote has reasons; a yes vote has the encoded {@link ItemChange} of every item that it marks. */
-    record Vote(Position attempt, List<Reason> reasons, Slice changes) implements Command {}
+    record Vote(Position attempt, List<Reason> reasons, byte[] changes) implements Command {}
 
     /** Resolves a vote, unless it is resolved already, and with {@code drop} forgets it. */
     record Resolve(long voteIndex, Resolution resolution, boolean drop) implements Command {}
@@ -38,19 +37,6 @@ sealed interface Command {
     record AdvanceClock(long clockMillis) implements Command {}
 
     record DropTable(int tableId) implements Command {}
-
-    /** Part of an array, which is the log's own after decoding. */
-    record Slice(byte[] array, int offset, int length) {
-        static final Slice EMPTY = wrapArray(new byte[0]);
-
-        static Slice wrapArray(byte[] array) {
-            return new Slice(array, 0, array.length);
-        }
-
-        byte[] copyBytes() {
-            return Arrays.copyOfRange(array, offset, offset + length);
-        }
-    }
 
     /** The state of a vote. It leaves PENDING once. */
     enum Resolution {

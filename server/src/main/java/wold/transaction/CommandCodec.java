@@ -49,10 +49,7 @@ final class CommandCodec {
                 FieldCodec.writePosition(writeType(writer, Type.VOTE), vote.attempt());
                 FieldCodec.writeReasons(writer, vote.reasons());
                 // The changes fill the rest of the entry.
-                writer.writeRaw(
-                        vote.changes().array(),
-                        vote.changes().offset(),
-                        vote.changes().length());
+                writer.writeRaw(vote.changes(), 0, vote.changes().length);
             }
             case Command.Resolve resolve ->
                 writeType(writer, Type.RESOLVE)
@@ -89,7 +86,7 @@ final class CommandCodec {
                 new Command.Vote(
                         FieldCodec.readPosition(reader),
                         FieldCodec.readReasons(reader),
-                        new Command.Slice(reader.getArray(), reader.getPosition(), reader.getRemaining()));
+                        reader.readRaw(reader.getRemaining()));
             case RESOLVE ->
                 new Command.Resolve(reader.readVarlong(), reader.readEnum(RESOLUTIONS), reader.readBoolean());
             case WRITE -> new Command.Write(reader.readBytes());

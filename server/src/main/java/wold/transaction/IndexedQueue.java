@@ -3,7 +3,6 @@ package wold.transaction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -65,18 +64,14 @@ final class IndexedQueue<T> {
         return defaultIndex;
     }
 
-    void visitValuesFrom(long minIndex, Consumer<T> visitor) {
-        for (int slot = findSlotFrom(minIndex); slot < endSlot; slot++) {
-            if (values[slot] != null) {
-                visitor.accept((T) values[slot]);
-            }
-        }
-    }
-
     /** Returns the values in index order. */
     List<T> listValues() {
         List<T> list = new ArrayList<>(valueCount);
-        visitValuesFrom(0, list::add);
+        for (int slot = 0; slot < endSlot; slot++) {
+            if (values[slot] != null) {
+                list.add((T) values[slot]);
+            }
+        }
         return list;
     }
 

@@ -33,10 +33,8 @@ record ItemChange(byte[] key, boolean isWrite, byte @Nullable [] value) {
     }
 
     /** Copies the writes straight from their encoding into {@code store}. */
-    static void installAll(Command.Slice changes, ShardStore store, IntHashSet droppedTableIds) {
-        byte[] encoded = changes.array();
-        ByteReader reader = new ByteReader(encoded).wrap(encoded, changes.offset(), changes.length());
-        while (reader.hasRemaining()) {
+    static void installAll(byte[] encoded, ShardStore store, IntHashSet droppedTableIds) {
+        for (ByteReader reader = new ByteReader(encoded); reader.hasRemaining(); ) {
             int keyLength = reader.readVarint();
             int keyOffset = reader.skip(keyLength);
             boolean isWrite = reader.readBoolean();

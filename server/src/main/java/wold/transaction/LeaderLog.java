@@ -77,7 +77,7 @@ abstract class LeaderLog {
     /** Appends a yes vote, and encodes its changes straight into the entry. */
     long appendYesVote(Position attempt, List<ItemChange> changes) {
         ByteWriter writer = replica.beginEntry();
-        CommandCodec.writeCommand(writer, new Command.Vote(attempt, List.of(), Command.Slice.EMPTY));
+        CommandCodec.writeCommand(writer, new Command.Vote(attempt, List.of(), ItemChange.NO_CHANGES));
         ItemChange.writeAll(writer, changes);
         return replica.endEntry(true);
     }

@@ -33,7 +33,7 @@ final class Participant {
         for (ShardState.StoredVote stored : leader.state.getVotes().listValues()) {
             Vote vote = new Vote(leader, stored.attempt, stored.term, stored.index, stored.reasons, nowNanos);
             vote.resolution = stored.resolution;
-            items.addMark(vote, ItemChange.decodeAll(stored.changes.copyBytes()));
+            items.addMark(vote, ItemChange.decodeAll(stored.changes));
             votes.addEntry(vote);
         }
     }
@@ -163,7 +163,7 @@ final class Participant {
         boolean yes = changes.size() == operations.size();
         long index = yes
                 ? leader.appendYesVote(prepare.attempt(), changes)
-                : leader.appendCommand(new Command.Vote(prepare.attempt(), reasons, Command.Slice.EMPTY), true);
+                : leader.appendCommand(new Command.Vote(prepare.attempt(), reasons, ItemChange.NO_CHANGES), true);
         Vote vote = new Vote(
                 leader,
                 prepare.attempt(),

@@ -109,11 +109,7 @@ final class ShardReplica implements StateMachine {
 
     @Override
     public void onEntriesApplied() {
-        state.finishBatch();
-        publishWatermarks();
-    }
-
-    private void publishWatermarks() {
+        state.getLedger().indexNewRecords();
         if (leader != null) {
             long appliedIndex = replica.getAppliedIndex();
             services.watermarks.advanceIndexes(
@@ -124,7 +120,6 @@ final class ShardReplica implements StateMachine {
     @Override
     public void onServingStarted() {
         leader = roles.startServing(replica, state);
-        publishWatermarks();
         releaseHeldMessages();
     }
 

@@ -12,7 +12,6 @@ import wold.runtime.Invariants;
 import wold.runtime.KeyRange;
 import wold.runtime.ShardStore;
 import wold.transaction.Command.Resolution;
-import wold.transaction.Command.Slice;
 
 /** A shard's state after its committed commands, the same on every replica. */
 final class ShardState {
@@ -39,8 +38,8 @@ final class ShardState {
         final long index;
         final Position attempt;
         final List<Reason> reasons;
-        /** Empty once the vote is resolved. In the log's array until the batch ends, within which most votes resolve. */
-        Slice changes;
+        /** Empty once the vote is resolved. */
+        byte[] changes;
 
         Resolution resolution;
 
@@ -49,7 +48,7 @@ final class ShardState {
             this.index = index;
             attempt = vote.attempt();
             reasons = vote.reasons();
-            changes = reasons.isEmpty() ? vote.changes() : Slice.EMPTY;
+            changes = vote.changes();
             resolution = reasons.isEmpty() ? Resolution.PENDING : Resolution.RELEASED;
         }
     }
@@ -60,7 +59,6 @@ final class ShardState {
     private final IndexedQueue<StoredVote> votesByIndex = new IndexedQueue<>();
     private final Long2LongHashMap fenceTermsByShard = new Long2LongHashMap(0);
     private final IntHashSet droppedTableIds = new IntHashSet();
-    private long firstBatchVoteIndex = Long.MAX_VALUE;
     private long decidedIndex;
     private long resolvedIndex;
     private boolean closed;
@@ -121,10 +119,7 @@ final class ShardState {
             }
             case Command.End end -> removeEntries(attemptsByIndex, end.beginIndexes(), index);
             case Command.DropVotes drop -> removeEntries(votesByIndex, drop.voteIndexes(), index);
-            case Command.Vote vote -> {
-                firstBatchVoteIndex = Math.min(firstBatchVoteIndex, index);
-                votesByIndex.addValue(index, new StoredVote(term, index, vote));
-            }
+            case Command.Vote vote -> votesByIndex.addValue(index, new StoredVote(term, index, vote));
             case Command.Resolve resolve -> {
                 StoredVote stored = requireEntry(votesByIndex.findValue(resolve.voteIndex()), index, command);
                 if (stored.resolution == Resolution.PENDING) {
@@ -132,17 +127,17 @@ final class ShardState {
                     if (resolve.resolution() == Resolution.INSTALLED) {
                         ItemChange.installAll(stored.changes, store, droppedTableIds);
                     }
-                    stored.changes = Slice.EMPTY;
+                    stored.changes = ItemChange.NO_CHANGES;
                 }
                 if (resolve.drop()) {
                     votesByIndex.removeValue(resolve.voteIndex());
                 }
             }
-            case Command.Write write -> ItemChange.installAll(Slice.wrapArray(write.changes()), store, droppedTableIds);
+            case Command.Write write -> ItemChange.installAll(write.changes(), store, droppedTableIds);
             case Command.RecordOutcome entry -> {
                 ledger.advanceClock(entry.clockMillis());
                 ledger.addRecord(entry.token(), entry.payload(), entry.outcome());
-                ItemChange.installAll(Slice.wrapArray(entry.changes()), store, droppedTableIds);
+                ItemChange.installAll(entry.changes(), store, droppedTableIds);
             }
             case Command.Fence fence -> fenceTermsByShard.put(fence.coordinatorShard(), fence.term());
             case Command.AdvanceClock advance -> ledger.advanceClock(advance.clockMillis());
@@ -151,17 +146,6 @@ final class ShardState {
                 store.discardTable(drop.tableId());
             }
         }
-    }
-
-    /** Must follow each batch of {@link #applyCommand} calls, before the log's array changes. */
-    void finishBatch() {
-        ledger.indexNewRecords();
-        votesByIndex.visitValuesFrom(firstBatchVoteIndex, vote -> {
-            if (vote.resolution == Resolution.PENDING) {
-                vote.changes = Slice.wrapArray(vote.changes.copyBytes());
-            }
-        });
-        firstBatchVoteIndex = Long.MAX_VALUE;
     }
 
     void saveState(ByteWriter writer) {
@@ -182,7 +166,7 @@ final class ShardState {
         for (StoredVote vote : votesByIndex.listValues()) {
             FieldCodec.writePosition(writer.writeVarint(vote.term).writeVarint(vote.index), vote.attempt);
             FieldCodec.writeReasons(writer, vote.reasons);
-            writer.writeBytes(vote.changes.copyBytes());
+            writer.writeBytes(vote.changes);
             writer.writeByte(vote.resolution.ordinal());
         }
         writer.writeVarint(fenceTermsByShard.size());
@@ -228,9 +212,7 @@ final class ShardState {
                     reader.readVarlong(),
                     reader.readVarlong(),
                     new Command.Vote(
-                            FieldCodec.readPosition(reader),
-                            FieldCodec.readReasons(reader),
-                            Slice.wrapArray(reader.readBytes())));
+                            FieldCodec.readPosition(reader), FieldCodec.readReasons(reader), reader.readBytes()));
             vote.resolution = reader.readEnum(CommandCodec.RESOLUTIONS);
             votesByIndex.addValue(vote.index, vote);
         }

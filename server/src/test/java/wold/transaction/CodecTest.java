@@ -118,7 +118,7 @@ class CodecTest {
                 new Command.Decision(4, 5, VALUE, KEY),
                 new Command.End(new long[] {4, 300}),
                 new Command.DropVotes(new long[] {1L << 40}),
-                new Command.Vote(ATTEMPT, REASONS, Command.Slice.wrapArray(VALUE)),
+                new Command.Vote(ATTEMPT, REASONS, VALUE),
                 new Command.Resolve(9, Command.Resolution.RELEASED, true),
                 new Command.Write(VALUE),
                 new Command.RecordOutcome(TOKEN, PAYLOAD, 5, VALUE, KEY),
@@ -131,8 +131,6 @@ class CodecTest {
             assertThat(CommandCodec.readCommand(new ByteReader(writer.toByteArray())))
                     .hasSameClassAs(command)
                     .usingRecursiveComparison()
-                    .withEqualsForType(
-                            (left, right) -> Arrays.equals(left.copyBytes(), right.copyBytes()), Command.Slice.class)
                     .isEqualTo(command);
         }
     }
