@@ -14,10 +14,9 @@ same build at the same rate did far better alone.
 ## The first failover is the slow one
 
 At 24,000/s, a cluster's first fault took 4.6 to 6.3 s until commits resumed, whichever kind it was, and its second took
-0.8 to 0.9 s. Loop lag stayed high for 12 s. Followers have never run the coordinator, the participant or the expression
-evaluator, so we attribute this to compilation. It was not profiled, and their row caches also lack the read-only rows.
+0.8 to 0.9 s. Loop lag stayed high for 12 s. The first changes only limited the damage; the warm-up below removed the cause.
 
-## Changes
+## First changes
 
 | change | before | after |
 | --- | --- | --- |
@@ -31,17 +30,81 @@ evaluator, so we attribute this to compilation. It was not profiled, and their r
 
 Wrong guess: that admission control shed too early after a failover. It shed too late.
 
+## The warm-up
+
+From here on: six nodes with two loops each on six cores, 300,000 members, 14,000 to 18,000/s, and a machine whose other
+cores were fully loaded. Every figure is one run.
+
+The JVM's compilation, deoptimization and class-loading logs of a second-site node showed the cause. In the first two
+seconds of its first failover it discarded 117 optimized methods, loaded 98 classes and compiled about 650 methods in the
+first tier. The optimizing compiler then finished about 30 methods per second, for more than ten seconds. So the leader's
+code was cold, and the *follower's* code was lost too: the dispatchers, codecs and log that both roles share had been
+compiled without the leader's branches.
+
+| option | result |
+| --- | --- |
+| Nothing | First site isolation: resumed 5,300 ms, marks 4,311 ms, 34% within 1 s while down. First node isolation: 5,100 ms, 3,543 ms, 25% |
+| No uncommon traps, no warm-up | Site: 3,200 ms, 1,904 ms, 63% |
+| A shadow cluster at each start (6a22692) | Site: 1,999 ms, 2,481 ms, 97%. 40 methods discarded, no class loaded. The minimum concurrency limit of a first takeover now did the harm, so a warm node skips it |
+| **Reverted:** the same without uncommon traps (aaa30ee) | 0 to 5 methods discarded. Site: 1,198 ms, 1,502 ms, 98.7%. It costs CPU for ever; see below |
+| Ahead-of-time cache with method profiles | Not built. It needs a training run in every build, and stores no machine code, so the optimizing compiler would still run during the failover |
+| A few permanent leaders in the second site | Not built. It lengthens the marks of every transaction that touches them, and never runs an election or a recovery |
+| Mirroring real requests into the shadow cluster | Not built. It has the right expressions, but needs the items too, and real data then enters code that must never matter |
+
+The shadow cluster is six production `Node`s on one thread, with a stepped clock, and network and disks on the heap. It
+goes through every kind of fault twice, and then runs until the compiler is idle. What mattered:
+
+- **The same classes.** A call site that only the warm-up has reached is compiled for the receiver that it saw. Real and
+  shadow loops therefore get their clock and executor through one forwarding class, and their memory from one allocator.
+- **Sizes, not only faults.** Many discarded methods had trapped on a first large frame, log or batch, so each round
+  begins with large transactions and a burst, and loses frames for a while.
+- **Leaders must wait for it without a timeout.** With the existing limit of 30 s for a lagging node, a warm-up that a
+  saturated machine had stretched to 50 s got its leaders early: about 60,000 errors during the return. Afterwards, 0.
+- **Clients must wait too, if other nodes are serving them.** Admitting them after the catch-up alone cost about 10,000
+  errors, as the cold gateway lagged by 10 ms. In an idle cluster they are admitted at once.
+- A first stop rule, "the compiler worked for under 30% of a slice", ended starved warm-ups after 27,000 transactions
+  instead of 40,000, because a starved slice is long. The limit is now absolute.
+
+A warm-up takes 30 to 45 CPU seconds: about 20 in the optimizing compiler, 3 in the first tier and 11 to 16 in the
+workload. With four free cores that is 11 to 16 s. Nodes with under two cores or 2 GiB skip it, so the tests, the demo and
+crowded machines are unchanged.
+
+### Steady-state CPU
+
+Two clusters side by side said that the options against traps were free (leader 73.7 against 71.9 µs per transaction,
+followers 45 against 46 to 52). **That was wrong:** whole-process time of separate clusters is too noisy. Paired nodes of
+one cluster, which do identical work at the same moment, agree within 2%. User time of the loops, in µs per transaction:
+
+| role | cold | warm | warm, no uncommon traps |
+| --- | --- | --- | --- |
+| leader | | 49.5 | 54.4 |
+| leader | 49.1 | 49.1 | |
+| follower | 26.4, 26.0, 25.7 | 26.6, 27.5, 26.2 | |
+| follower | 26.9 | | 30.1 |
+
+So the traps stay, and the warm-up costs a leader nothing and a follower about 3%.
+
+## Why warm site isolations were slow
+
+Every shard served again after 650 ms, yet the last one committed after 1,200 to 1,800 ms. The nodes notice an isolation
+up to 40 ms apart, so site c often had a few more entries than site b, and won up to 90% of the elections. Transactions
+then crossed the 80 ms link between the two sites three times, and each shard's transfer to site b, which began at once,
+stalled it for another 350 ms.
+
+- A voter now sends its extra entries to a preferred candidate along with its pre-vote (0b79b88). The election ends 40 ms
+  later, but site b won every shard in every run since. Hot merchants within 1 s while down went from 30-60% to 65-85%.
+- A busy shard is not transferred in its first second, unless it must be.
+
+The rest was the measurement. With 15 commits per shard and second, the last of 1,024 shards is seen about 500 ms after
+all of them serve. The same build showed 1,240 ms with 1,024 shards, and 710 to 750 ms with 256, which is the rate per
+shard of 60,000/s.
+
 ## What remains
 
-- **Compilation.** Not built: a synthetic workload at startup, which costs CPU at every start and can skew the profiles;
-  a few permanent leaders in the second site, which lengthens the marks of every transaction that touches them; the JDK's
-  ahead-of-time cache with method profiles, which needs a training run in the build.
-- **A restart at 80% load.** Alone on the machine, the return throttled about 88,000 requests over 12 s, at a goodput of
-  30,000/s or more, while both nodes of the site lagged by 10 ms. Side by side, the cluster stayed overloaded for all 28 s.
-  In seven further kills and restarts of that series the leaders had not returned beforehand, so the manual omits them.
-- **The site order returns too early**, at the restarted node's first heartbeats. Leaders are then split between two sites
-  until it has caught up.
+- About 40 optimized methods are still discarded in a first failover, mostly in Netty and the HTTP layer, which the
+  warm-up does not run: an embedded channel would add its own types to Netty's hottest call sites.
+- A follower's row cache lacks the rows that leaders only read. With the benchmark's data it was filled by the load, so
+  the effect was not measured. It matters once the data exceeds the cache.
+- On a machine that several nodes share, a restarted node's compilation takes CPU from the leaders.
 - **Two cores.** Six nodes and the generator on two cores, shared with other jobs, held no election in 43 s at 300/s. During
   the bulk load before it, one starved node was suspected, and about 550 needless elections followed.
-- The timers of `wold.transaction` were left alone: after the first failover, marks are usually gone within 250 ms of the
-  first commits.

@@ -52,8 +52,21 @@ final class ShadowClient {
         }
     }
 
+    /** They share a node and a shard, so that one frame and one log grow past their usual sizes. */
+    void sendLargeTransactions() {
+        ShadowNode node = selectNode();
+        requests.listLargeTransactions().forEach(request -> sendRequest(node, request));
+    }
+
     void sendRequest(Request request) {
-        ShadowNode node = cluster.getNode(cluster.random.nextInt(ShadowCluster.SHADOW_NODE_TOTAL));
+        sendRequest(selectNode(), request);
+    }
+
+    private ShadowNode selectNode() {
+        return cluster.getNode(cluster.random.nextInt(ShadowCluster.SHADOW_NODE_TOTAL));
+    }
+
+    private void sendRequest(ShadowNode node, Request request) {
         if (!node.isPaused) {
             node.getApi(cluster.random.nextInt(ShadowNode.LOOP_COUNT))
                     .execute(new AsciiString(request.target()), ShadowCluster.ACCESS_KEY, new Call(request));

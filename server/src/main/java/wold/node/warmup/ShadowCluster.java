@@ -18,7 +18,7 @@ import wold.storage.StorageSettings;
  * node, file or socket, so nothing that it does can reach real data.
  */
 final class ShadowCluster implements Clock, AutoCloseable {
-    static final int STEP_MILLIS = 2;
+    static final int STEP_MILLIS = 5;
     static final int NODES_PER_SITE = 2;
     static final int SHADOW_NODE_TOTAL = 3 * NODES_PER_SITE;
     static final int SHARD_COUNT = 32;
@@ -35,15 +35,17 @@ final class ShadowCluster implements Clock, AutoCloseable {
 
     private static final int STEPS_PER_TICK = 2;
     /** One-way delays, indexed by the sum of the two sites' indexes less one. */
-    private static final int[] DELAY_STEPS = {3, 4, 5};
+    private static final int[] DELAY_STEPS = {4, 6, 8};
 
-    private static final int MAX_DELAY_STEPS = 8;
+    private static final int MAX_DELAY_STEPS = 16;
+    private static final long CONGESTED_LAG_NANOS = MILLISECONDS.toNanos(20);
+    private static final int CONGESTED_LOSS_PERCENT = 5;
 
     private record Frame(ShadowNode sender, int targetIndex, byte[] bytes) {}
 
     final SplittableRandom random;
-    /** What every tick reports as its lag. */
-    long lagNanos;
+    /** Whether ticks report a lag and frames are lost, which causes refusals, resends and timeouts. */
+    boolean isCongested;
 
     private final List<ShadowNode> nodes = new ArrayList<>();
     private final List<List<Frame>> framesByStep = new ArrayList<>();
@@ -82,11 +84,14 @@ final class ShadowCluster implements Clock, AutoCloseable {
         }
         frames.clear();
         for (ShadowNode node : nodes) {
-            node.runIteration(stepIndex % STEPS_PER_TICK == 0, lagNanos);
+            node.runIteration(stepIndex % STEPS_PER_TICK == 0, isCongested ? CONGESTED_LAG_NANOS : 0);
         }
     }
 
     void sendFrame(ShadowNode sender, int nodeId, byte[] array, int length) {
+        if (isCongested && random.nextInt(100) < CONGESTED_LOSS_PERCENT) {
+            return;
+        }
         int senderSite = (sender.identity.self().id() - 1) / NODES_PER_SITE;
         int targetSite = (nodeId - 1) / NODES_PER_SITE;
         int delaySteps = senderSite == targetSite ? 1 : DELAY_STEPS[senderSite + targetSite - 1];

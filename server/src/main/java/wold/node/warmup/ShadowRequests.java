@@ -1,6 +1,7 @@
 package wold.node.warmup;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
@@ -13,6 +14,7 @@ final class ShadowRequests {
     private static final int HOT_RECORD_COUNT = 4;
     private static final int ENTRIES_PER_RECORD = 3;
     private static final int MAX_OPERATION_COUNT = 24;
+    private static final int LARGE_TRANSACTION_COUNT = 8;
     private static final String BASE64_TEXT = "d2FybS11cCB2YWx1".repeat(12);
 
     /** One call: the value of {@code x-amz-target}, and the body. {@code token} is empty unless it is a transaction. */
@@ -69,7 +71,7 @@ final class ShadowRequests {
     /** Consecutive records keep the keys distinct. Each has up to two operations, which share a participant. */
     private Request createTransaction(int firstRecord) {
         int operationCount = 2 + random.nextInt(random.nextInt(10) == 0 ? MAX_OPERATION_COUNT - 2 : 4);
-        var operations = new StringJoiner(",", "{'TransactItems':[", "]");
+        var operations = new StringJoiner(",");
         int record = firstRecord;
         for (int index = 0; index < operationCount; index++) {
             if (index % 3 == 1) {
@@ -79,8 +81,27 @@ final class ShadowRequests {
             record += index == 0 ? 0 : 1 + random.nextInt(RECORD_COUNT / MAX_OPERATION_COUNT);
             operations.add(formatRecordOperation(record));
         }
+        return createTransactionRequest(operations);
+    }
+
+    /** Returns transactions that put about 600 KB under one partition key. */
+    List<Request> listLargeTransactions() {
+        List<Request> requests = new ArrayList<>();
+        for (int transaction = 0; transaction < LARGE_TRANSACTION_COUNT; transaction++) {
+            var operations = new StringJoiner(",");
+            for (int index = 0; index < MAX_OPERATION_COUNT; index++) {
+                operations.add("{'Put':{'TableName':'entries','Item':{'id':{'S':'large'},'sequence':{'S':'"
+                        + transaction + "-" + index + "'},'data':{'S':'" + BASE64_TEXT.repeat(16) + "'}}}}");
+            }
+            requests.add(createTransactionRequest(operations));
+        }
+        return requests;
+    }
+
+    private Request createTransactionRequest(StringJoiner operations) {
         String token = new UUID(random.nextLong(), random.nextLong()).toString();
-        return createRequest("TransactWriteItems", operations + ",'ClientRequestToken':'" + token + "'}", token);
+        String body = "{'TransactItems':[" + operations + "],'ClientRequestToken':'" + token + "'}";
+        return createRequest("TransactWriteItems", body, token);
     }
 
     private String formatRecordOperation(int record) {

@@ -1,16 +1,14 @@
 package wold.node.warmup;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.stream.IntStream;
 import wold.runtime.Invariants;
 
 /** Takes a loaded {@link ShadowCluster} through every kind of failover and return, one per round. */
 final class ShadowScenario implements AutoCloseable {
-    private static final int REQUESTS_PER_STEP = 2;
-    private static final int BUSY_REQUESTS_PER_STEP = 10;
+    private static final int REQUESTS_PER_STEP = 4;
+    private static final int BUSY_REQUESTS_PER_STEP = 12;
     private static final int BURST_REQUEST_COUNT = 300;
-    private static final int DOWN_MILLIS = 1300;
+    private static final int DOWN_MILLIS = 1500;
     private static final int RETURN_TIMEOUT_MILLIS = 10_000;
     private static final int POLL_MILLIS = 300;
     private static final int CONGESTION_MILLIS = 300;
@@ -72,9 +70,9 @@ final class ShadowScenario implements AutoCloseable {
             node.isIsolated = false;
             node.isPaused = false;
         }
-        cluster.lagNanos = MILLISECONDS.toNanos(20);
+        cluster.isCongested = true;
         runSteps(CONGESTION_MILLIS, REQUESTS_PER_STEP);
-        cluster.lagNanos = 0;
+        cluster.isCongested = false;
         for (int millis = 0; millis < RETURN_TIMEOUT_MILLIS && !haveLeadersReturned(); millis += POLL_MILLIS) {
             runSteps(POLL_MILLIS, REQUESTS_PER_STEP);
         }
@@ -97,7 +95,8 @@ final class ShadowScenario implements AutoCloseable {
     }
 
     private void injectFault(Fault fault, int nodeIndex) {
-        // Fills the batches and queues whose limits a real failover reaches.
+        // Fills the batches, frames and logs whose limits a real failover reaches.
+        client.sendLargeTransactions();
         runSteps(2 * ShadowCluster.STEP_MILLIS, BURST_REQUEST_COUNT);
         runSteps(cluster.random.nextInt(60), REQUESTS_PER_STEP);
         switch (fault) {
