@@ -43,32 +43,36 @@ public class StoreBenchmark implements Clock, LoopStorage.Listener {
         loop = storage.getLoopStorage(0);
         loop.start(this);
         measure("load", accountCount, this::putAccount);
-        measure("write", Integer.parseInt(arguments[3]), this::writeTransaction);
-        measure("read", Integer.parseInt(arguments[4]), _ -> loadAccount(), () -> storage.getStatistics().diskReadCount());
+        for (int i = 0; i < 2; i++) {
+            measure("write", Integer.parseInt(arguments[3]), this::writeTransaction);
+            measure("read", Integer.parseInt(arguments[4]), _ -> loadAccount(), () -> storage.getStatistics().diskReadCount());
+        }
     }
 
     private void measure(String name, int count, java.util.function.IntConsumer operation, LongSupplier... unit) throws Exception {
         Map<String, Double> before = readCounters();
         long unitCount = unit.length == 0 ? 0 : unit[0].getAsLong();
+        long startNanos = getNanos();
         for (int i = 0; i < count; i++) {
             operation.accept(i);
             if (i % 64 == 0) {
                 runTasks(0);
-                while (loop.getPressure() != LoopStorage.Pressure.NONE || pendingLoadCount > 1024) {
+                while (loop.getPressure() != LoopStorage.Pressure.NONE || pendingLoadCount > 256) {
                     runTasks(5);
                 }
             }
         }
+        double seconds = (getNanos() - startNanos) / 1e9;
         for (double cpu = -1; cpu != (cpu = Math.floor(readCounters().getOrDefault("rocksdb:low", 0.0) / 1e5)); ) {
             for (int i = 0; i < 200; i++) {
                 runTasks(5);
             }
         }
         double divisor = unit.length == 0 ? count : unit[0].getAsLong() - unitCount;
-        StringBuilder line = new StringBuilder("%s count=%.0f checkpoints=%d".formatted(name, divisor, storage.getStatistics().checkpointCount()));
+        StringBuilder line = new StringBuilder("%s count=%.0f seconds=%.1f checkpoints=%d".formatted(name, divisor, seconds, storage.getStatistics().checkpointCount()));
         readCounters().forEach((key, value) -> {
             double perUnit = (value - before.getOrDefault(key, 0.0)) / divisor;
-            line.append(perUnit >= 0.05 && key.matches("wold.*|rocks.*|java|.*_bytes") ? " %s=%.2f".formatted(key, perUnit) : "");
+            line.append(count > 0 && perUnit >= 0.05 && key.matches("wold.*|rocks.*|java|.*_bytes") ? " %s=%.2f".formatted(key, perUnit) : "");
         });
         System.out.println(line);
     }

@@ -16,7 +16,7 @@ final class CompactionTuner {
     private static final int READ_HEAVY_RUN_COUNT = 8;
 
     /** A read costs about as much per sorted run as compaction does for this many bytes. */
-    private static final int BYTES_PER_READ = 2000;
+    private static final int BYTES_PER_READ = 4000;
 
     private static final int WRITE_RATE_FACTOR = 3;
     private static final double RUNS_PER_RATE_DOUBLING = 6;
