@@ -16,6 +16,11 @@ final class Checkpointer {
     /** The first checkpoints run code that is not compiled yet, so they are small, each twice the one before. */
     private static final int SMALL_CHECKPOINT_COUNT = 5;
 
+    /** After a restart, the log may grow by this factor beyond its usual size for a part of the checkpoint interval. */
+    private static final double REPLAY_LOG_FACTOR = 1.5;
+
+    private static final int REPLAY_INTERVAL_DIVISOR = 6;
+
     private enum Phase {
         /** Some loop has yet to replay the log. */
         STARTING,
@@ -56,7 +61,7 @@ final class Checkpointer {
         this.disk = disk;
         this.pool = pool;
         this.frozenLogBytes = -disk.recoveredLog().totalBytes();
-        this.lastCheckpointNanos = context.clock().getNanos();
+        
     }
 
     Pressure getPressure() {
@@ -74,6 +79,7 @@ final class Checkpointer {
     synchronized void onLoopStarted(StorageLoop loop, int loopCount) {
         loops.add(loop);
         if (loops.size() == loopCount) {
+lastCheckpointNanos = context.clock().getNanos();
             phase = Phase.IDLE;
         }
     }
@@ -99,19 +105,28 @@ final class Checkpointer {
             disk.log().setPaused(true);
         }
 
-        boolean isIntervalOver = context.clock().getNanos() - lastCheckpointNanos >= settings.checkpointIntervalNanos();
+        long nowNanos = context.clock().getNanos();
+boolean isIntervalOver = nowNanos - lastCheckpointNanos >= settings.checkpointIntervalNanos();
         if (phase == Phase.IDLE
                 && (bufferPercent >= TRIGGER_PERCENT
-                        || logBytes
-                                >= triggerFraction
-                                        * (settings.checkpointLogBytes()
-                                                >> Math.max(0, SMALL_CHECKPOINT_COUNT - checkpointCount))
+                        || logBytes >= computeLogTrigger(nowNanos)
                         || (isIntervalOver && (logBytes > 0 || hasBufferedWrites)))) {
             phase = Phase.FREEZING;
             triggerFraction = random.nextDouble(0.7, 1);
             replaySequence = progress.sequence();
             loops.forEach(StorageLoop::requestFreeze);
         }
+    }
+
+    private double computeLogTrigger(long nowNanos) {
+        StorageSettings settings = context.settings();
+        boolean isApplyingReplayedLog = checkpointCount == 0
+                && disk.recoveredLog().totalBytes() >= settings.checkpointLogBytes() >> SMALL_CHECKPOINT_COUNT
+                && nowNanos - lastCheckpointNanos < settings.checkpointIntervalNanos() / REPLAY_INTERVAL_DIVISOR;
+        // A checkpoint would write all of the replayed log again for as long as it is not applied.
+        return isApplyingReplayedLog
+                ? REPLAY_LOG_FACTOR * settings.checkpointLogBytes()
+                : triggerFraction * (settings.checkpointLogBytes() >> Math.max(0, SMALL_CHECKPOINT_COUNT - checkpointCount));
     }
 
     synchronized void onBufferFrozen(WriteBuffer buffer) {

@@ -341,6 +341,24 @@ class DiskFaultTest {
     }
 
     @Test
+    void delaysFirstCheckpointAfterReplayingLog() {
+        runNode(node -> {
+            node.crashPoint = "storage.checkpointFrozen";
+            assertThatThrownBy(() -> {
+                        node.commitRecords("x".repeat(100_000));
+                        node.runSteps(500);
+                    })
+                    .isInstanceOf(TestNode.Crash.class);
+        });
+        runNode(node -> {
+            node.runSteps(500);
+            assertThat(node.storage.getStatistics().checkpointCount()).isZero();
+            node.advanceClock(TestNode.SETTINGS.checkpointIntervalNanos() / 6);
+            node.runUntil(() -> node.storage.getStatistics().checkpointCount() == 1);
+        });
+    }
+
+    @Test
     void refusesLockedOrForeignDirectory() {
         runNode(_ ->
                 assertThatThrownBy(() -> new TestNode(root, 0)).hasMessageContaining("locked by another running node"));

@@ -117,9 +117,13 @@ final class TestNode implements AutoCloseable, Clock {
         return Arrays.equals(writtenBatches, syncedBatches);
     }
 
-    void makeCheckpointDue() {
-        nanos += SETTINGS.checkpointIntervalNanos();
-    }
+    void advanceClock(long durationNanos) {
+nanos += durationNanos;
+}
+
+void makeCheckpointDue() {
+advanceClock(SETTINGS.checkpointIntervalNanos());
+}
 
     void completeCheckpoint() {
         long checkpointCount = storage.getStatistics().checkpointCount();
