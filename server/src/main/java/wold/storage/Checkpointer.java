@@ -61,7 +61,6 @@ final class Checkpointer {
         this.disk = disk;
         this.pool = pool;
         this.frozenLogBytes = -disk.recoveredLog().totalBytes();
-        
     }
 
     Pressure getPressure() {
@@ -79,7 +78,7 @@ final class Checkpointer {
     synchronized void onLoopStarted(StorageLoop loop, int loopCount) {
         loops.add(loop);
         if (loops.size() == loopCount) {
-lastCheckpointNanos = context.clock().getNanos();
+            lastCheckpointNanos = context.clock().getNanos();
             phase = Phase.IDLE;
         }
     }
@@ -106,7 +105,7 @@ lastCheckpointNanos = context.clock().getNanos();
         }
 
         long nowNanos = context.clock().getNanos();
-boolean isIntervalOver = nowNanos - lastCheckpointNanos >= settings.checkpointIntervalNanos();
+        boolean isIntervalOver = nowNanos - lastCheckpointNanos >= settings.checkpointIntervalNanos();
         if (phase == Phase.IDLE
                 && (bufferPercent >= TRIGGER_PERCENT
                         || logBytes >= computeLogTrigger(nowNanos)
@@ -126,7 +125,8 @@ boolean isIntervalOver = nowNanos - lastCheckpointNanos >= settings.checkpointIn
         // A checkpoint would write all of the replayed log again for as long as it is not applied.
         return isApplyingReplayedLog
                 ? REPLAY_LOG_FACTOR * settings.checkpointLogBytes()
-                : triggerFraction * (settings.checkpointLogBytes() >> Math.max(0, SMALL_CHECKPOINT_COUNT - checkpointCount));
+                : triggerFraction
+                        * (settings.checkpointLogBytes() >> Math.max(0, SMALL_CHECKPOINT_COUNT - checkpointCount));
     }
 
     synchronized void onBufferFrozen(WriteBuffer buffer) {

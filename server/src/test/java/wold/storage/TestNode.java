@@ -118,12 +118,12 @@ final class TestNode implements AutoCloseable, Clock {
     }
 
     void advanceClock(long durationNanos) {
-nanos += durationNanos;
-}
+        nanos += durationNanos;
+    }
 
-void makeCheckpointDue() {
-advanceClock(SETTINGS.checkpointIntervalNanos());
-}
+    void makeCheckpointDue() {
+        advanceClock(SETTINGS.checkpointIntervalNanos());
+    }
 
     void completeCheckpoint() {
         long checkpointCount = storage.getStatistics().checkpointCount();

@@ -16,6 +16,8 @@ import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RateLimiterMode;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.SstFileWriter;
 
 /** RocksDB's configuration; journal/item-store.md has the measurement behind each value. */
@@ -28,7 +30,14 @@ final class RocksOptions implements AutoCloseable {
     private static final long MIN_MEMTABLE_BYTES = 1 << 20;
     private static final long MAX_MEMTABLE_BYTES = 64 << 20;
 
+    private static final long DELETED_BYTES_PER_SECOND = 256 << 20;
+    private static final long DELETION_STEP_BYTES = 4 << 20;
+
+    /** Files that wait for deletion may take this multiple of the store's size before the rate limit is dropped. */
+    private static final double MAX_TRASH_RATIO = 10;
+
     private final Cache cache;
+    private final SstFileManager fileManager = createFileManager();
     private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
     private final CompactionOptionsUniversal compaction = new CompactionOptionsUniversal();
     private final Options options = new Options();
@@ -80,6 +89,7 @@ final class RocksOptions implements AutoCloseable {
                 .setStrictBytesPerSync(true)
                 .setAllowFAllocate(false)
                 .setRateLimiter(rateLimiter)
+                .setSstFileManager(fileManager)
                 // Otherwise a loop's filter lookup can be the one that deletes obsolete files.
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setAvoidFlushDuringShutdown(true)
@@ -95,6 +105,16 @@ final class RocksOptions implements AutoCloseable {
                 .setAllowFallocate(false)
                 .setWritableFileMaxBufferSize(SYNC_STEP_BYTES);
         Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW).lowerThreadPoolIOPriority(Priority.LOW);
+    }
+
+    /** Freeing a whole file at once can hold up the disk, and so a log sync, for tens of milliseconds. */
+    private static SstFileManager createFileManager() {
+        try {
+            return new SstFileManager(
+                    Env.getDefault(), null, DELETED_BYTES_PER_SECOND, MAX_TRASH_RATIO, DELETION_STEP_BYTES);
+        } catch (RocksDBException e) {
+            throw RocksEngine.translateFailure(e);
+        }
     }
 
     Options getOptions() {
@@ -114,6 +134,7 @@ final class RocksOptions implements AutoCloseable {
         checkpointFileOptions.close();
         checkpointOptions.close();
         rateLimiter.close();
+        fileManager.close();
         options.close();
         compaction.close();
         filter.close();
