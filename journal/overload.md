@@ -51,8 +51,12 @@ places deep. The schedule now ends at 120 ms; later retries are spread 6 ms apar
 oversubscribed item at about 170/s. On a cluster at 25,000/s the hot p99 was 350 ms with slots and 457 ms for clients
 that ignore them (one run each).
 
-No policy in this table reaches a p99 of 300 ms, or 98% at an 82 ms hold. Both would need a reservation, that is,
-rejecting a writer of a free item, or a queue. The brief rules those out, so they were not built.
+No policy in this table reaches a p99 of 300 ms, or 98% at an 82 ms hold. We concluded that both would need a reservation
+or a queue, which the brief rules out. That was wrong: [retry-slots.md](retry-slots.md) has the schedule that replaced this
+one. The table's model is in commit `6ad1f28`.
+
+A plain write used to count toward the limit for a fixed 50 ms, so the limit did not see plain writes pile up behind slow
+replication. It now counts until its entry commits or its leader's term ends.
 
 ## Congestion that no loop sees
 

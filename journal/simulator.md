@@ -128,6 +128,10 @@ The first run, of 1,500 seeds each, missed 12 of 47 mutations, and two more fail
 | `READ_WAITS_FOR_COMMIT` | 436 | `STRICT_SERIALIZABILITY` |
 | `SECOND_PASS_COMPARISON` | 5 | `STRICT_SERIALIZABILITY` |
 | `SECOND_PASS_MARK_CHECK` | 1,301 | `STRICT_SERIALIZABILITY` |
+| `SECOND_PASS_TENTATIVE_REPORT` (added later) | 43 | `STRICT_SERIALIZABILITY` |
+| `SECOND_PASS_DURABLE_VOTE` (added later) | 722 | `STRICT_SERIALIZABILITY` |
+| `READ_NEEDS_FINAL_OUTCOME` (added later) | 91 | `STRICT_SERIALIZABILITY` |
+| `CONFLICT_NAMES_A_MARKED_ITEM` (added later) | 1 | `REASONS` |
 | `NOTICE_EXACT_POSITION` | 2 | `NO_LOST_WRITE` |
 | `SYNC_BEFORE_ACKNOWLEDGEMENT` | 4 | an undamaged disk was discarded |
 | `FOLLOWER_WAITS_FOR_SYNC` | 368 | a node threw an index exception |

@@ -17,3 +17,6 @@ sites are 40, 60 and 80 ms, and twice that in the `far` profile:
 
 The hold time decides; no retry policy rescues a long one. Exponential backoff wastes the deadline, while slots handed out
 by the item's leader keep the counter busy. The simulation has one hot item, so it omits mutual aborts between two.
+
+`python3 simulate_retry_slots.py` (two minutes) adds jitter, and clients that retry for 5 s.
+[retry-slots.md](../../retry-slots.md) has its results.

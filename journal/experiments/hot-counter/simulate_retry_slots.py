@@ -48,7 +48,7 @@ class DeadlineSchedule(AtOnce):
     precedes_younger = True
 
     def __init__(self, hold_ms, jitter_ms):
-        super().__init__(hold_ms, max(jitter_ms, 0.01))
+        super().__init__(hold_ms, min(max(jitter_ms, 0.01), hold_ms / 12))
         self.slots = []
 
     def assign_slot(self, now, marked_at, start, round_trip):

@@ -27,6 +27,8 @@ final class ContentionTracker {
     private static final double MAX_ERROR_PER_JITTER = 2;
     /** Hints are whole milliseconds, and clients' timers are no better. */
     private static final double MIN_JITTER_MILLIS = 1;
+    /** Wider spacing would leave the item idle for longer than the early retries that it prevents. */
+    private static final double MIN_HOLD_PER_JITTER = 12;
 
     private static final class Contention {
         final RetrySchedule schedule = new RetrySchedule();
@@ -61,7 +63,8 @@ final class ContentionTracker {
         double holdMillis = (nowNanos - markNanos) / 1e6;
         double weight = Math.min((nowNanos - lastHoldEndNanos) / 1e6 / ESTIMATE_WINDOW_MILLIS, MAX_SAMPLE_WEIGHT);
         lastHoldEndNanos = nowNanos;
-        if (meanHoldMillis == 0) {
+        // No hold is shorter than a round trip, so a much shorter one shows that the estimate dates from a stall.
+        if (meanHoldMillis == 0 || holdMillis < meanHoldMillis / 2) {
             meanHoldMillis = holdMillis;
         }
         double maxErrorMillis = MAX_ERROR_PER_JITTER * jitterMillis;
@@ -86,7 +89,7 @@ final class ContentionTracker {
         double slotMillis = contention.schedule.assignSlot(
                 new RetrySchedule.Conflict(writerId, nowMillis, markNanos / 1e6, retryTravelMillis),
                 meanHoldMillis,
-                jitterMillis);
+                Math.min(jitterMillis, meanHoldMillis / MIN_HOLD_PER_JITTER));
         return Double.isNaN(slotMillis)
                 ? OVERFLOW_MILLIS + random.nextInt(OVERFLOW_MILLIS)
                 : (int) Math.max(1, Math.round(slotMillis - nowMillis));

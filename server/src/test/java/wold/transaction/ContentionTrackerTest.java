@@ -72,6 +72,13 @@ class ContentionTrackerTest {
     }
 
     @Test
+    void discardsAnEstimateFromAStall() {
+        recordHold(900);
+        recordHold(42);
+        assertThat(assignSlot(1, 0)).isEqualTo(45);
+    }
+
+    @Test
     void spreadsTheRetriesOfAnOversubscribedItem() {
         recordHold(42);
         int[] delays = assignSlots(1_000, 42);
