@@ -38,16 +38,16 @@ final class GatewaySelector {
         return selected;
     }
 
-    /** Prefers gateway-only nodes, except a host's first, which is a relay. Neighbors in the result differ in host. */
+    /** Leaves out gateway-only nodes, whose hosts are busy relaying. Neighbors in the result differ in host. */
     private static List<Node> listCandidates(List<Node> siteNodes) {
-        boolean hasGateways = siteNodes.stream().anyMatch(Node::gatewayOnly);
+        
         List<List<Node>> hosts = siteNodes.stream()
-                .filter(node -> node.gatewayOnly() == hasGateways)
+                .filter(node -> !node.gatewayOnly())
                 .collect(Collectors.groupingBy(
                         node -> URI.create(node.endpoint()).getHost(), LinkedHashMap::new, Collectors.toList()))
                 .values()
                 .stream()
-                .map(host -> hasGateways && host.size() > 1 ? host.subList(1, host.size()) : host)
+                
                 .toList();
         List<Node> candidates = new ArrayList<>();
         for (int rank = 0; rank < hosts.stream().mapToInt(List::size).max().orElse(0); rank++) {

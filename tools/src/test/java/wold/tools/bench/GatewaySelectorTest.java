@@ -31,8 +31,8 @@ class GatewaySelectorTest {
                 .mapToObj(index -> GatewaySelector.selectGateways(nodes, new Generator(index, 33), 0))
                 .flatMap(List::stream)
                 .collect(Collectors.groupingBy(Node::id, Collectors.counting()));
-        assertThat(generatorCountById.keySet()).hasSize(50).allMatch(id -> id < 75 && id % 3 != 0);
-        assertThat(generatorCountById.values()).allMatch(count -> count <= 2);
+        assertThat(generatorCountById.keySet()).hasSize(825).allMatch(id -> id >= 75);
+        assertThat(generatorCountById.values()).allMatch(count -> count == 1);
     }
 
     @Test
