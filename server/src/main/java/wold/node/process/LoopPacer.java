@@ -1,22 +1,47 @@
 package wold.node.process;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.function.LongSupplier;
+
 /**
- * Decides whether a loop sleeps for a fixed period between iterations or blocks until the next event. A wake-up costs
- * the same whatever it brings, so pacing pays once events arrive more often than once per period.
+ * Decides whether a loop sleeps for a period between iterations or blocks until the next event. A wake-up costs the same
+ * whatever it brings, so pacing pays once events arrive more often than once per period. The period grows while the loop
+ * has to wait for a core, because fewer iterations then shorten that wait.
  */
 final class LoopPacer {
     private static final int WINDOW_PERIODS = 32;
+    
+    private static final long ADJUSTMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
-    private final long periodNanos;
+    /** The period over the wait for a core in one iteration. journal/event-loop.md compares other values. */
+    private static final int PERIOD_PER_WAIT = 4;
+
+    private final long minPeriodNanos;
+private final long maxPeriodNanos;
+    private final LongSupplier runQueueNanos;
+    private long periodNanos;
     private long windowStartNanos;
     private int iterationCount;
     private int activeIterationCount;
     private boolean pacing;
+    private long lastAdjustmentNanos;
+    private long lastRunQueueNanos;
+    private int iterationsSinceAdjustment;
 
-    /** A {@code periodNanos} of 0 turns pacing off. */
-    LoopPacer(long periodNanos, long nowNanos) {
-        this.periodNanos = periodNanos;
+    /**
+     * Creates a pacer that is not pacing yet.
+     *
+     * @param minPeriodNanos 0 turns pacing off
+     * @param runQueueNanos the total time for which the loop's thread has waited for a core
+     */
+    LoopPacer(long minPeriodNanos, long maxPeriodNanos, LongSupplier runQueueNanos, long nowNanos) {
+        this.minPeriodNanos = minPeriodNanos; this.maxPeriodNanos = maxPeriodNanos;
+        this.runQueueNanos = runQueueNanos;
+        periodNanos = minPeriodNanos;
         windowStartNanos = nowNanos;
+        lastAdjustmentNanos = nowNanos;
+        lastRunQueueNanos = runQueueNanos.getAsLong();
     }
 
     boolean isPacing() {
@@ -29,6 +54,7 @@ final class LoopPacer {
 
     void recordIteration(long nowNanos, boolean foundWork) {
         iterationCount++;
+        iterationsSinceAdjustment++;
         if (foundWork) {
             activeIterationCount++;
         }
@@ -43,5 +69,17 @@ final class LoopPacer {
         windowStartNanos = nowNanos;
         iterationCount = 0;
         activeIterationCount = 0;
+        if (nowNanos - lastAdjustmentNanos >= ADJUSTMENT_INTERVAL_NANOS) {
+            adjustPeriod();
+            lastAdjustmentNanos = nowNanos;
+        }
+    }
+
+    private void adjustPeriod() {
+        long totalNanos = runQueueNanos.getAsLong();
+        long targetNanos = PERIOD_PER_WAIT * (totalNanos - lastRunQueueNanos) / iterationsSinceAdjustment;
+        periodNanos += (Math.max(minPeriodNanos, Math.min(targetNanos, maxPeriodNanos)) - periodNanos) / 4;
+        lastRunQueueNanos = totalNanos;
+        iterationsSinceAdjustment = 0;
     }
 }

@@ -6,6 +6,9 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -24,8 +27,10 @@ public final class LoopThread implements Executor {
     /** Bounds one iteration if tasks keep posting tasks. */
     private static final int MAX_TASKS_PER_ITERATION = 8192;
 
-    private static final long STALL_NANOS = MILLISECONDS.toNanos(100);
-    private static final Logger LOG = LoggerFactory.getLogger(LoopThread.class);
+    private static final long MAX_PERIOD_NANOS = MILLISECONDS.toNanos(2);
+private static final long STALL_NANOS = MILLISECONDS.toNanos(100);
+    private static final Path SCHEDULER_STATISTICS = Path.of("/proc/thread-self/schedstat");
+private static final Logger LOG = LoggerFactory.getLogger(LoopThread.class);
 
     /** What runs on the loop besides sockets and tasks. */
     public interface Work {
@@ -60,7 +65,7 @@ public final class LoopThread implements Executor {
         this(name, periodNanos, 0);
     }
 
-    /** A loop that blocks until the next event wakes for a tick only {@code tickSlackNanos} after that is due. */
+    /** The loop may sleep for {@code tickSlackNanos} beyond a tick, whether it is idle or short of a core. */
     public LoopThread(String name, long periodNanos, long tickSlackNanos) {
         this.tickSlackNanos = tickSlackNanos;
         this.name = name;
@@ -111,7 +116,7 @@ public final class LoopThread implements Executor {
         work.start();
         long nowNanos = System.nanoTime();
         long nextTickNanos = nowNanos;
-        LoopPacer pacer = new LoopPacer(periodNanos, nowNanos);
+        LoopPacer pacer = new LoopPacer(periodNanos, Math.max(MAX_PERIOD_NANOS, tickSlackNanos), LoopThread::readRunQueueNanos, nowNanos);
         long pollNanos = nowNanos;
         while (running) {
             int workCount;
@@ -127,7 +132,7 @@ public final class LoopThread implements Executor {
             workCount += runTasks();
             nowNanos = System.nanoTime();
             if (nowNanos - nextTickNanos >= 0) {
-                long tickLagNanos = Math.max(0, nowNanos - nextTickNanos - (pacing ? 0 : tickSlackNanos));
+                long tickLagNanos = Math.max(0, nowNanos - nextTickNanos - (pacing ? Math.min(pacer.getPeriodNanos(), tickSlackNanos) : tickSlackNanos));
                 lagNanos += (tickLagNanos - lagNanos) / 64;
                 if (nowNanos - nextTickNanos > STALL_NANOS) {
                     LOG.warn("the event loop stalled for {} ms", (nowNanos - nextTickNanos) / 1_000_000);
@@ -149,7 +154,11 @@ public final class LoopThread implements Executor {
         termination.complete(null);
     }
 
-    private int runTasks() {
+    /** Returns 0 on a kernel that keeps no scheduler statistics, so that the period stays at its minimum. */
+private static long readRunQueueNanos() {
+try { return Long.parseLong(Files.readString(SCHEDULER_STATISTICS).split(" ", -1)[1]); } catch (IOException _) { return 0; } }
+
+private int runTasks() {
         int taskCount = 0;
         for (Runnable task; taskCount < MAX_TASKS_PER_ITERATION && (task = tasks.poll()) != null; taskCount++) {
             task.run();

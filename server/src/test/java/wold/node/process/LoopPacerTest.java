@@ -8,10 +8,11 @@ class LoopPacerTest {
     private static final long PERIOD_NANOS = 400_000;
 
     private long nowNanos;
+private long runQueueNanos;
 
     @Test
     void pacesOnlyWhileEventsArriveMoreOftenThanOncePerPeriod() {
-        LoopPacer pacer = new LoopPacer(PERIOD_NANOS, nowNanos);
+        LoopPacer pacer = new LoopPacer(PERIOD_NANOS, 10 * PERIOD_NANOS, () -> 0, nowNanos);
         runIterations(pacer, 2 * PERIOD_NANOS, 1);
         assertThat(pacer.isPacing()).isFalse();
         runIterations(pacer, PERIOD_NANOS / 2, 1);
@@ -24,12 +25,28 @@ class LoopPacerTest {
 
     @Test
     void neverPacesWithZeroPeriod() {
-        LoopPacer pacer = new LoopPacer(0, nowNanos);
+        LoopPacer pacer = new LoopPacer(0, 10 * PERIOD_NANOS, () -> 0, nowNanos);
         runIterations(pacer, 1000, 1);
         assertThat(pacer.isPacing()).isFalse();
     }
 
-    private void runIterations(LoopPacer pacer, long intervalNanos, int iterationsPerEvent) {
+    @Test
+void lengthensPeriodOnlyWhileLoopWaitsForCore() {
+LoopPacer pacer = new LoopPacer(PERIOD_NANOS, 10 * PERIOD_NANOS, () -> runQueueNanos, nowNanos);
+runWaitingIterations(pacer, 20_000);
+assertThat(pacer.getPeriodNanos()).isEqualTo(PERIOD_NANOS);
+runWaitingIterations(pacer, 300_000);
+assertThat(pacer.getPeriodNanos()).isBetween(1_100_000L, 1_200_000L);
+runWaitingIterations(pacer, 50_000_000);
+assertThat(pacer.getPeriodNanos()).isBetween(3_900_000L, 4_000_000L);
+runWaitingIterations(pacer, 0);
+assertThat(pacer.getPeriodNanos()).isBetween(PERIOD_NANOS, PERIOD_NANOS + 1000);
+}
+
+private void runWaitingIterations(LoopPacer pacer, long waitNanos) {
+for (int i = 0; i < 10_000; i++) { runQueueNanos += waitNanos; nowNanos += pacer.getPeriodNanos() + waitNanos; pacer.recordIteration(nowNanos, true); } }
+
+private void runIterations(LoopPacer pacer, long intervalNanos, int iterationsPerEvent) {
         for (int i = 0; i < 200; i++) {
             nowNanos += intervalNanos;
             pacer.recordIteration(nowNanos, i % iterationsPerEvent == 0);
