@@ -160,11 +160,16 @@ public final class ForwardingTable implements Routes {
                     .toArray();
             relayIdsByNodeId.put(relayIds[group], candidatesByGroup[group]);
         }
-        int leafCount = 0;
-        for (Member member : members) {
-            if (relayIds.length > 0 && !relayIdsByNodeId.containsKey(member.id())) {
-                relayIdsByNodeId.put(member.id(), candidatesByGroup[leafCount++ % relayIds.length]);
-            }
+        // Consecutive ids mostly share a machine, whose packets to one relay can then batch below the sockets.
+        List<Member> leaves = members.stream()
+                .filter(member -> relayIds.length > 0 && !relayIdsByNodeId.containsKey(member.id()))
+                .sorted(Comparator.comparing(Member::gatewayOnly))
+                .toList();
+        long holderCount =
+                leaves.stream().filter(member -> !member.gatewayOnly()).count();
+        for (int index = 0; index < leaves.size(); index++) {
+            int group = (int) (index < holderCount ? (long) index * relayIds.length / holderCount : index % relayIds.length);
+            relayIdsByNodeId.put(leaves.get(index).id(), candidatesByGroup[group]);
         }
     }
 

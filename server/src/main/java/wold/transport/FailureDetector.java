@@ -39,17 +39,7 @@ final class FailureDetector implements PeerStatus {
 
     @Override
     public boolean isSuspected(int nodeId) {
-        if (!isPeer(nodeId)) {
-            return false;
-        }
-        PeerMonitor monitor = queryMonitor(nodeId);
-        if (!monitor.needsFrequentPings) {
-            monitor.needsFrequentPings = true;
-        }
-        return monitor.suspected;
-    }
 
-    boolean isHopSuspected(int nodeId) {
         return isPeer(nodeId) && queryMonitor(nodeId).suspected;
     }
 
@@ -67,10 +57,13 @@ final class FailureDetector implements PeerStatus {
     }
 
     /** Any thread may call it. */
-    void recordFrame(int senderId) {
+    void recordFrame(int senderId, byte[] frame) {
         PeerMonitor monitor = monitorByNodeId.get(senderId);
         if (monitor != null && !monitor.heard) {
             monitor.heard = true;
+        }
+        if (monitor != null && !monitor.heardData && frame.length > 0 && frame[0] > PONG) {
+            monitor.heardData = true;
         }
     }
 

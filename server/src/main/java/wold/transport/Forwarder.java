@@ -22,6 +22,9 @@ public final class Forwarder implements Outbox {
     /** The longest path has four hops. Nodes with different maps or suspicions can add more, or form a cycle. */
     private static final int MAX_HOP_COUNT = 8;
 
+    /** Multiplies the ping interval and the timeout. A false suspicion sends requests to another site and back. */
+    private static final int RELAY_SLOWDOWN = 4;
+
     private final LoopContext context;
     private final LoopTransport links;
     private final Routes routes;
@@ -58,14 +61,14 @@ public final class Forwarder implements Outbox {
     /** Returns whether the node, or the first hop to it, is silent. It must not be called inside a message. */
     public boolean isSuspected(int nodeId) {
         int hopId = routes.getNextHop(nodeId);
-        if (detector.isHopSuspected(hopId)) {
+        if (detector.isSuspected(hopId)) {
             return true;
         }
         if (hopId == nodeId) {
             return false;
         }
         RouteMonitor monitor = getMonitor(nodeId);
-        int slowdown = routes.hasRelays() ? 2 : 1;
+        int slowdown = routes.hasRelays() ? RELAY_SLOWDOWN : 1;
         if (monitor.tryBeginPing(runningNanos, slowdown * settings.pingIntervalNanos())) {
             sendProbe(hopId, nodeId, context.loopIndex(), PING);
         }

@@ -11,6 +11,8 @@ final class PeerMonitor {
     private static final long NEVER = Long.MIN_VALUE / 2;
     private static final long NOT_WAITING = Long.MAX_VALUE;
     private static final int IDLE_PING_FACTOR = 20;
+    /** While the peer sends data, pings only have to prove that it hears this node. */
+    private static final int BUSY_PING_FACTOR = 3;
     /** The timeout is at least this multiple of the peer's longest recent stall. */
     private static final int STALL_FACTOR = 4;
     /** Bounds the timeout, as a multiple of {@code suspicionTimeoutNanos}. A longer silence is an outage, not a stall. */
@@ -19,10 +21,8 @@ final class PeerMonitor {
     final int nodeId;
     volatile boolean queried;
 
-    /** Whether the latest queries include one that elections depend on, and so must notice one-way loss quickly. */
-    volatile boolean needsFrequentPings;
-
     volatile boolean heard;
+    volatile boolean heardData;
     volatile boolean suspected;
     volatile long incarnation;
     volatile long roundTripNanos;
@@ -32,6 +32,7 @@ final class PeerMonitor {
     private long lastQueryNanos = NEVER;
     private long lastPingNanos = NEVER;
     private long lastHeardNanos = NEVER;
+    private long lastDataNanos = NEVER;
     private long unansweredSinceNanos = NOT_WAITING;
     /** A pong for a ping sent before this time proves nothing: it is reordered, or precedes a connection failure. */
     private long minEchoNanos = NEVER;
@@ -75,6 +76,10 @@ final class PeerMonitor {
             heard = false;
             lastHeardNanos = nowNanos;
         }
+        if (heardData) {
+            heardData = false;
+            lastDataNanos = nowNanos;
+        }
         boolean waiting = unansweredSinceNanos != NOT_WAITING;
         if (waiting) {
             if (stallNanos > 0) {
@@ -85,17 +90,19 @@ final class PeerMonitor {
             silenceNanos = nowNanos - unansweredSinceNanos;
             suspected = suspected || isTimedOut(nowNanos);
         }
-        boolean isSilent = nowNanos - lastHeardNanos >= settings.pingIntervalNanos();
-        boolean urgent =
-                (lastQueryNanos > lastPingNanos && (needsFrequentPings || isSilent)) || (waiting && !suspected);
-        if (nowNanos - lastPingNanos < settings.pingIntervalNanos() * (urgent ? 1 : IDLE_PING_FACTOR)) {
+        long intervalNanos = settings.pingIntervalNanos();
+        boolean isBusy = !suspected && nowNanos - lastDataNanos < intervalNanos;
+        boolean urgent = lastQueryNanos > lastPingNanos || (waiting && !suspected);
+        if (nowNanos - lastPingNanos < intervalNanos * (!urgent ? IDLE_PING_FACTOR : isBusy ? BUSY_PING_FACTOR : 1)) {
             return false;
         }
-        lastPingNanos = nowNanos;
-        needsFrequentPings = false;
         if (!waiting) {
-            unansweredSinceNanos = nowNanos;
+            // If data made this ping late, the silence since that data counts, or suspicion would be late too.
+            boolean wasPostponed =
+                    !isBusy && lastDataNanos > lastPingNanos && nowNanos - lastDataNanos < 2 * intervalNanos;
+            unansweredSinceNanos = wasPostponed ? Math.max(lastDataNanos, lastPingNanos + intervalNanos) : nowNanos;
         }
+        lastPingNanos = nowNanos;
         return true;
     }
 
@@ -107,7 +114,8 @@ final class PeerMonitor {
                         settings.suspicionTimeoutNanos() - settings.pingIntervalNanos(),
                         getMaxTimeoutNanos()),
                 roundTripNanos + settings.suspicionTimeoutNanos() / 2);
-        return Math.min(silenceNanos, nowNanos - lastHeardNanos) > timeoutNanos || silenceNanos > 2 * timeoutNanos;
+        return Math.min(silenceNanos, nowNanos - lastHeardNanos) > timeoutNanos
+                || silenceNanos > 2 * timeoutNanos - (BUSY_PING_FACTOR - 1) * settings.pingIntervalNanos();
     }
 
     private long getMaxTimeoutNanos() {

@@ -55,7 +55,7 @@ public final class Transport implements Network.Receiver {
             LOG.error("dropped malformed frame from node={}: {}", senderId, exception.getMessage());
             return;
         }
-        detector.recordFrame(senderId);
+        detector.recordFrame(senderId, frame);
         for (int loopIndex = 0; loopIndex < frameByLoop.length; loopIndex++) {
             if (frameByLoop[loopIndex] != null) {
                 loops.get(loopIndex).postPeerFrame(senderId, frameByLoop[loopIndex]);
@@ -66,11 +66,6 @@ public final class Transport implements Network.Receiver {
     @Override
     public void onConnectionFailed(int nodeId) {
         detector.postConnectionFailure(nodeId);
-    }
-
-    /** Like {@link PeerStatus#isSuspected}, but with fewer pings while the node sends frames anyway. */
-    public boolean isHopSuspected(int nodeId) {
-        return detector.isHopSuspected(nodeId);
     }
 
     TransportSettings getSettings() {

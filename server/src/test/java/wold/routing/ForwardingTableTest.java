@@ -56,9 +56,9 @@ class ForwardingTableTest {
         members.add(new Member(102, "r1", "a", "first:7001", "http://first:8001", true));
         members.add(new Member(103, "r2", "a", "second:7000", "http://second:8000", true));
         createTables(members);
-        assertThat(findPath(1, 4)).containsExactly(101, 103, 4);
+        assertThat(findPath(1, 10)).containsExactly(101, 103, 10);
         assertThat(findPath(1, 7)).containsExactly(101, 7);
-        assertThat(findPath(2, 4)).containsExactly(1, 101, 103, 4);
+        assertThat(findPath(2, 10)).containsExactly(1, 101, 103, 10);
         suspectedIds.addAll(List.of(101, 103));
         assertThat(findPath(1, 4)).containsExactly(4);
     }

@@ -105,6 +105,22 @@ class FailureDetectorTest {
     }
 
     @Test
+    void pingsLessWhileDataArrivesAndSuspectsAsQuickly() {
+        Runnable sendData = () -> {
+            pair.first.suspectsPeer();
+            pair.second.sendMessage(1, 0, new byte[0]);
+        };
+        pair.advanceMillis(6000, sendData);
+        int initialCount = pair.first.probeFrameCount;
+        pair.advanceMillis(3000, sendData);
+        assertThat(pair.first.probeFrameCount - initialCount).isEqualTo(20);
+        pair.second.paused = true;
+        pair.advanceMillis(240, this::assertNeitherSuspects);
+        pair.advanceMillis(60, pair.first::suspectsPeer);
+        assertThat(pair.first.suspectsPeer()).isTrue();
+    }
+
+    @Test
     void pingsRarelyAndThenNeverWithoutQueries() {
         int initialCount = pair.first.probeFrameCount;
         pair.advanceMillis(6000);

@@ -11,14 +11,14 @@ import java.util.function.LongSupplier;
  */
 final class LoopPacer {
     private static final int WINDOW_PERIODS = 32;
-    
+
     private static final long ADJUSTMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
     /** The period over the wait for a core in one iteration. journal/event-loop.md compares other values. */
     private static final int PERIOD_PER_WAIT = 4;
 
     private final long minPeriodNanos;
-private final long maxPeriodNanos;
+    private final long maxPeriodNanos;
     private final LongSupplier runQueueNanos;
     private long periodNanos;
     private long windowStartNanos;
@@ -36,7 +36,8 @@ private final long maxPeriodNanos;
      * @param runQueueNanos the total time for which the loop's thread has waited for a core
      */
     LoopPacer(long minPeriodNanos, long maxPeriodNanos, LongSupplier runQueueNanos, long nowNanos) {
-        this.minPeriodNanos = minPeriodNanos; this.maxPeriodNanos = maxPeriodNanos;
+        this.minPeriodNanos = minPeriodNanos;
+        this.maxPeriodNanos = maxPeriodNanos;
         this.runQueueNanos = runQueueNanos;
         periodNanos = minPeriodNanos;
         windowStartNanos = nowNanos;

@@ -28,9 +28,9 @@ public final class LoopThread implements Executor {
     private static final int MAX_TASKS_PER_ITERATION = 8192;
 
     private static final long MAX_PERIOD_NANOS = MILLISECONDS.toNanos(2);
-private static final long STALL_NANOS = MILLISECONDS.toNanos(100);
+    private static final long STALL_NANOS = MILLISECONDS.toNanos(100);
     private static final Path SCHEDULER_STATISTICS = Path.of("/proc/thread-self/schedstat");
-private static final Logger LOG = LoggerFactory.getLogger(LoopThread.class);
+    private static final Logger LOG = LoggerFactory.getLogger(LoopThread.class);
 
     /** What runs on the loop besides sockets and tasks. */
     public interface Work {
@@ -116,7 +116,8 @@ private static final Logger LOG = LoggerFactory.getLogger(LoopThread.class);
         work.start();
         long nowNanos = System.nanoTime();
         long nextTickNanos = nowNanos;
-        LoopPacer pacer = new LoopPacer(periodNanos, Math.max(MAX_PERIOD_NANOS, tickSlackNanos), LoopThread::readRunQueueNanos, nowNanos);
+        LoopPacer pacer = new LoopPacer(
+                periodNanos, Math.max(MAX_PERIOD_NANOS, tickSlackNanos), LoopThread::readRunQueueNanos, nowNanos);
         long pollNanos = nowNanos;
         while (running) {
             int workCount;
@@ -132,7 +133,11 @@ private static final Logger LOG = LoggerFactory.getLogger(LoopThread.class);
             workCount += runTasks();
             nowNanos = System.nanoTime();
             if (nowNanos - nextTickNanos >= 0) {
-                long tickLagNanos = Math.max(0, nowNanos - nextTickNanos - (pacing ? Math.min(pacer.getPeriodNanos(), tickSlackNanos) : tickSlackNanos));
+                long tickLagNanos = Math.max(
+                        0,
+                        nowNanos
+                                - nextTickNanos
+                                - (pacing ? Math.min(pacer.getPeriodNanos(), tickSlackNanos) : tickSlackNanos));
                 lagNanos += (tickLagNanos - lagNanos) / 64;
                 if (nowNanos - nextTickNanos > STALL_NANOS) {
                     LOG.warn("the event loop stalled for {} ms", (nowNanos - nextTickNanos) / 1_000_000);
@@ -155,10 +160,15 @@ private static final Logger LOG = LoggerFactory.getLogger(LoopThread.class);
     }
 
     /** Returns 0 on a kernel that keeps no scheduler statistics, so that the period stays at its minimum. */
-private static long readRunQueueNanos() {
-try { return Long.parseLong(Files.readString(SCHEDULER_STATISTICS).split(" ", -1)[1]); } catch (IOException _) { return 0; } }
+    private static long readRunQueueNanos() {
+        try {
+            return Long.parseLong(Files.readString(SCHEDULER_STATISTICS).split(" ", -1)[1]);
+        } catch (IOException _) {
+            return 0;
+        }
+    }
 
-private int runTasks() {
+    private int runTasks() {
         int taskCount = 0;
         for (Runnable task; taskCount < MAX_TASKS_PER_ITERATION && (task = tasks.poll()) != null; taskCount++) {
             task.run();

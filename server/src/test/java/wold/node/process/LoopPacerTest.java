@@ -8,7 +8,7 @@ class LoopPacerTest {
     private static final long PERIOD_NANOS = 400_000;
 
     private long nowNanos;
-private long runQueueNanos;
+    private long runQueueNanos;
 
     @Test
     void pacesOnlyWhileEventsArriveMoreOftenThanOncePerPeriod() {
@@ -31,22 +31,27 @@ private long runQueueNanos;
     }
 
     @Test
-void lengthensPeriodOnlyWhileLoopWaitsForCore() {
-LoopPacer pacer = new LoopPacer(PERIOD_NANOS, 10 * PERIOD_NANOS, () -> runQueueNanos, nowNanos);
-runWaitingIterations(pacer, 20_000);
-assertThat(pacer.getPeriodNanos()).isEqualTo(PERIOD_NANOS);
-runWaitingIterations(pacer, 300_000);
-assertThat(pacer.getPeriodNanos()).isBetween(1_100_000L, 1_200_000L);
-runWaitingIterations(pacer, 50_000_000);
-assertThat(pacer.getPeriodNanos()).isBetween(3_900_000L, 4_000_000L);
-runWaitingIterations(pacer, 0);
-assertThat(pacer.getPeriodNanos()).isBetween(PERIOD_NANOS, PERIOD_NANOS + 1000);
-}
+    void lengthensPeriodOnlyWhileLoopWaitsForCore() {
+        LoopPacer pacer = new LoopPacer(PERIOD_NANOS, 10 * PERIOD_NANOS, () -> runQueueNanos, nowNanos);
+        runWaitingIterations(pacer, 20_000);
+        assertThat(pacer.getPeriodNanos()).isEqualTo(PERIOD_NANOS);
+        runWaitingIterations(pacer, 300_000);
+        assertThat(pacer.getPeriodNanos()).isBetween(1_100_000L, 1_200_000L);
+        runWaitingIterations(pacer, 50_000_000);
+        assertThat(pacer.getPeriodNanos()).isBetween(3_900_000L, 4_000_000L);
+        runWaitingIterations(pacer, 0);
+        assertThat(pacer.getPeriodNanos()).isBetween(PERIOD_NANOS, PERIOD_NANOS + 1000);
+    }
 
-private void runWaitingIterations(LoopPacer pacer, long waitNanos) {
-for (int i = 0; i < 10_000; i++) { runQueueNanos += waitNanos; nowNanos += pacer.getPeriodNanos() + waitNanos; pacer.recordIteration(nowNanos, true); } }
+    private void runWaitingIterations(LoopPacer pacer, long waitNanos) {
+        for (int i = 0; i < 10_000; i++) {
+            runQueueNanos += waitNanos;
+            nowNanos += pacer.getPeriodNanos() + waitNanos;
+            pacer.recordIteration(nowNanos, true);
+        }
+    }
 
-private void runIterations(LoopPacer pacer, long intervalNanos, int iterationsPerEvent) {
+    private void runIterations(LoopPacer pacer, long intervalNanos, int iterationsPerEvent) {
         for (int i = 0; i < 200; i++) {
             nowNanos += intervalNanos;
             pacer.recordIteration(nowNanos, i % iterationsPerEvent == 0);

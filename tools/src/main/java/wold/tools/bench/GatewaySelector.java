@@ -40,14 +40,13 @@ final class GatewaySelector {
 
     /** Leaves out gateway-only nodes, whose hosts are busy relaying. Neighbors in the result differ in host. */
     private static List<Node> listCandidates(List<Node> siteNodes) {
-        
+
         List<List<Node>> hosts = siteNodes.stream()
                 .filter(node -> !node.gatewayOnly())
                 .collect(Collectors.groupingBy(
                         node -> URI.create(node.endpoint()).getHost(), LinkedHashMap::new, Collectors.toList()))
                 .values()
                 .stream()
-                
                 .toList();
         List<Node> candidates = new ArrayList<>();
         for (int rank = 0; rank < hosts.stream().mapToInt(List::size).max().orElse(0); rank++) {
