@@ -168,7 +168,8 @@ public final class ForwardingTable implements Routes {
         long holderCount =
                 leaves.stream().filter(member -> !member.gatewayOnly()).count();
         for (int index = 0; index < leaves.size(); index++) {
-            int group = (int) (index < holderCount ? (long) index * relayIds.length / holderCount : index % relayIds.length);
+            int group = (int)
+                    (index < holderCount ? (long) index * relayIds.length / holderCount : index % relayIds.length);
             relayIdsByNodeId.put(leaves.get(index).id(), candidatesByGroup[group]);
         }
     }
