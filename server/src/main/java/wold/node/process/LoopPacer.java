@@ -14,11 +14,19 @@ final class LoopPacer {
 
     private static final long ADJUSTMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
-    /** The period over the wait for a core in one iteration. journal/event-loop.md compares other values. */
-    private static final int PERIOD_PER_WAIT = 4;
+    /**
+     * How the period grows. journal/event-loop.md compares other values.
+     *
+     * @param periodPerWait the period over the wait for a core in one iteration
+     */
+    record Growth(int periodPerWait, long maxPeriodNanos) {
+        static final Growth OWN_CORE = new Growth(2, MILLISECONDS.toNanos(2));
+        /** Every wake-up then finds the caches filled by another process, and costs up to a millisecond. */
+        static final Growth SHARED_CORE = new Growth(8, MILLISECONDS.toNanos(15));
+    }
 
     private final long minPeriodNanos;
-    private final long maxPeriodNanos;
+    private final Growth growth;
     private final LongSupplier runQueueNanos;
     private long periodNanos;
     private long windowStartNanos;
@@ -35,9 +43,9 @@ final class LoopPacer {
      * @param minPeriodNanos 0 turns pacing off
      * @param runQueueNanos the total time for which the loop's thread has waited for a core
      */
-    LoopPacer(long minPeriodNanos, long maxPeriodNanos, LongSupplier runQueueNanos, long nowNanos) {
+    LoopPacer(long minPeriodNanos, Growth growth, LongSupplier runQueueNanos, long nowNanos) {
         this.minPeriodNanos = minPeriodNanos;
-        this.maxPeriodNanos = maxPeriodNanos;
+        this.growth = growth;
         this.runQueueNanos = runQueueNanos;
         periodNanos = minPeriodNanos;
         windowStartNanos = nowNanos;
@@ -78,8 +86,8 @@ final class LoopPacer {
 
     private void adjustPeriod() {
         long totalNanos = runQueueNanos.getAsLong();
-        long targetNanos = PERIOD_PER_WAIT * (totalNanos - lastRunQueueNanos) / iterationsSinceAdjustment;
-        periodNanos += (Math.max(minPeriodNanos, Math.min(targetNanos, maxPeriodNanos)) - periodNanos) / 4;
+        long targetNanos = growth.periodPerWait() * (totalNanos - lastRunQueueNanos) / iterationsSinceAdjustment;
+        periodNanos += (Math.max(minPeriodNanos, Math.min(targetNanos, growth.maxPeriodNanos())) - periodNanos) / 4;
         lastRunQueueNanos = totalNanos;
         iterationsSinceAdjustment = 0;
     }

@@ -27,7 +27,6 @@ public final class LoopThread implements Executor {
     /** Bounds one iteration if tasks keep posting tasks. */
     private static final int MAX_TASKS_PER_ITERATION = 8192;
 
-    private static final long MAX_PERIOD_NANOS = MILLISECONDS.toNanos(2);
     private static final long STALL_NANOS = MILLISECONDS.toNanos(100);
     private static final Path SCHEDULER_STATISTICS = Path.of("/proc/thread-self/schedstat");
     private static final Logger LOG = LoggerFactory.getLogger(LoopThread.class);
@@ -116,8 +115,8 @@ public final class LoopThread implements Executor {
         work.start();
         long nowNanos = System.nanoTime();
         long nextTickNanos = nowNanos;
-        LoopPacer pacer = new LoopPacer(
-                periodNanos, Math.max(MAX_PERIOD_NANOS, tickSlackNanos), LoopThread::readRunQueueNanos, nowNanos);
+        var growth = tickSlackNanos > 0 ? LoopPacer.Growth.SHARED_CORE : LoopPacer.Growth.OWN_CORE;
+        LoopPacer pacer = new LoopPacer(periodNanos, growth, LoopThread::readRunQueueNanos, nowNanos);
         long pollNanos = nowNanos;
         while (running) {
             int workCount;
