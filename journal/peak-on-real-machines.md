@@ -45,7 +45,7 @@ why. It never recovered. Those two nodes sent about 30 MB/s and more to each oth
 MB/s between other pairs. Each voided 7,000 attempts per second, marks reached an age of 24 s, and goodput fell by 13%.
 A `Prepare` was repeated every 400 ms and an `OrphanQuery` every 100 ms, so the backlog produced the traffic that kept it.
 That reading comes from the code and the byte counts; messages were not counted by type. The two nodes' suspicions of each
-other also moved all leaders to the second site and back several times, which is not fixed.
+other also moved all leaders to the second site and back several times ([since fixed](stable-leadership.md)).
 
 `559c30b` doubles both intervals, up to 3.2 s. The two nodes were restarted with it at second 630, which would have ended
 the storm in any case. Their link was cut for 3 s at second 908, and voids had stopped within 8 s of the repair. The old code
@@ -81,4 +81,4 @@ run ended. The audit read every shard 3 minutes later. So this measures a lost s
 loss alone was not measured at this rate.
 
 One slow machine was also enough in the healthy cluster. While a leader lost 2.4 to 3.6 cores, goodput fell by 9%.
-Nothing moves leaders away from a node that is slow but answers pings.
+[stable-leadership.md](stable-leadership.md) has the causes and fixes of both.

@@ -66,6 +66,19 @@ class SlowNodeTest {
     }
 
     @Test
+    void siteOrderStaysWhileLeadingMakesTheMachinesSlow() {
+        scheduler.runFor(10 * SECOND);
+        long mapVersion = secondLeader.getProcess().getNode().getMap().version();
+        for (int round = 0; round < 10; round++) {
+            for (SimulatedMachine machine : cluster.machines) {
+                machine.maxIterationNanos = scheduler.drawLogUniform(10 * MILLISECOND, 600 * MILLISECOND) / (machine.site == SITE_A ? 1 : 3);
+            }
+            scheduler.runFor(20 * SECOND);
+        }
+        assertThat(secondLeader.getProcess().getNode().getMap().version()).isEqualTo(mapVersion);
+    }
+
+    @Test
     void leadersReturnEverLaterToASiteThatFailsWithoutAnOutage() {
         scheduler.runFor(10 * SECOND);
         for (long delaySeconds : new long[] {60, 120, 240}) {
