@@ -107,4 +107,4 @@ shard of 60,000/s.
   the effect was not measured. It matters once the data exceeds the cache.
 - On a machine that several nodes share, a restarted node's compilation takes CPU from the leaders.
 - **Two cores.** Six nodes and the generator on two cores, shared with other jobs, held no election in 43 s at 300/s. During
-  the bulk load before it, one starved node was suspected, and about 550 needless elections followed.
+  the bulk load before it, one starved node was suspected, and about 550 needless elections followed ([since fixed](stable-leadership.md)).

@@ -71,7 +71,8 @@ class SlowNodeTest {
         long mapVersion = secondLeader.getProcess().getNode().getMap().version();
         for (int round = 0; round < 10; round++) {
             for (SimulatedMachine machine : cluster.machines) {
-                machine.maxIterationNanos = scheduler.drawLogUniform(10 * MILLISECOND, 600 * MILLISECOND) / (machine.site == SITE_A ? 1 : 3);
+                machine.maxIterationNanos = scheduler.drawLogUniform(10 * MILLISECOND, 600 * MILLISECOND)
+                        / (machine.site == SITE_A ? 1 : 3);
             }
             scheduler.runFor(20 * SECOND);
         }
