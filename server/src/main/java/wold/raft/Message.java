@@ -23,6 +23,7 @@ sealed interface Message {
     int TERM_NOTICE = 27;
     int SYNC_REPORT = 28;
     int LOG_TAIL = 29;
+    int KEEP_ALIVE = 30;
 
     /** Flag of an acknowledgement: it counts in no quorum. */
     int RECOVERING_FLAG = 1;

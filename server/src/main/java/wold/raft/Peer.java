@@ -29,6 +29,7 @@ final class Peer {
     private long changeNanos;
     private long incarnationNanos;
     private long useNanos;
+    private long keepAliveNanos;
     private long inFlightBytes;
     private long creditBytes;
 
@@ -78,8 +79,21 @@ final class Peer {
         awaitedBatchByLoop[loopIndex] = Math.max(awaitedBatchByLoop[loopIndex], batch);
     }
 
+    /** Followers exchange no other message, so their first election would wait for a TCP and a TLS handshake. */
+    void sendKeepAlive() {
+        if (loop.nowNanos - keepAliveNanos >= loop.settings.electionTimeoutNanos() && isInUse() && !isSuspected) {
+            keepAliveNanos = loop.nowNanos;
+            loop.outbox.beginMessage(nodeId, loop.context.loopIndex(), Message.KEEP_ALIVE);
+            loop.outbox.endMessage();
+        }
+    }
+
+    private boolean isInUse() {
+        return loop.nowNanos - useNanos <= loop.settings.electionTimeoutNanos();
+    }
+
     Change pollChange() {
-        if (loop.nowNanos - useNanos > loop.settings.electionTimeoutNanos()) {
+        if (!isInUse()) {
             return Change.NONE;
         }
         Change change = Change.NONE;

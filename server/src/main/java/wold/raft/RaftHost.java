@@ -102,6 +102,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         applyRotation.visitDueGroups(loop.nowNanos);
         loop.lazyLeaders.expireEntries(loop.nowNanos);
         loop.peers.forEach(Peer::sendBacklog);
+        loop.peers.forEach(Peer::sendKeepAlive);
         loop.syncReports.expireSources();
     }
 
@@ -176,6 +177,9 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         loop.prefetcher.prefetchAnnounced();
         if (type == Message.SYNC_REPORT) {
             loop.syncReports.handleReport(body);
+            return;
+        }
+        if (type == Message.KEEP_ALIVE) {
             return;
         }
         RaftGroup group = findGroup(address);

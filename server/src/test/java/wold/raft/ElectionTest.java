@@ -3,7 +3,9 @@ package wold.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Timeouts are in simulated time, with round trips of 80 ms and suspicion after 300 ms. */
@@ -63,6 +65,18 @@ class ElectionTest {
         cluster.runUntil(560, () -> cluster.isEveryShardServedBy(3));
         cluster.runUntil(1_000, () -> cluster.isEveryShardServedBy(2));
         assertThat(cluster.getNode(2).stateMachines.get(0).commandCount).isEqualTo(5);
+    }
+
+    @Test
+    void followersKeepTheirConnectionToEachOtherInUse() {
+        Set<List<Integer>> pairs = new HashSet<>();
+        cluster.isLost = envelope -> {
+            pairs.add(List.of(envelope.senderId(), envelope.targetId()));
+            return false;
+        };
+        cluster.runFor(6_000);
+
+        assertThat(pairs).contains(List.of(2, 3), List.of(3, 2));
     }
 
     @Test

@@ -10,6 +10,7 @@ final class ShadowScenario implements AutoCloseable {
     private static final int BURST_REQUEST_COUNT = 300;
     private static final int DOWN_MILLIS = 1500;
     private static final int RETURN_TIMEOUT_MILLIS = 10_000;
+    private static final int MISSED_MILLIS = 50;
     private static final int POLL_MILLIS = 300;
     private static final int CONGESTION_MILLIS = 300;
     private static final int TABLE_TIMEOUT_MILLIS = 3000;
@@ -101,10 +102,13 @@ final class ShadowScenario implements AutoCloseable {
         runSteps(cluster.random.nextInt(60), REQUESTS_PER_STEP);
         switch (fault) {
             case ISOLATE_SITE -> {
-                // The nodes fall silent one after the other, so that the other sites' logs differ.
+                // A node of the second site misses the leaders' last entries.
+                ShadowNode successor = cluster.getNode(ShadowCluster.NODES_PER_SITE + nodeIndex);
+                successor.isIsolated = true;
+                runSteps(MISSED_MILLIS, REQUESTS_PER_STEP);
+                successor.isIsolated = false;
                 for (int index = 0; index < ShadowCluster.NODES_PER_SITE; index++) {
                     cluster.getNode(index).isIsolated = true;
-                    cluster.runStep();
                 }
             }
             case KILL_NODE -> cluster.killNode(nodeIndex);
