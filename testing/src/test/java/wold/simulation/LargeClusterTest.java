@@ -56,9 +56,16 @@ class LargeClusterTest {
                 .toList();
         victimIds.forEach(id -> cluster.machines.get(id - 1).cutPower(SimulatedMachine.UNTIL_STARTED));
         assertThat(commitOnEveryShard("1% dead")).isLessThan(5 * SECOND);
-        scheduler.runFor(45 * SECOND);
+        // The metadata group's new replica takes over the lead, and restarts the delay of any node that is not yet
+        // DEAD.
+        scheduler.runUntil(
+                90 * SECOND,
+                () -> getTopology().getMoves().isEmpty()
+                        && victimIds.stream().allMatch(id -> getTopology().hasState(id, NodeEntry.State.DEAD)),
+                () -> "the dead nodes were not replaced");
+        scheduler.runFor(3 * SECOND);
         checkTraffic("repair");
-        assertThat(getTopology().getMoves()).isEmpty();
+
         assertThat(getTopology().getNodes())
                 .filteredOn(node -> node.state() != NodeEntry.State.ACTIVE)
                 .extracting(NodeEntry::getId)
