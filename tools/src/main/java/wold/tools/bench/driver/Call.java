@@ -18,6 +18,9 @@ abstract sealed class Call permits TransactionCall, ReadCall {
 
     final LoopDriver driver;
     final int site;
+    /** A retry slot fits only the path of the request that got it, so a call keeps its substitute for a failed site. */
+    final int fallbackOffset;
+
     final long arrivalNanos;
     private final boolean measured;
     private int retryCount;
@@ -25,6 +28,7 @@ abstract sealed class Call permits TransactionCall, ReadCall {
     Call(LoopDriver driver, int site, long arrivalNanos) {
         this.driver = driver;
         this.site = site;
+        fallbackOffset = driver.client.drawFallbackOffset();
         this.arrivalNanos = arrivalNanos;
         measured = driver.isMeasured(arrivalNanos);
     }

@@ -152,9 +152,9 @@ final class LoopDriver {
         busyClientCount--;
     }
 
-    void send(int site, AsciiString target, byte[] body, Consumer<Reply> callback) {
+    void send(int site, int fallbackOffset, AsciiString target, byte[] body, Consumer<Reply> callback) {
         pendingStepCount++;
-        client.send(site, target, body, true, reply -> {
+        client.sendWithFallback(site, fallbackOffset, target, body, reply -> {
             pendingStepCount--;
             runStep(() -> callback.accept(reply));
         });

@@ -57,7 +57,12 @@ final class TransactionCall extends Call {
 
     private void sendToken(int targetSite, Token sentToken, Consumer<Reply> callback) {
         incrementCounter(Counter.REQUESTS);
-        driver.send(targetSite, WRITE_TARGET, driver.writer.writeTransaction(transaction, sentToken.id), callback);
+        driver.send(
+                targetSite,
+                fallbackOffset,
+                WRITE_TARGET,
+                driver.writer.writeTransaction(transaction, sentToken.id),
+                callback);
     }
 
     private void scheduleDuplicate(Token duplicated) {
@@ -125,7 +130,7 @@ final class TransactionCall extends Call {
             driver.audit.recordViolation("the outcome of token " + token.id + " stayed unknown for 9 minutes");
             return;
         }
-        driver.send(site, CANCEL_TARGET, token.requestCancellation(), reply -> {
+        driver.send(site, fallbackOffset, CANCEL_TARGET, token.requestCancellation(), reply -> {
             token.acceptCancelReply(reply);
             if (token.isUnsettled()) {
                 driver.runLater(driver.random.nextInt(MAX_SETTLEMENT_BACKOFF_MILLIS), this::settleToken);

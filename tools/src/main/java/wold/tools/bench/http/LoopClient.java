@@ -93,21 +93,34 @@ public final class LoopClient implements AutoCloseable {
         exchange.node.send(exchange);
     }
 
+    /** As {@link #send}. While {@code site} is down, requests with one {@code fallbackOffset} go to one other site. */
+    public void sendWithFallback(
+            int site, int fallbackOffset, AsciiString target, byte[] body, Consumer<Reply> callback) {
+        sendToNode(selectNode(site, fallbackOffset), target, body, true, callback);
+    }
+
+    /** A random offset splits a failed site's clients evenly between the other sites. */
+    public int drawFallbackOffset() {
+        return ThreadLocalRandom.current().nextInt(Math.max(nodesBySite.size() - 1, 1));
+    }
+
     private NodeClient selectNode(int site) {
+        return selectNode(site, drawFallbackOffset());
+    }
+
+    private NodeClient selectNode(int site, int fallbackOffset) {
         NodeClient node = findAvailableNode(site);
         if (node != null) {
             return node;
         }
-        // The random offset splits a failed site's clients evenly between the other sites.
-        ThreadLocalRandom random = ThreadLocalRandom.current();
         int siteCount = nodesBySite.size();
-        int offset = random.nextInt(Math.max(siteCount - 1, 1));
         for (int step = 0; step < siteCount - 1; step++) {
-            node = findAvailableNode((site + 1 + (offset + step) % (siteCount - 1)) % siteCount);
+            node = findAvailableNode((site + 1 + (fallbackOffset + step) % (siteCount - 1)) % siteCount);
             if (node != null) {
                 return node;
             }
         }
+        ThreadLocalRandom random = ThreadLocalRandom.current();
         List<NodeClient> nodes = nodesBySite.get(random.nextInt(siteCount));
         return nodes.get(random.nextInt(nodes.size()));
     }
