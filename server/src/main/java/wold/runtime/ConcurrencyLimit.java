@@ -13,13 +13,23 @@ public final class ConcurrencyLimit {
     /** The backlog after a pause drains by itself. Only congestion that lasts this long is overload. */
     private static final long OVERLOAD_NANOS = 200_000_000;
     /** What a tick adds to the duration of congestion is bounded, so that a single pause is not overload. */
-    private static final long MAX_TICK_NANOS = 40_000_000;
+    private static final long MAX_TICK_NANOS = 70_000_000;
+
+    /** The share of the bound that a tick removes for each millisecond of lag above {@link #CONGESTED_LAG_NANOS}. */
+    private static final double DECREASE_PER_LAG_MILLI = 0.004;
+
+    private static final double DOWNSTREAM_DECREASE_PER_TICK = 0.006;
+    private static final double MAX_DECREASE = 0.4;
 
     private static final long TICK_NANOS = 5_000_000;
 
     private final int maxLimit;
     private double limit;
     private int activeCount;
+
+    /** Since the last tick. The count at a tick is lower by all that the iteration finished. */
+    private int peakActiveCount;
+
     private long congestionNanos;
 
     public ConcurrencyLimit(int maxLimit) {
@@ -33,6 +43,7 @@ public final class ConcurrencyLimit {
 
     public void addActive(int count) {
         activeCount += count;
+        peakActiveCount = Math.max(peakActiveCount, activeCount);
     }
 
     /** Lowers the bound to its minimum, from which it rises again unless the loop is congested. */
@@ -56,12 +67,16 @@ public final class ConcurrencyLimit {
             long elapsedNanos = Math.min(TICK_NANOS + lagNanos, MAX_TICK_NANOS);
             congestionNanos = Math.min(congestionNanos + elapsedNanos, 2 * OVERLOAD_NANOS);
             if (congestionNanos > OVERLOAD_NANOS) {
-                double factor = 1 - 0.006 * elapsedNanos / TICK_NANOS;
-                limit = Math.min(maxLimit, Math.max(MIN_LIMIT, Math.min(limit, activeCount) * factor));
+                double decrease = Math.max(
+                        DECREASE_PER_LAG_MILLI * (lagNanos - CONGESTED_LAG_NANOS) / 1e6,
+                        isCongestedDownstream ? DOWNSTREAM_DECREASE_PER_TICK * elapsedNanos / TICK_NANOS : 0);
+                double newLimit = Math.min(limit, peakActiveCount) * (1 - Math.min(decrease, MAX_DECREASE));
+                limit = Math.min(maxLimit, Math.max(MIN_LIMIT, newLimit));
             }
         } else {
             congestionNanos = Math.max(0, congestionNanos - TICK_NANOS / 2);
             limit = Math.min(maxLimit, limit * 1.005 + 2);
         }
+        peakActiveCount = activeCount;
     }
 }

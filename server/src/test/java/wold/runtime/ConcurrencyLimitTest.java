@@ -24,6 +24,27 @@ class ConcurrencyLimitTest {
     }
 
     @Test
+    void fallsWithinAFewTicksWhenIterationsAreLong() {
+        limit.addActive(5_000);
+        recordTicks(7, 150, false);
+        limit.addActive(-4_500);
+        assertThat(limit.isReached(100)).isTrue();
+    }
+
+    @Test
+    void doesNotFollowTheWorkThatEachIterationFinishes() {
+        limit.addActive(4_000);
+        for (int tick = 0; tick < 30; tick++) {
+            while (!limit.isReached(100) && limit.getActiveCount() < 5_000) {
+                limit.addActive(1);
+            }
+            limit.addActive(-limit.getActiveCount() / 5);
+            recordTicks(1, 11, false);
+        }
+        assertThat(limit.getActiveCount()).isGreaterThan(3_500);
+    }
+
+    @Test
     void fallsWhileOtherLoopsRefuseItsWork() {
         limit.addActive(5_000);
         recordTicks(60, 0, true);
