@@ -77,8 +77,9 @@ node is still a follower and a gateway.
 ## Two cores
 
 Six nodes and the generator on two cores load 900,000 items, and then run 2,000/s, which overloads them. Elections after
-the start fell from 1,071 to 0. The start of that run had 2,563 elections instead of 1,025; since then a starved loop
-campaigns last only if a leader was lost. A first stall of over 300 ms without shorter ones before it still causes an
+the start fell from 1,071 to 0 in each of three runs. The first of them held 2,563 elections during the start instead of
+1,025, probably because a starved loop campaigned last even in a new cluster. It now does so only if a leader was lost,
+and the other two runs held 1,025. A first stall of over 300 ms without shorter ones before it still causes an
 election, since it cannot be told from a pause.
 
 ## Repairs under load
