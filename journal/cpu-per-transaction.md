@@ -80,5 +80,6 @@ Several stages are above twice their limit, so this work is not finished. The ne
    what fails first.
 2. The commit protocol sends about 20 messages per transaction as records, and copies each operation twice. Flyweights,
    and one acknowledgement per node instead of a Finalize and its acknowledgement per participant, would remove many.
+   [commit-path-cpu.md](commit-path-cpu.md) has what came of it.
 3. Every loop that a frame addresses scans the whole frame. The receiving loop could hand each one its offsets.
 4. Rows that are rewritten in every checkpoint could stay dirty for longer, at the price of a longer log.

@@ -57,6 +57,8 @@ occurred during the profile, 3 are the miss on the log array's length in an appe
 acknowledgements and syncs. The profile before the changes, at 8,000/s, was of an overloaded cluster that committed
 nothing, so there is no comparable figure.
 
+[commit-path-cpu.md](commit-path-cpu.md) later removed the prefetch of the log's tail, and split the rest into passes.
+
 ## Not tried
 
 - Recording the slower follower's acknowledgement in a per-loop array that the sweep reads. It still loads the group,

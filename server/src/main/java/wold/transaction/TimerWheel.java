@@ -16,6 +16,7 @@ final class TimerWheel {
     private long nowMillis;
     private long currentSlot;
 
+    /** Keeps the compiler from removing the prefetching reads. */
     @SuppressWarnings("UnusedVariable")
     private long prefetchSum;
 

@@ -1,0 +1,95 @@
+# CPU of the commit path
+
+## Problem
+
+The commit protocol, Raft and the ledger took 50 of [146 µs per transaction](cpu-per-transaction.md). A purchase sent
+about 20 protocol messages and appended 10 log entries, and the leader's profile was flat: no method had more than 2.4 µs.
+The aim was half. The result is 27% less, so the aim was missed.
+
+## Method
+
+Three nodes with one loop each on four cores, 192 shards, 150,000 members and 12,000 transactions/s, which is the load of
+one loop in the full benchmark. async-profiler sampled 12 s, and a sample counts for the package of its innermost frame.
+Runs of one build differ by up to 20% with the host's load, so a single run says little about a gain below 1 µs.
+
+## Result
+
+Two alternating runs of each build, with the leader's loop alone on its core. µs per transaction:
+
+| package | leader, 24ef6e9 | leader, b843a88 | one follower, 24ef6e9 | one follower, b843a88 |
+| --- | --- | --- | --- | --- |
+| `transaction` | 20.1, 21.7 | 14.3, 14.1 | 4.5, 5.1 | 3.5, 3.2 |
+| `raft` | 4.4, 5.3 | 4.9, 3.9 | 3.4, 3.8 | 2.7, 2.9 |
+| `ledger` | 1.1, 1.1 | 1.0, 1.1 | 0.7, 0.7 | 0.4, 0.4 |
+
+With two followers that is 42.8 and 47.3 µs before, and 33.4 and 32.1 after.
+
+| step | commit | the three packages, leader / follower | evidence |
+| --- | --- | --- | --- |
+| Watermarks instead of `Finalize`; sweeps per shard; a vote in one object; operations forwarded encoded | 8b7b456 | 31.0 / 9.5 to 25.4 / 8.6 | One run each, unpinned |
+| Prefetching in short passes; followers apply every 300 ms; ledger indexed per batch | 8e95b22 | 21.6 / 8.7 to 22.1 / 7.0 | One run each. No gain on the leader |
+| No prefetch of the log's tail; an apply batch reads its span first; sparser tables | 42af262 | 19.9 / 6.2 to 16.4 / 5.0 | One run each, but unchanged packages were 8 to 11% faster too, so the gain is about 1.5 / 0.6 |
+
+The changes within a row were not measured apart. The first row was also measured as a whole system, on 12 cores at
+60,000/s, alternating with its parent: 175.5, 157.6 and 165.5 µs before (the first run was overloaded), and 154.5, 162.5
+and 155.5 after. The leader's median fell from 78.7 to 70.4 µs; the followers' did not change measurably.
+
+## Watermarks
+
+A participant keeps a resolved vote only until the `Decision` has committed, and a coordinator keeps an attempt only until
+every vote's resolution has committed. `Finalize` and its acknowledgement carried those two facts for each vote, with a log
+entry, a commit callback and several timer visits to cold objects. Both facts are monotonic in a log index, so two numbers
+per shard say the same. They describe committed state, so no rule about terms or deposed leaders applies to them. A
+purchase now has about 15 messages and 6.6 entries, and no mark is held longer.
+
+| question | chosen | rejected, by reasoning |
+| --- | --- | --- |
+| What to batch | Watermarks | `Finalize` per pair of shards: 1,024 shards have a million pairs, so each batch has one element |
+| A stuck attempt stops its shard's watermark | After 2 s the waiting side falls back on `Finalize` or an orphan query | Watermarks alone: one unavailable shard would make all others keep every vote |
+| How they travel | Pushed to the nodes that wait, at most 400 reports/s per loop. Loops share one array, so three nodes need no report | Asking every 100 ms: with 333 leader nodes, more packets than `Finalize` sent |
+| Who drops a vote | The leader, with one entry per sweep | Each replica by itself: their states would differ, and followers would need reports too |
+
+The [model](experiments/protocol-model/) got three rules, and fails without each. The simulator catches the four new
+mutations within 40 seeds.
+
+## Compression
+
+On real machines the leaders' network was the limit at 150,000/s. A purchase's votes are mostly attribute names, and key
+values that appear in the key and again in the item. Packing Raft's headers and sharing key prefixes was estimated at 6% of the
+bytes, and not built. LZ4 on the same bytes:
+
+| block | 1.5 KB | 4 KB | 13 KB | 40 KB |
+| --- | --- | --- | --- | --- |
+| compressed size | 62% | 54% | 50% | 49% |
+
+It costs 1.4 to 1.7 ns per byte, and 0.3 to decompress; the library's pure Java version took 6 ns or more. Forced on over
+loopback (c089dd4), the leader sent 1,037 bytes per transaction instead of 2,055, for 3.6 µs there and 1.0 µs on a follower.
+It is off within one machine, so **the one-machine CPU figures do not include it**.
+
+## Wrong guesses and failures
+
+A C loop on this machine, over 64 MiB and 1 GiB, in ns per line: a dependent load 172 to 251, independent loads 21 to 30,
+stores 5 to 7.
+
+- **Shorter prefetch loops** were expected to save 3 µs on the leader and saved nothing. An overlapped miss still costs
+  30 ns, a visit to a shard reads over ten lines, and an iteration has only a dozen transactions to overlap.
+- **Prefetching the log's tail**, a gain in [an earlier benchmark](raft-cache-misses.md), was a loss on a cluster: it turned
+  cheap store misses into loads. Only the arrays' lengths need it.
+- **G1's write barrier** was suspected, because the in-flight tables are old and their entries young. With the parallel
+  collector these packages fell by 13%, and the gateway, which has no such tables, by 12%.
+- **Smaller compiled code** (less inlining, no loop unrolling) gained nothing. From 5,000/s to 12,000/s the leader's cost fell
+  only from 26.4 to 21.2 µs, so cold code in each iteration is not the main cost.
+- **Applying a vote from the log's array** without a copy (42af262, reverted in b843a88) saved about 0.1 µs per site.
+
+## A token that could starve
+
+A token's later attempts were voided after 2.8 s. A vote that always replicates more slowly, such as 4 MB on a slow link,
+therefore never committed for a client in the leaders' site; for other clients the notice already ended the timeout. Later
+attempts now wait without limit once every vote is appended. A timeout that doubles was rejected, because it would also hold
+the other participants' items for longer when one is unreachable. A `Prepare` that always takes over 2.8 s to arrive still
+starves its token.
+
+## Not tried
+
+No remaining item is estimated above 1 µs: recording the slower follower's acknowledgements without loading the group,
+messages without `Position` objects, and hash tables that keep the hashes beside the slots.
