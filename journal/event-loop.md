@@ -35,6 +35,21 @@ so an idle machine should show a larger gain.
 A comparison of periods and collectors on a whole cluster failed: on those same cores a cold cluster offered 8,000
 transactions/s fell to no goodput at all, and the first run was discarded with the rest of the series.
 
+## A period that follows the load
+
+About 36 of 146 µs per transaction were paid per iteration. The loop's own utilization is a poor signal for a longer
+period, because that fixed cost keeps it almost level between half and full load. The signal is instead the time for
+which the thread waited for a core, from `/proc/thread-self/schedstat`: the period is `k` times the wait per iteration.
+
+| setting | result |
+| --- | --- |
+| Three nodes on six cores of an 8-core guest, `k` = 0, 2, 4, 8 | No conclusion: identical 10 s runs ranged from 89% to 99.9% within 1 s. A fixed 1 ms gave 175 and 187 µs, against 193 to 217 µs at 400 µs |
+| Twelve 8-core machines at 150,000/s, `k` = 4 against 0 | 3.4 to 3.6 cores on a leader against 3.7 to 4.1, and half the frames; p50 97 against 92 ms. Threads wait for a core even when three are idle, so the signal overstates the shortage |
+| Three nodes on one core, 2,000/s on 30 machines | The machine was 77% busy at any period up to 8 ms, and 54% at 14 ms, with the same p50 of about 205 ms. An iteration cost about 800 µs: every wake-up finds the caches filled by another process |
+
+So a node with its own cores uses `k` = 2 up to 2 ms, and one that shares a core `k` = 8 up to 15 ms. The deliberate
+sleep of the latter does not count as lag, or admission control would refuse clients because of it.
+
 ## Who owns a connection
 
 The first design had one connection per node pair, shared by the node's loops. Every frame would then pass from its loop
@@ -43,7 +58,7 @@ save no system call either, unless the owner waited in order to merge frames. It
 
 Instead each loop dials its own connection, and the first byte names the loop, so the acceptor hands the socket to its
 loop of the same index. Replication between nodes with equal loop counts never crosses a thread, and bandwidth grows
-with the loops. The price is `loops + 1` connections per peer. Both directions share a connection, so that TCP
+with the loops. The price is `loops + 1` connections per peer, which [larger clusters](forwarding.md) pay for replica peers only. Both directions share a connection, so that TCP
 acknowledgements travel with data.
 
 The first version read that byte through a one-byte buffer and then replaced the allocator. Netty keeps the allocator of
