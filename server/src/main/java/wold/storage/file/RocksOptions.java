@@ -1,12 +1,16 @@
 package wold.storage.file;
 
+import java.util.Objects;
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStopStyle;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.HyperClockCache;
@@ -30,6 +34,7 @@ final class RocksOptions implements AutoCloseable {
     private static final long MIN_MEMTABLE_BYTES = 1 << 20;
     private static final long MAX_MEMTABLE_BYTES = 64 << 20;
 
+    private static final long COMPACTION_READ_BYTES = 512 << 10;
     private static final long DELETED_BYTES_PER_SECOND = 256 << 20;
     private static final long DELETION_STEP_BYTES = 4 << 20;
 
@@ -40,7 +45,7 @@ final class RocksOptions implements AutoCloseable {
     private final SstFileManager fileManager = createFileManager();
     private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
     private final CompactionOptionsUniversal compaction = new CompactionOptionsUniversal();
-    private final Options options = new Options();
+    private final Options options;
 
     private final Options checkpointOptions;
     private final EnvOptions checkpointFileOptions = new EnvOptions();
@@ -53,6 +58,7 @@ final class RocksOptions implements AutoCloseable {
             RateLimiterMode.READS_ONLY);
 
     RocksOptions(long memoryBytes, boolean hasDirectIo) {
+        options = createOptions(hasDirectIo);
         // Only snapshot installs fill memtables; two can exist at a time.
         long memtableBytes = Math.clamp(memoryBytes / 8, MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES);
         cache = new HyperClockCache(Math.max(MIN_MEMTABLE_BYTES, memoryBytes - 2 * memtableBytes), 0, -1, false);
@@ -89,6 +95,7 @@ final class RocksOptions implements AutoCloseable {
                 .setStrictBytesPerSync(true)
                 .setAllowFAllocate(false)
                 .setRateLimiter(rateLimiter)
+                .setCompactionReadaheadSize(COMPACTION_READ_BYTES)
                 .setSstFileManager(fileManager)
                 // Otherwise a loop's filter lookup can be the one that deletes obsolete files.
                 .setAvoidUnnecessaryBlockingIO(true)
@@ -105,6 +112,19 @@ final class RocksOptions implements AutoCloseable {
                 .setAllowFallocate(false)
                 .setWritableFileMaxBufferSize(SYNC_STEP_BYTES);
         Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW).lowerThreadPoolIOPriority(Priority.LOW);
+    }
+
+    /**
+     * Compaction reads past the page cache, because a log sync waits behind the kernel's read-ahead, which can be many
+     * megabytes. The Java API has no setter for that option.
+     */
+    private static Options createOptions(boolean hasDirectIo) {
+        Properties properties = new Properties();
+        properties.setProperty("use_direct_io_for_compaction_reads", Boolean.toString(hasDirectIo));
+        try (DBOptions databaseOptions = Objects.requireNonNull(DBOptions.getDBOptionsFromProps(properties));
+                ColumnFamilyOptions familyOptions = new ColumnFamilyOptions()) {
+            return new Options(databaseOptions, familyOptions);
+        }
     }
 
     /** Freeing a whole file at once can hold up the disk, and so a log sync, for tens of milliseconds. */
