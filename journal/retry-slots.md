@@ -68,3 +68,19 @@ kept 99.99% within 1 s. `single-counter`, whose clients ignore hints, committed 
 
 A retry arrives 0.8 ms after its slot in the median, and 90% arrive within 2.3 ms. On `standard`, 80% of the retries win
 their slot, 2% are early, and the others find that another writer has taken the item.
+
+### With the leader site down
+
+The hold is then 82 ms. One run each, of 30 s from 10 s after the kill:
+
+| generator | hold: median, p95, p99 (ms) | hot within 1 s |
+| --- | --- | --- |
+| Each request of site a goes to b or c at random | not traced | 94.1%; site a's clients had four times the failures of the others |
+| Each transaction keeps its substitute site | 82.0, 87, 105 | 96.8%, equal at all sites |
+| The same, on a busier machine | 84.5, 105, 171 | 91.0% |
+
+A hint fits one path, and the paths through b and c differ by 40 ms. The Java client already kept its site.
+
+The target of 98% is not met in these runs. On `far`, which reached it, the hold's p99 was 85 ms. With one follower left,
+each stall of its disk or process lengthens every hold, and an item that is 87% busy drains such a backlog slowly. A replay
+of the trace with other windows and outlier limits for the estimate saved at most 1 ms per slot, so they are unchanged.
