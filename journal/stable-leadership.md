@@ -7,7 +7,7 @@ stalled link moved all leaders between two sites several times. A bulk load on t
 
 Two reproductions. The simulator's starved machine runs one iteration per random interval, and finishes only the tasks
 that were queued when it began. On real processes (one vCPU per node of a shared 32-vCPU KVM guest, 129 groups, 5,000/s),
-twelve busy loops share site b's core while site a is cut off. Every figure from real processes is one run.
+twelve busy loops share site b's core while site a is cut off. Unless noted, each such figure is one run.
 
 ## Why a slow majority had no leader
 
@@ -35,8 +35,8 @@ four seeds with 16 groups. The last two columns still had the local handoff desc
 | 3,200 ms | 27%, 2.6 | 31%, 4.3 | 15%, 3.1 | 39%, 2.0 |
 
 With one election per shard, the rest of the time is that election. On real processes there were 291 elections before, and
-1 to 6 groups without a leader in every later sample; afterwards 129, and none from 4 s after the cut. Goodput stayed at about
-100/s in both, because every commit needs a node that has a thirteenth of a core.
+1 to 6 groups without a leader in every later sample; afterwards 129 in both of two runs, and none from 4 and 8 s after the cut.
+Goodput stayed at 100 to 200/s, because every commit needs a node that has a thirteenth of a core.
 
 Wrong guess: election timeouts lacked a backoff. They had one, but every short-lived leader reset it. The 20 snapshots of
 the original run were not reproduced. Snapshot chunks are now resent at growing intervals, which was not measured.
