@@ -10,7 +10,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  */
 final class SharedLinks {
     /** Longer than an iteration of a busy loop, which could otherwise not spend its budget. */
-    private static final long BURST_NANOS = MILLISECONDS.toNanos(10);
+    private static final long BURST_NANOS = MILLISECONDS.toNanos(20);
 
     private final FrameOutbox outbox;
     private final long nanosPerFrame;

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import wold.transport.Transport;
+import wold.transport.TransportSettings;
 
 /**
  * The loops and the memory of one node, and how the memory is divided.
@@ -75,6 +76,16 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
     /** A small node may have a single shard, whose log is one array that is copied whenever it grows. */
     public long getRaftLogBytes() {
         return getHeapBytes() / (sharesCore ? 16 : 8);
+    }
+
+    /** Returns the bound on one loop's undelivered peer frames, which are on the heap. */
+    public long getInboxBytes() {
+        return Math.min(TransportSettings.DEFAULT.maxInboxBytes(), getHeapBytes() / 8);
+    }
+
+    /** A frame sent and one received cost a one-core machine about 0.2 ms (journal/forwarding.md). */
+    public int getSharedFramesPerSecond() {
+        return TransportSettings.DEFAULT.sharedFramesPerSecond() / (sharesCore ? 3 : 1);
     }
 
     /** Returns how late a tick may run if nothing else wakes the loop. Wake-ups are most of an idle node's CPU. */

@@ -235,7 +235,7 @@ public final class Server {
         Resources resources = config.resources();
         NodeSettings defaults = NodeSettings.DEFAULT;
         NodeSettings settings = new NodeSettings(
-                defaults.transport(),
+                defaults.transport().withLimits(resources.getInboxBytes(), resources.getSharedFramesPerSecond()),
                 defaults.forwarding(),
                 defaults.storage()
                         .withMemoryBytes(resources.getStorageBytes())
