@@ -94,3 +94,7 @@ load them more than idling does, so each host samples itself every 15 s.
 
 54 nodes and 6 generators on four cores formed in 90 s, which was CPU time of the JVMs. They ran 200 transactions/s through
 the loss of one machine per site and a frozen leader site, and the audit passed. Four cores idle no more than about 100 nodes.
+
+81 nodes formed in 132 s, and idled on 3.3 of the four cores, with 315 MiB each at `memory_mib = 512` and a median of 27
+connections. That left too little CPU: at 60 transactions/s, 78% were final within 1 s before any fault. With the entry nodes spread, the
+loss of one machine per site failed 2 transactions, against 1,814 at 200/s in the earlier run. This run was stopped during its audit.
