@@ -75,8 +75,89 @@ Whole-file filters are faster, but once they outgrow the block cache each read l
 partitioned. With 100M accounts one loop ran 44,000 transactions/s, the store reopened in 1.2 s, and the process peaked at
 5.3 GiB resident with a 1 GiB heap.
 
+## Second round: CPU
+
+[`StoreBenchmark.java`](experiments/item-store/StoreBenchmark.java) drives the production storage with the workload's
+rows and prints CPU per thread. Figures are µs per transaction on one node, from single runs with 512 to 800 MiB.
+
+A profile of a checkpoint showed LZ4 at 27%, JNI's buffer checks at 12% and the page cache at 8%. The first round had
+found LZ4 free, which was wrong.
+
+| checkpoint | µs |
+| --- | --- |
+| before | 2.30 |
+| direct writes, and puts through RocksDB's C API (not measured apart) | 2.09 |
+| the same with LZ4 at acceleration 8 | 1.64 |
+| **the same without compression** (72da41d); files are 60% larger | **1.34 to 1.55** |
+| the same, reading a shard's rows ahead of the sort | no gain in four pairs of runs |
+
+| compaction, the same input | µs |
+| --- | --- |
+| reads through the page cache | 7.0 to 7.7 |
+| **direct reads** (105d898) | **4.4** |
+| direct reads and writes | 4.1 |
+
+Outputs still go through the page cache, because otherwise each large compaction would leave the whole store cold: reads
+after it cost 64 µs instead of 30. Blocks of 4 or 16 KiB, LZ4 acceleration and no compression at all changed nothing
+beyond the noise.
+
+The row cache used to fill up with event rows, paying a page fault for every 2 MiB, and a miss after that evicted an
+account. It now stops admitting a table that is only inserted into while others are in use.
+
+On a cluster, 8ef979c and 0598964 ran alternately, three times each, at 40,000/s for 55 s on 12 cores. Nodes had 2,040 MiB,
+so that a compaction fell into each run; that small heap also made the collector expensive. The later commit has the
+checkpoint changes, the admission rule, the direct log and the rate limit, but not yet direct compaction reads or gradual
+deletion.
+
+| µs per transaction, three sites | before | after |
+| --- | --- | --- |
+| checkpoint threads | 9.7, 8.9, 9.4 | 5.6, 5.6, 5.5 |
+| compaction threads | 11.7, 8.0, 6.9 | 9.0, 8.4, 8.4 |
+| log threads | 8.0, 7.8, 8.2 | 6.9, 7.0, 6.7 |
+| whole processes | 230, 212, 220 | 216, 213, 213 |
+| resident memory, MiB | 4,405, 4,383, 4,391 | 3,824, 3,855, 3,863 |
+| within 1 s | 98.25%, 99.03%, 99.07% | 99.80%, 99.86%, 99.19% |
+
+## Second round: stalls during compaction
+
+Every run of the older commit above was overloaded for some seconds, at about the time of its compaction, and so was one
+of the newer. A rate limit was therefore not enough. The causes were found with a probe that writes 64 KiB and syncs it
+every millisecond.
+
+| beside the probe | sync p99, ms | maximum, ms |
+| --- | --- | --- |
+| nothing | 0.8 | 4 |
+| checkpoints | 1.1 to 2.9 | 13 |
+| rate-limited compaction, reading through the page cache | 5 to 9 | 113 |
+| the same with RocksDB's read-ahead at 128 KiB, or off | 8 to 33 | 97 |
+| **the same with direct reads of 512 KiB** (105d898) | **1.5 to 3.9** | **10** |
+| unlinking files of 256 MiB, on ext4 with `discard` | 14 to 15 | 30 |
+| **truncating them 4 MiB at a time** (1f68a3d) | **1.5** | **7** |
+
+The disk's read-ahead was set to 8 MiB, and the kernel uses it for compaction's sequential reads whatever RocksDB asks for.
+
+CPU was the wrong guess. A busy process at nice 19 beside a four-core cluster moved p50 from 45 to at most 47 ms. Under
+`SCHED_IDLE`, which was meant as the cure, the same process in a session of its own moved it to 54 to 87 ms.
+
+## Second round: data larger than memory
+
+With 28 million accounts (2.9 GB) in a cgroup of 650 MiB, a load cost 131 to 144 µs. In a profile at twice those sizes,
+43% was the kernel's read of the data block, 28% the filters of the sorted runs, and 9% the index.
+
+| option | µs per load |
+| --- | --- |
+| an LRU block cache that protects filters and indexes | 131 |
+| the same, without filters in the last level | 111 to 127 |
+| the same, with 4 KiB blocks | 113 |
+| **after the compaction that a trigger of 8 runs starts** | **80 to 82** |
+
+So the trigger now falls from 24 to 8 runs while reads are frequent. The last level keeps its filters, since without them
+every new key would cost a disk read until the key filter is rebuilt. The key filter got twice the memory and the block
+cache half as much again, from the write buffers; that change was not measured by itself.
+
 ## What is left
 
-Checkpoints and compaction are per-row RocksDB costs, paid at three sites. Fewer, larger engine values (a run of a
-shard's rows as one value) would remove most of both, but then merging is ours to write. A leader's gets are about one
-cache miss after another; a call that announces a batch of keys would let them overlap, as puts do.
+A row still costs about 0.45 µs in a checkpoint and 0.7 µs in each compaction, at three sites, so the stage was not halved.
+A purpose-built merge tree was drafted and dropped before it ever ran, because the store should stay on a maintained
+library. Ledger chunks are a tenth of the bytes and almost none of the rows, so moving them to files of their own was not
+tried.

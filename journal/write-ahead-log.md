@@ -42,3 +42,15 @@ on virtio, shared with other jobs (load average 20 to 50). Single runs; differen
 
 On a real full file system (a 400 MB tmpfs, filled and freed three times during writes, checkpoints and an install),
 writes were refused and resumed each time, and all 429,800 rows were present afterwards.
+
+## Direct writes, again
+
+[`file_io.c`](experiments/item-store/file_io.c) measured 78 to 81 µs of CPU for writing and syncing 64 KiB through the page
+cache, 56 to 60 µs with direct I/O, and about 50 µs with `O_DSYNC` as well. A sync of 16 KiB costs nearly the same, so the
+interval between syncs sets the log's CPU. Direct writes came back in 72da41d, and the log threads of three sites went
+from 7.8 to 8.2 µs per transaction to 6.7 to 7.0 at 40,000/s ([item-store.md](item-store.md#second-round-cpu)). The price is
+that a restart reads the log from the disk, at 1.1 to 2.1 GB/s in the same program.
+
+After a restart under load, each of the small first checkpoints wrote the replayed, still unapplied Raft log again, and
+stalled the loops for a second. Since bae68bc the log's size starts no checkpoint for 10 s after such a start, unless it
+reaches 1.5 times its limit.
