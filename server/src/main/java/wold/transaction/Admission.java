@@ -58,6 +58,10 @@ final class Admission {
         finishedCount += COLD_FINISHED_COUNT;
     }
 
+    int getUndecidedCount() {
+        return limit.getActiveCount();
+    }
+
     long getRefusedCount() {
         return refusedCount;
     }

@@ -139,6 +139,7 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
                 services.conflictCount,
                 services.voidCount,
                 services.admission.getRefusedCount(),
+                services.admission.getUndecidedCount(),
                 services.contention.listContendedKeys());
     }
 

@@ -11,6 +11,7 @@ import java.util.List;
  * @param committedCount transactions that this loop's coordinators have decided to commit; likewise the next three
  * @param declinedCount transactions cancelled without a conflict
  * @param refusedCount writes that this loop's leaders have refused before any durable work
+ * @param undecidedCount the writes that count toward admission control now
  * @param contendedKeys the items with the most recent conflicts, most contended first
  */
 public record TransactionStatistics(
@@ -25,6 +26,7 @@ public record TransactionStatistics(
         long conflictCount,
         long voidCount,
         long refusedCount,
+        long undecidedCount,
         List<ContendedKey> contendedKeys) {
 
     /** An item key and its conflicts since it last went without one for ten seconds. */

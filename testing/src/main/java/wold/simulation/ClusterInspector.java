@@ -122,6 +122,9 @@ final class ClusterInspector {
         if (remainingCount > 0) {
             return Optional.of("marks, votes or attempts remain");
         }
+        if (sumStatistic(TransactionStatistics::undecidedCount) != 0) {
+            return Optional.of("admission control still counts writes");
+        }
         if (cluster.listLoops().stream().anyMatch(loop -> !loop.process.openCalls.isEmpty())) {
             return Optional.of("a call has no answer");
         }

@@ -122,6 +122,19 @@ class DeposedLeaderTest {
                 .isEqualTo(1);
     }
 
+    @Test
+    void countsAPlainWriteTowardAdmissionUntilItCommits() {
+        Runnable passReplication = dropReplication(oldLeader);
+        scenario.startWrite(SITE_A, scenario.createPlainWrite(key), _ -> {});
+        scenario.scheduler.runFor(300 * MILLISECOND);
+        assertThat(scenario.simulation.inspector.sumStatistic(TransactionStatistics::undecidedCount))
+                .isEqualTo(1);
+        passReplication.run();
+        scenario.waitUntil(
+                "the write is released",
+                () -> scenario.simulation.inspector.sumStatistic(TransactionStatistics::undecidedCount) == 0);
+    }
+
     /** Drops what {@code leader} replicates for the remote shard, and returns the action that lets it pass again. */
     private Runnable dropReplication(SimulatedMachine leader) {
         return cluster.network.addFilter(
