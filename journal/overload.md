@@ -64,3 +64,45 @@ On real machines at 80% of the sustained rate, commits resumed 0.7 s after a kil
 fell to zero and stayed there. The loops lagged by only 3 to 7 ms. The queue was in the saturated link between the two
 remaining sites, and resends every 400 ms kept it full. A gateway now also counts a tick as congested when most of its
 answers took over 500 ms, and later resends wait twice as long.
+
+## Three times the sustained rate
+
+A burst of 3 times 75,000/s gave 16,400/s of goodput, and latency was normal 4.3 s after it. The generator was saturated,
+its HTTP/2 client never reset a stream that had timed out, and each refused arrival was sent about three more times.
+
+| change | commit | result |
+| --- | --- | --- |
+| The generator writes its own HTTP/2 frames, stops at an unwritable socket, and resets timed-out streams | 4a3415c | About 14 µs per request. On one loop per node, 3 times 14,000/s: 14,600/s, with 1,041,000 refusals and 279,000 requests dropped by the generator |
+| A gateway's refusal carries `x-amz-retry-after`, from 100 ms to 1 s by the share refused in the last second | 0f3cae9 | The same test: 16,300/s, 646,000 refusals, 98,000 dropped. One run each, and the request patterns of [gateway](gateway.md) came at the same time |
+| The limit falls in proportion to the lag, from the peak of the work in progress since the last tick | 941bb2b | The last two rows of the next table |
+
+The following runs used 12 cores for three nodes, 12 generator threads, 1,000,000 members and a burst of 15 s. Every audit passed.
+
+| commit | offered | goodput in the burst | worst second | normal after |
+| --- | --- | --- | --- | --- |
+| e70003c | 3 × 75,000 | 70,600; 68,100 | 64,000; 2,000 | 0.1; 0.8 s |
+| e70003c | 3 × 90,000 | 55,100; 25,900 on a host that withheld 7 cores, already overloaded before the burst | 0; 14,000 | 0.6; 0.5 s |
+| e70003c | 3 × 105,000, overloaded before the burst | 70,200 | 52,000 | 2.7 s |
+| e70003c | 1.3 × 90,000 | 90,500 | 77,000 | 0.5 s |
+| **941bb2b** | 3 × 80,000 | 108,100; 111,800; 120,200 | 77,000; 68,000; 53,000 | 0.8; 0.9; 1.1 s |
+| 941bb2b with a lag threshold of 20 ms | 3 × 80,000 | 90,700; 92,900; 115,300 | 25,000; 7,000; 33,000 | 1.0 s each |
+
+The two commits ran on different hosts, and 941bb2b also has other changes of that hour. Two faults of the old rule explain its rows:
+
+- **It fell too slowly at the onset.** A tick removed at most 4.8%, and ticks are rare when iterations are long. The
+  backlog outlived the clients' timeout, and up to 336,000 requests were resent and settled.
+- **It fell too far afterwards.** Each decrease started from the count at the tick, which lacks everything that the
+  iteration had just finished. Goodput stayed near 70,000/s, which is what the gateways admit at their minimum limit, with
+  over two cores idle.
+
+A higher threshold was expected to gain from larger batches. It only deepened the dip at the onset, so it stays at 10 ms.
+That dip remains: the second second of the burst has half to two thirds of the later goodput. Site a's clients get half
+the share of the others', because their gateways run on the leaders' loops.
+
+A refusal costs 0.7 to 1.1 µs without its share of the system calls (`GatewayBenchmark 2 20 refuse`). That lower bound gives
+the strictest target. With a sustained rate S at c µs per transaction and R refusals per second (`errors_per_s`), the capacity
+that remains is S − R × 1 µs / c, which is about 2,000/s less than S here.
+
+These clients follow the retry hint, and drop a refused request whose retry would start after their 1 s timeout. Clients
+that ignore the hint were not measured on the full machine. The generator dropped up to 3,600 of 4,900,000 requests in the
+runs of 941bb2b.
