@@ -57,7 +57,8 @@ goes through every kind of fault twice, and then runs until the compiler is idle
 - **The same classes.** A call site that only the warm-up has reached is compiled for the receiver that it saw. Real and
   shadow loops therefore get their clock and executor through one forwarding class, and their memory from one allocator.
 - **Sizes, not only faults.** Many discarded methods had trapped on a first large frame, log or batch, so each round
-  begins with large transactions and a burst, and loses frames for a while.
+  begins with large transactions and a burst, and loses frames for a while. Deoptimizations in the first second fell
+  from 42 to 26.
 - **Leaders must wait for it without a timeout.** With the existing limit of 30 s for a lagging node, a warm-up that a
   saturated machine had stretched to 50 s got its leaders early: about 60,000 errors during the return. Afterwards, 0.
 - **Clients must wait too, if other nodes are serving them.** Admitting them after the catch-up alone cost about 10,000
@@ -66,7 +67,7 @@ goes through every kind of fault twice, and then runs until the compiler is idle
   instead of 40,000, because a starved slice is long. The limit is now absolute.
 
 A warm-up takes 30 to 45 CPU seconds: about 20 in the optimizing compiler, 3 in the first tier and 11 to 16 in the
-workload. With four free cores that is 11 to 16 s. Nodes with under two cores or 2 GiB skip it, so the tests, the demo and
+workload. With four free cores that is 11 to 16 s. It holds up to about 100 MB of heap. Nodes with under two cores or 4 GiB skip it, so the tests, the demo and
 crowded machines are unchanged.
 
 ### Steady-state CPU
@@ -99,12 +100,20 @@ The rest was the measurement. With 15 commits per shard and second, the last of 
 all of them serve. The same build showed 1,240 ms with 1,024 shards, and 710 to 750 ms with 256, which is the rate per
 shard of 60,000/s.
 
+## Connections between followers
+
+The class-loading log showed a new peer connection 370 ms into a first failover. Followers had never sent each other
+anything but pings, which have their own connection. Injected delays hide the cost, but between real sites it is a TCP
+and a TLS handshake before the first pre-vote. Each loop now sends an empty message to its co-voters every 5 s (5958629).
+The gain was not measured.
+
 ## What remains
 
-- About 40 optimized methods are still discarded in a first failover, mostly in Netty and the HTTP layer, which the
+- About 25 optimized methods are still discarded in a first failover, mostly in Netty and the HTTP layer, which the
   warm-up does not run: an embedded channel would add its own types to Netty's hottest call sites.
 - A follower's row cache lacks the rows that leaders only read. With the benchmark's data it was filled by the load, so
   the effect was not measured. It matters once the data exceeds the cache.
-- On a machine that several nodes share, a restarted node's compilation takes CPU from the leaders.
+- On cores that several nodes share, a restarted node's compilation takes CPU from the leaders: at 18,000/s, a restart of
+  the whole site caused 72,000 errors before any leader moved, and the return took 66 s. Hence `--spare-cores`.
 - **Two cores.** Six nodes and the generator on two cores, shared with other jobs, held no election in 43 s at 300/s. During
   the bulk load before it, one starved node was suspected, and about 550 needless elections followed ([since fixed](stable-leadership.md)).

@@ -29,7 +29,8 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
     private static final int MAX_CORES_FOR_ONE_LOOP = 2;
 
     private static final int MIN_WARM_UP_CORES = 2;
-    private static final int MIN_WARM_UP_MEMORY_MIB = 2048;
+    /** The warm-up holds about 100 MB of the heap, at the same time as the replayed log. */
+    private static final int MIN_WARM_UP_MEMORY_MIB = 4096;
 
     public Resources(int loopCount, int memoryMib) {
         this(loopCount, memoryMib, false);

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import wold.node.StartupException;
+import wold.node.warmup.WarmUp;
 
 class NodeConfigTest {
     private static final String NODE = """
@@ -47,6 +48,16 @@ class NodeConfigTest {
         assertThat(config.identity().shardCount()).isEqualTo(1024);
         assertThat(config.cluster().getDelayNanosBySite("a")).hasSize(1).containsEntry("b", 20_000_000L);
         assertThat(config.toString()).doesNotContain("hunter2");
+    }
+
+    @Test
+    void smallNodeWarmsUpOnlyOnRequest() throws IOException {
+        NodeConfig byDefault = readConfig(NODE + "memory_mib = 1024\n", CLUSTER);
+        NodeConfig requested = readConfig(NODE + "memory_mib = 1024\nwarm_up = true\n", CLUSTER);
+        assertThat(byDefault.warmUp()).isFalse();
+        assertThat(byDefault.createJvmOptions()).doesNotContainAnyElementsOf(WarmUp.JVM_OPTIONS);
+        assertThat(requested.warmUp()).isTrue();
+        assertThat(requested.createJvmOptions()).containsAll(WarmUp.JVM_OPTIONS);
     }
 
     @Test
