@@ -17,6 +17,8 @@ final class PeerMonitor {
     private static final int STALL_FACTOR = 4;
     /** Bounds the timeout, as a multiple of {@code suspicionTimeoutNanos}. A longer silence is an outage, not a stall. */
     private static final int MAX_TIMEOUT_FACTOR = 7;
+    /** For this multiple of {@code suspicionTimeoutNanos} after an outage, a stall is its backlog and predicts no other. */
+    private static final int BACKLOG_FACTOR = 3;
 
     final int nodeId;
     volatile boolean queried;
@@ -45,6 +47,7 @@ final class PeerMonitor {
     private long peerStallNanos;
 
     private long windowPeerStallNanos;
+    private long backlogEndNanos = NEVER;
 
     PeerMonitor(int nodeId, TransportSettings settings) {
         this.nodeId = nodeId;
@@ -139,7 +142,9 @@ final class PeerMonitor {
         } else if (sampleNanos < roundTripNanos) {
             roundTripNanos = sampleNanos;
         }
-        if (silenceNanos <= getMaxTimeoutNanos()) {
+        if (silenceNanos > getMaxTimeoutNanos()) {
+            backlogEndNanos = nowNanos + BACKLOG_FACTOR * settings.suspicionTimeoutNanos();
+        } else if (echoNanos >= backlogEndNanos) {
             // Lost pings lengthen only the silence, and this node's own stalls only the round trip.
             windowPeerStallNanos = Math.max(windowPeerStallNanos, Math.min(silenceNanos, sampleNanos - roundTripNanos));
             peerStallNanos = Math.max(peerStallNanos, windowPeerStallNanos);

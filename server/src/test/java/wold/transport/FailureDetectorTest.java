@@ -50,6 +50,20 @@ class FailureDetectorTest {
     }
 
     @Test
+    void keepsTheShortTimeoutAfterTheBacklogOfAnOutage() {
+        for (int stallMillis : new int[] {3000, 200}) {
+            pair.second.paused = true;
+            pair.advanceMillis(stallMillis, pair.first::suspectsPeer);
+            pair.second.paused = false;
+            pair.advanceMillis(400, pair.first::suspectsPeer);
+        }
+        assertThat(pair.first.suspectsPeer()).isFalse();
+        pair.second.paused = true;
+        pair.advanceMillis(340, pair.first::suspectsPeer);
+        assertThat(pair.first.suspectsPeer()).isTrue();
+    }
+
+    @Test
     void starvedNodeSuspectsSilentPeerWithinFiveIterations() {
         pair.second.paused = true;
         for (int iteration = 0; iteration < 5; iteration++) {
