@@ -107,12 +107,18 @@ anything but pings, which have their own connection. Injected delays hide the co
 and a TLS handshake before the first pre-vote. Each loop now sends an empty message to its co-voters every 5 s (5958629).
 The gain was not measured.
 
+## A fault soon after a pause
+
+One of 18 runs took 1,359 ms, with marks gone after 2,453 ms. Seven seconds earlier the node had resumed from a pause and
+stalled on its backlog, which had raised its suspicion timeout to 900 ms. Stalls in the first 900 ms after an outage no
+longer count. Only a unit test covers this change.
+
 ## What remains
 
 - About 25 optimized methods are still discarded in a first failover, mostly in Netty and the HTTP layer, which the
   warm-up does not run: an embedded channel would add its own types to Netty's hottest call sites.
-- A follower's row cache lacks the rows that leaders only read. With the benchmark's data it was filled by the load, so
-  the effect was not measured. It matters once the data exceeds the cache.
+- A follower's row cache lacks the rows that leaders only read, unless a bulk load has put them there. That is the likely
+  reason why five of six returns after a kill throttled up to 22,000 requests, at 5 to 7 ms of lag. It was not profiled.
 - On cores that several nodes share, a restarted node's compilation takes CPU from the leaders: at 18,000/s, a restart of
   the whole site caused 72,000 errors before any leader moved, and the return took 66 s. Hence `--spare-cores`.
 - **Two cores.** Six nodes and the generator on two cores, shared with other jobs, held no election in 43 s at 300/s. During

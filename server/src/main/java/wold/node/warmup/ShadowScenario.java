@@ -15,11 +15,12 @@ final class ShadowScenario implements AutoCloseable {
     private static final int CONGESTION_MILLIS = 300;
     private static final int TABLE_TIMEOUT_MILLIS = 3000;
 
+    /** A pause lengthens the suspicion timeout for 10 s, so the two faults after it are ones that need no timeout. */
     enum Fault {
         ISOLATE_SITE,
-        KILL_NODE,
-        PAUSE_NODE,
         ISOLATE_NODE,
+        PAUSE_NODE,
+        KILL_NODE,
         RESTART_NODE
     }
 
