@@ -46,6 +46,7 @@ final class Admission {
     private int answerCount;
     private int refusalCount;
     private int slowAnswerCount;
+    private boolean isCongestedDownstream;
     private boolean draining;
     private double recentArrivalCount;
     private double recentRefusalCount;
@@ -87,10 +88,17 @@ final class Admission {
         }
     }
 
+    void setNodeCount(int nodeCount) {
+        limit.setNodeCount(nodeCount);
+    }
+
     void recordLoopLag(long nanos) {
-        limit.recordTick(
-                nanos,
-                refusalCount * 100 > answerCount * DOWNSTREAM_REFUSAL_PERCENT || slowAnswerCount * 2 > answerCount);
+        // A slow cluster leaves a small node without an answer in most ticks, which is no sign of recovery.
+        if (answerCount > 0 || limit.getActiveCount() == 0) {
+            isCongestedDownstream =
+                    refusalCount * 100 > answerCount * DOWNSTREAM_REFUSAL_PERCENT || slowAnswerCount * 2 > answerCount;
+        }
+        limit.recordTick(nanos, isCongestedDownstream);
         recentArrivalCount *= DECAY_PER_TICK;
         recentRefusalCount *= DECAY_PER_TICK;
         slowAnswerCount = 0;

@@ -46,6 +46,10 @@ public final class Gateway {
         server.flush();
     }
 
+    public void setNodeCount(int nodeCount) {
+        admission.setNodeCount(nodeCount);
+    }
+
     /** Reports how late the loop's latest tick ran. */
     public void recordLoopLag(long nanos) {
         admission.recordLoopLag(nanos);

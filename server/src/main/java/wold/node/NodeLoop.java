@@ -103,6 +103,7 @@ public final class NodeLoop {
     public void tick() {
         transport.tick();
         routes.setTopology(cache.getMap().topology());
+        transactions.setNodeCount(getNodeCount());
         nodeStorage.tick(context.loopIndex());
         placement.tick();
         raft.tick();
@@ -119,6 +120,10 @@ public final class NodeLoop {
         raft.flush();
         storage.flush();
         transport.flush();
+    }
+
+    public int getNodeCount() {
+        return Math.max(1, cache.getMap().topology().getNodes().size());
     }
 
     public LoopContext getContext() {

@@ -8,6 +8,11 @@ public final class ConcurrencyLimit {
     /** Less work than this is not the cause of a lag, and refusing it would not reduce one. */
     public static final int MIN_LIMIT = 256;
 
+    /** In a larger cluster the minimum shrinks, or the loops' minimums together would overload what they share. */
+    private static final int MAX_NODES_FOR_FULL_MINIMUM = 24;
+
+    private static final int LARGE_CLUSTER_MIN_LIMIT = 16;
+
     /** A request passes through about seven loop iterations, so this lag adds about 100 ms to it. */
     private static final long CONGESTED_LAG_NANOS = 10_000_000;
     /** The backlog after a pause drains by itself. Only congestion that lasts this long is overload. */
@@ -24,6 +29,7 @@ public final class ConcurrencyLimit {
     private static final long TICK_NANOS = 5_000_000;
 
     private final int maxLimit;
+    private int minLimit = MIN_LIMIT;
     private double limit;
     private int activeCount;
 
@@ -37,6 +43,10 @@ public final class ConcurrencyLimit {
         limit = maxLimit;
     }
 
+    public void setNodeCount(int nodeCount) {
+        minLimit = Math.clamp(MIN_LIMIT * MAX_NODES_FOR_FULL_MINIMUM / nodeCount, LARGE_CLUSTER_MIN_LIMIT, MIN_LIMIT);
+    }
+
     public int getActiveCount() {
         return activeCount;
     }
@@ -48,7 +58,7 @@ public final class ConcurrencyLimit {
 
     /** Lowers the bound to its minimum, from which it rises again unless the loop is congested. */
     public void resetToMinimum() {
-        limit = Math.min(maxLimit, MIN_LIMIT);
+        limit = Math.min(maxLimit, minLimit);
     }
 
     /** Returns whether the work in progress has reached {@code percent} of the bound. */
@@ -71,11 +81,11 @@ public final class ConcurrencyLimit {
                         DECREASE_PER_LAG_MILLI * (lagNanos - CONGESTED_LAG_NANOS) / 1e6,
                         isCongestedDownstream ? DOWNSTREAM_DECREASE_PER_TICK * elapsedNanos / TICK_NANOS : 0);
                 double newLimit = Math.min(limit, peakActiveCount) * (1 - Math.min(decrease, MAX_DECREASE));
-                limit = Math.min(maxLimit, Math.max(MIN_LIMIT, newLimit));
+                limit = Math.min(maxLimit, Math.max(minLimit, newLimit));
             }
         } else {
             congestionNanos = Math.max(0, congestionNanos - TICK_NANOS / 2);
-            limit = Math.min(maxLimit, limit * 1.005 + 2);
+            limit = Math.min(maxLimit, limit * 1.005 + minLimit / 128.0);
         }
         peakActiveCount = activeCount;
     }

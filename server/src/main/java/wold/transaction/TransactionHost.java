@@ -56,6 +56,10 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
         services.timers.tick();
     }
 
+    public void setNodeCount(int nodeCount) {
+        services.admission.setNodeCount(nodeCount);
+    }
+
     /** Reports how long input has waited for this loop. Admission control refuses new writes while that is long. */
     public void recordLoopLag(long nanos) {
         services.admission.recordLoopLag(nanos);

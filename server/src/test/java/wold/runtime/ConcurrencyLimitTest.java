@@ -8,6 +8,17 @@ class ConcurrencyLimitTest {
     private final ConcurrencyLimit limit = new ConcurrencyLimit(10_000);
 
     @Test
+    void fallsBelowTheUsualMinimumOnlyInALargeCluster() {
+        limit.addActive(64);
+        limit.setNodeCount(24);
+        recordTicks(200, 0, true);
+        assertThat(limit.isReached(100)).isFalse();
+        limit.setNodeCount(96);
+        recordTicks(400, 0, true);
+        assertThat(limit.isReached(100)).isTrue();
+    }
+
+    @Test
     void ignoresOneLongPause() {
         limit.addActive(5_000);
         recordTicks(1, 2_000, false);

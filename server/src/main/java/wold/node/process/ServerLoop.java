@@ -53,6 +53,7 @@ final class ServerLoop implements LoopThread.Work {
     @Override
     public void tick(long lagNanos) {
         components.getTransactions().recordLoopLag(lagNanos);
+        gateway.setNodeCount(components.getNodeCount());
         gateway.recordLoopLag(lagNanos);
         components.getRaft().recordMeanLoopLag(thread.getLagNanos());
         components.tick();
