@@ -96,7 +96,7 @@ The two commits ran on different hosts, and 941bb2b also has other changes of th
   over two cores idle.
 
 A higher threshold was expected to gain from larger batches. It only deepened the dip at the onset, so it stays at 10 ms.
-That dip remains: the second second of the burst has half to two thirds of the later goodput. Site a's clients get half
+That dip remains: the second second of the burst has 40 to 70% of the later goodput. Site a's clients get half
 the share of the others', because their gateways run on the leaders' loops.
 
 A refusal costs 0.7 to 1.1 µs without its share of the system calls (`GatewayBenchmark 2 20 refuse`). That lower bound gives
