@@ -171,8 +171,11 @@ final class Election {
                 && tail.ballot().term() == group.term
                 && tail.ballot().nonce() == loop.nonce
                 && group.log.hasPosition(span.readVarlong(), previousIndex)) {
-            group.log.mergeRuns(previousIndex, span, group.commitIndex);
-            group.storage.writeSpan(tail.span(), 0, tail.span().length);
+            long oldLastIndex = group.log.getLastIndex();
+            // Replay resets the log to a span that starts before the checkpoint, so a span must reach the log's end.
+            if (group.log.mergeRuns(previousIndex, span, group.commitIndex) > oldLastIndex) {
+                group.storage.writeSpan(tail.span(), 0, tail.span().length);
+            }
             countBallot(voterId, tail.ballot());
         }
     }
