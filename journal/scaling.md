@@ -81,7 +81,32 @@ One loop instead of two helped most, because it halves the connections between e
 on 6 and 24 machines, and p99 in every pair of runs. On the same 96 machines at 24,000/s, it raised the share within 1 s from 88.9%
 to 98.7%. The default remains one loop per core: a network whose packets do not take half of the machine was not measured.
 
-Not tried: relaying through one node per site, which would trade a hop for fewer connections, and shares by node speed.
+Not tried: shares by node speed.
+
+## With forwarding
+
+Commit 604655a has [forwarding](forwarding.md), watermarks, compression, the new retry slots and one loop on two cores. The
+method is the same, with 30 s per row; the 6 and 24 machines ran at the same time. The hosts were busy with about 450 other
+cores of ours. The changes were not measured apart.
+
+| machines | offered/s | goodput/s | within 1 s: all, hot | p50 / p99 ms | CPU | before, with one loop |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6 | 1,500 | 1,494 | 100%, 100% | 64 / 127 | 1,471 | 100%, 1,537 µs |
+| 6 | 3,000 | 2,995 | 99.999%, 99.9% | 68 / 160 | 811 | 99.997%, 828 µs |
+| 6 | 6,000 | 6,003 | 99.994%, 99.7% | 73 / 174 | 442 | 99.98%, 464 µs |
+| 6 | 12,000 | 11,886 | 98.8%, 89.7% | 90 / 1,263 | 272 | |
+| 6 | 18,000 | 14,951 | 83.0%, 63.8% | 142 / 5,001 | 228 | |
+| 24 | 6,000 | 6,004 | 99.994%, 99.7% | 76 / 164 | 1,501 | 99.93%, 1,523 µs |
+| 24 | 12,000 | 12,052 | 99.945%, 97.3% | 86 / 226 | 757 | 99.78%, 795 µs |
+| 24 | 24,000 | 23,975 | 99.81%, 90.7% | 100 / 341 | 428 | |
+| 24 | 36,000 | 35,581 | 98.9%, 76.7% | 115 / 1,096 | 303 | |
+| 24 | 48,000 | 41,044 | 85.5%, 61.3% | 143 / 5,001 | 275 | |
+| 96 | 24,000 | 23,946 | 99.76%, 88.0% | 110 / 373 | 1,386 | 98.73%, 1,487 µs |
+| 96 | 48,000 | 47,644 | 99.19%, 59.3% | 141 / 797 | 734 | 77.3%, 1,175 µs |
+| 96 | 96,000 | 67,514 | 70.3%, 19.7% | 357 / 5,001 | 598 | |
+
+The highest goodput now grows with the cluster, but far less than in proportion, and the relays' extra hops keep the hot
+merchants below 95% on 96 machines.
 
 ## Membership changes
 
@@ -108,3 +133,18 @@ What still misses twice the usual p99:
 
 `wold check --cluster` ran at 100 operations/s with `--replay-age 300`, and found no violation. It knew only the six
 founders, of which four were destroyed, so timeouts stretched its final audit to over four minutes.
+
+### Repeated with faster repairs
+
+The build before 72d4b6d, 500 s at 2,000/s on one cluster. Latencies are medians over 100 ms intervals, and the steady p99 was 115 ms.
+
+| step | seconds | p50 / p99 ms | later than 1 s | hot among those | failed |
+| --- | --- | --- | --- | --- | --- |
+| Double to 12 machines | 80 | 78 / 236 | 0.08% | 100% | 0 |
+| Replace a destroyed node of the leader site | 70 | 101 / 463 | 0.56% | 99% | 213 |
+| Rebuild the third site | 80 | 90 / 270 | 0.32% | 49% | 11 |
+| Shrink to 6 | 83 | 81 / 241 | 0.08% | 100% | 0 |
+
+Three steps are now at 2.05 to 2.35 times the usual p99, and the replacement fell from 8.7 to 4 times. The third site's clients knew only
+its destroyed machines, so from the rebuild on they crossed to another site: the p99 was 150 ms after the last step.
+The new nodes' warm-up takes one of their two cores. No other design was tried.

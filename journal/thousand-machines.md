@@ -98,3 +98,63 @@ the loss of one machine per site and a frozen leader site, and the audit passed.
 81 nodes formed in 132 s, and idled on 3.3 of the four cores, with 315 MiB each at `memory_mib = 512` and a median of 27
 connections. That left too little CPU: at 60 transactions/s, 78% were final within 1 s before any fault. With the entry nodes spread, the
 loss of one machine per site failed 2 transactions, against 1,814 at 200/s in the earlier run. This run was stopped during its audit.
+
+## Rehearsals on real machines
+
+One-core KVM guests on a tunnelled network, three nodes each, TLS, round trips of 40, 60 and 80 ms. Rates and shard counts
+are scaled so that a machine has the load of the full run: 500 transactions/s per host of a site. Every figure is one run.
+**Neither rehearsal reached 99.9%, and the larger one did not carry its rate, so the run on 1,000 machines was not made.**
+
+### 30 machines
+
+Each site had eight hosts with shards, one relay host and one generator. The offered rate was 4,500/s.
+
+| state | within 1 s | finding |
+| --- | --- | --- |
+| Clients sent to the relay host's other two nodes | about 83% of one site's rate was answered | That host saturated. Generators now use the nodes that hold shards |
+| Clients sent to those nodes | 75.5% | The site order swapped every 35 to 45 s, and in a later build every 3 to 10 s ([stable-leadership.md](stable-leadership.md)) |
+| Both compiler tiers and the warm-up, which took 126 s | 95.8% | No cheaper than the first tier, but the order was still swapping |
+| The swap disabled, period at most 4 ms | 48.4% | The machines were 90% busy at 2,000/s too: CPU follows the iterations, not the load ([event-loop.md](event-loop.md)) |
+| Period up to 15 ms, `k` = 4; then 8 | 61%; then 96.2 and 98.5% | p50 246 ms. Hot merchants had 31%, since their marks last over 100 ms. The order of the two settings was not reversed |
+
+### 135 machines
+
+Each site had 37 hosts with shards, four relay hosts and four generators: 369 nodes and 138 shards. All nodes were ready
+about 45 s after their start, and 67 million filler items loaded in 90 s. At that rate per machine, the full cluster would
+load 4 billion in 13 minutes.
+
+| build | offered/s | result |
+| --- | --- | --- |
+| 604655a | 20,500, and again 10,000 | Collapse at 6,000 to 10,000/s during the ramp, to 200 to 2,000/s for as long as the load lasted. The relays were saturated, and one ran full collections |
+| With the two fixes below | 20,500 | Goodput 6,869/s and then 3,115/s; audit passed. Two of the leader site's four relays had no idle time and 25 to 28% steal; the other sampled hosts were 13 to 51% idle |
+| The same | 4,000 | p50 about 320 ms. A relay host was still 65% busy, with 23% steal |
+
+- **Admission could not fall far enough.** Its minimum of 256 requests per loop allowed 85,000 in flight, whose resends
+  alone exceeded the relays' capacity. The minimum now shrinks with the node count, to 16. A tick without any answer had
+  also counted as recovery, which on a small node was most ticks.
+- **The inbox bound of 128 MiB** was over a third of a small heap. It is now an eighth, and such a node sends at most
+  2,000 frames/s on its shared links.
+
+In that last run a node with shards used 0.09 core, 560 MiB and 25 connections (medians). The metadata group's replicas
+used no more CPU, with about 118 connections. A transaction cost 7,500 µs at 3,700/s, and 3,900 µs at 8,600/s.
+
+**The fault run is void.** Three hosts had been absent when that cluster formed, so the controller had moved their shards, and
+later gave them new ones. Destroying them again left shard 5 without a majority, and probably two or three more: 9% of the
+transactions never finished, their marks stayed, and no audit was possible. Two wrong guesses cost ten minutes: a stale route, and the
+generator's dead gateways. The site cut that followed halved goodput, which had not recovered 25 s after the repair; the
+stuck attempts may explain that, but it was not isolated. A shard also waits for all three founders before its first election, so no
+founder may be missing at the start.
+
+### Why it is slow, and the next design
+
+A transaction passes about 14 machines, each of which adds half of a 15 ms period and a wait for its one core. That is 300 ms,
+close to the 400 ms after which messages are resent, and it makes a mark last longer than the 100 ms between purchases at a hot
+merchant. With those 2% failing, about 98.6% is the most that this path can give.
+
+A relay is limited by frames: 31 links cost it most of a core at a fifth of the rate, and the full cluster would need 57. In order:
+
+1. Resend and vote timeouts that follow the measured answer time, so that a slow path is not a collapse.
+2. Fewer links per relay: one connection per machine instead of three, and relays in a grid of 6 by 6.
+3. Relays with the optimizing compiler, and without compression inside the site, which was 21% of a saturated relay's profile.
+4. Shares by speed. One slow relay of four limited every transaction.
+5. A direct path for the attempts on hot items, without which 99.9% is out of reach.
