@@ -48,38 +48,48 @@ Failures and wrong guesses:
 - **Checkpoint stalls were blamed on the freeze**, which is 0.1% of a profile. The causes were uncompiled code in the first
   checkpoint, and three sites checkpointing at once on cores that the loops needed.
 
+## The second round
+
+At commit d4fc8ff the stages summed to 146.5 µs at 70,000/s. Four pages have each change of the next round, with its own
+gain and the failures: [commit-path-cpu.md](commit-path-cpu.md), [gateway.md](gateway.md), [item-store.md](item-store.md)
+and [event-loop.md](event-loop.md). In alternating runs at 70,000/s, the round took the median from 150.6 to 136.5 µs
+([measurements.md](measurements.md)). At 100,000/s, for 10 s and with 1,000,000 members, the result is 105 to 107 µs.
+
 ## Where the time goes
 
-Sampled for 36 s at 70,000/s on one machine (commit d4fc8ff), and grouped by
-[`summarize_stages.py`](experiments/summarize_stages.py). The limit is the warm unit cost from the roofline, or from the
-stage's own microbenchmark, where there is one.
+Commit 0ae9309 on one machine, with 6,000,000 members, sampled every 4 ms for 40 s and grouped by
+[`summarize_stages.py`](experiments/summarize_stages.py). 80,000/s were offered during a compaction, and the goodput was
+72,200/s, so the figures include refused work. The column for d4fc8ff is one profile
+at 70,000/s, hours earlier; differences under 20% may be the host's. The limit is the warm unit cost from the roofline, or
+from the stage's own microbenchmark, where there is one.
 
-| stage | site a | site b | site c | total µs | warm limit |
-| --- | --- | --- | --- | --- | --- |
-| commit protocol | 23.4 | 4.6 | 4.5 | 32.5 | not measured |
-| checkpoint and compaction | 6.8 | 4.1 | 6.7 | 17.5 | 17 to 23 with RocksDB ([item-store.md](item-store.md)) |
-| Raft | 7.2 | 3.8 | 4.0 | 15.0 | 3.9 ([raft-core.md](raft-core.md)) |
-| loop wake-up, poll and socket reads | 4.2 | 5.3 | 5.2 | 14.8 | falls with the batch size |
-| JSON and validation | 2.6 | 2.9 | 3.0 | 8.5 | 2.9 |
-| client sockets | 2.5 | 3.0 | 2.8 | 8.3 | falls with the batch size |
-| peer frames | 3.1 | 2.5 | 2.4 | 8.0 | not measured |
-| items and expressions | 3.7 | 1.7 | 1.9 | 7.3 | 1.0 ([item-encoding.md](item-encoding.md)) |
-| peer sockets | 3.3 | 1.9 | 1.9 | 7.1 | falls with the batch size |
-| row cache and write buffer | 3.1 | 1.9 | 1.8 | 6.8 | not measured |
-| log write and sync | 1.9 | 1.9 | 1.9 | 5.8 | 2.1 at one sync per millisecond |
-| HTTP/2 framing | 2.0 | 1.9 | 1.8 | 5.8 | not measured |
-| SigV4 | 1.2 | 1.2 | 1.1 | 3.6 | 2.1 |
-| ledger | 1.4 | 0.8 | 0.7 | 2.9 | 1.0 |
-| collector and compiler | 1.9 | 0.3 | 0.4 | 2.6 | |
-| total | 68.4 | 37.8 | 40.3 | 146.5 | |
+| stage | site a | site b | site c | total µs | at d4fc8ff | warm limit |
+| --- | --- | --- | --- | --- | --- | --- |
+| commit protocol | 18.4 | 4.3 | 4.3 | 27.0 | 32.5 | not measured |
+| checkpoint and compaction | 7.9 | 6.2 | 7.5 | 21.7 | 17.5 | 17 to 23 with RocksDB ([item-store.md](item-store.md)) |
+| loop wake-up, poll and socket reads | 3.4 | 5.9 | 6.0 | 15.3 | 14.8 | falls with the batch size |
+| Raft | 5.5 | 2.7 | 2.4 | 10.6 | 15.0 | 3.9 ([raft-core.md](raft-core.md)) |
+| row cache and write buffer | 4.3 | 2.1 | 2.2 | 8.6 | 6.8 | not measured |
+| client sockets | 1.5 | 2.8 | 2.8 | 7.2 | 8.3 | falls with the batch size |
+| peer sockets | 2.1 | 2.3 | 2.2 | 6.6 | 7.1 | falls with the batch size |
+| JSON and validation | 1.6 | 2.3 | 2.4 | 6.4 | 8.5 | 2.9 |
+| peer frames | 2.6 | 1.6 | 1.6 | 5.7 | 8.0 | not measured |
+| items and expressions | 2.6 | 1.3 | 1.3 | 5.2 | 7.3 | 1.0 ([item-encoding.md](item-encoding.md)) |
+| HTTP/2 framing | 1.5 | 1.8 | 1.8 | 5.1 | 5.8 | not measured |
+| log write and sync | 1.5 | 1.5 | 1.5 | 4.4 | 5.8 | 2.1 at one sync per millisecond |
+| SigV4 | 1.2 | 1.6 | 1.6 | 4.4 | 3.6 | 2.1 |
+| collector and compiler | 2.4 | 0.2 | 0.2 | 2.9 | 2.6 | |
+| ledger | 1.4 | 0.5 | 0.5 | 2.4 | 2.9 | 1.0 |
+| total | 58.0 | 37.1 | 38.4 | 133.5 | 146.5 | |
 
-Several stages are above twice their limit, so this work is not finished. The next designs, largest first:
+Peer frames are compressed only between machines, which would add 3.6 µs on the leader and 1 µs on each follower.
 
-1. The four stages that are paid per loop iteration sum to 36 µs. A period that grows with the load would shrink them at
-   the sustained rate and keep the latency at half of it. Longer iterations also lengthen marks, and hot merchants are
-   what fails first.
-2. The commit protocol sends about 20 messages per transaction as records, and copies each operation twice. Flyweights,
-   and one acknowledgement per node instead of a Finalize and its acknowledgement per participant, would remove many.
-   [commit-path-cpu.md](commit-path-cpu.md) has what came of it.
-3. Every loop that a frame addresses scans the whole frame. The receiving loop could hand each one its offsets.
-4. Rows that are rewritten in every checkpoint could stay dirty for longer, at the price of a longer log.
+The total is above 97 µs, the best peer's figure, and six stages are above twice their limit: Raft, JSON, items, the log,
+SigV4 and the ledger. So this work is not finished. Those six would give back 20 µs at their limits, which is not enough
+either. The largest remaining costs:
+
+1. The four stages that are paid per loop iteration (wake-up, both kinds of sockets, the log) sum to 34 µs. Longer
+   iterations shrink them, but they also lengthen marks, and hot merchants are what fails first.
+2. The commit protocol takes 18 µs on the leader.
+3. 80,000/s held without a compaction, and failed during one. Rows that are rewritten in every checkpoint could stay dirty for longer, at
+   the price of a longer log.

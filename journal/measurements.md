@@ -1,9 +1,98 @@
-# Measurements of the workload variants
+# One-machine measurements
 
-All runs are of commit `8bb4532`, unless marked `baseline`, in the [baseline's conditions](baseline.md#conditions). Every
+[The manual](../docs/benchmarks.md) has the current figures. This page has their remaining details, and then the figures
+that they replaced.
+
+## The second round of tuning, in total
+
+`6ad1f28`, from before that round, and `1b87b39` ran alternately on an idle 32-vCPU guest, three times each: 70,000/s,
+1,000,000 members, a 26 s ramp and 15 s measured, with the servers on cores 0-11. Every audit passed.
+
+| commit | CPU µs | within 1 s (%) | p50 at site a (ms) | p99 (ms) | hot p99 (ms) |
+| --- | --- | --- | --- | --- | --- |
+| `6ad1f28` | 159.9, 148.5, 150.6 | 95.93, 99.999, 99.97 | 57.4, 48.8, 52.0 | 5,001, 137, 204 | 5,001, 519, 928 |
+| `1b87b39` | 136.3, 136.5, 137.0 | 100, 100, 100 | 46.6, 46.7, 46.8 | 132, 131, 132 | 333, 333, 330 |
+
+The median CPU fell by 9%, which is less than the sum of the gains that the single changes showed. A loop that is less
+busy iterates more often, so some saved time probably returns as the cost of iterations: the same code takes 137 µs at
+70,000/s, 123 at 80,000/s and 106 at 100,000/s, on 9.6, 9.8 and 10.6 cores.
+
+## Details of the current figures
+
+- The plan was three runs of 60 s at the sustained rate. The second failed at 80,000/s, so the third ran at 70,000/s and
+  for 180 s. The headline therefore rests on one run, and rates between the two were not tried. The failed run had its first
+  refusals 10 s before the profiler was attached. Its cluster also had `-XX:+DebugNonSafepoints`.
+- The overloaded runs used only 9.6 and 10.1 of the 12 cores. What limited them was not isolated.
+- In the comparison with `baseline`, that commit reached 99.9% at neither rate, because only about 40% of its hot
+  transactions finish within 1 s. Two of its three first steps collapsed, and each cluster recovered for the second step.
+  The vCPUs waited under 1 s per run for the host.
+- The variants ran on one cluster in the order standard, `skewed-hot`, `no-jitter`, `single-table`, `single-counter`,
+  standard at 70,000/s, both bursts, number and binary keys, HTTP/1.1, 25 items, 2 KB items, `operations`. Compactions probably fell
+  into some of them, and we did not record which. The standard run's p99 was 91 ms in its first 4 s, and 239 ms in its
+  worst 2 s.
+- With 1,000,000 members, close to 1% of the ordinary transactions meet a conflict, so their p99 jumps between about 90 and
+  130 ms.
+- The `far` cluster ran on cores 16-27, with its generator on 28-31, beside the other cluster without load.
+- The run with 2 KB items had 32,207 refusals. Its cause was not isolated.
+
+## Earlier sustained rate
+
+Before the second round of tuning. 6,000,000 members and 1,000,000 merchants. The first seven rows ran alternately, in this order, with other work on the
+machine's remaining cores. [PostgreSQL's configuration and driver](peers/README.md) are in the journal.
+
+| system | offered per second | seconds | within 1 s | CPU µs | p50 at sites a, b, c (ms) |
+| --- | --- | --- | --- | --- | --- |
+| PostgreSQL 18.6, pipelined | 45,000 | 30 | 100% | 177 | 54, 94, 114 |
+| Wold | 80,000 | 60 | 99.914% | 133 | 53, 50, 70 |
+| PostgreSQL | 52,000 | 30 | 100% | 169 | 56, 96, 116 |
+| Wold | 80,000 | 60 | 99.999% | 129 | 50, 48, 68 |
+| PostgreSQL | 60,000 | 30 | 50.5% | 359 | 2,654, 867, 672 |
+| Wold | 80,000 | 180 | 99.045% | 138 | 54, 51, 71 |
+| PostgreSQL | 52,000 | 30 | 100% | 146 | 53, 93, 113 |
+| Wold, new cluster | 70,000 | 180 | 99.981% | 150 | 50, 48, 68 |
+
+The rate depends on the rest of the machine. While test suites and fault runs loaded its other 16 cores, only 80 to 85% of
+70,000/s finished within 1 s.
+
+PostgreSQL's best run on such a machine, on another day, was 70,000/s at 97 µs. Wold has not matched that CPU figure.
+
+The cause of the slow period after 145 s was not isolated.
+
+## Earlier run of twenty minutes at 40,000/s
+
+This run followed the last row on the same cluster. From its seventh minute, test suites kept the machine's other cores busy.
+
+| measure | result | target |
+| --- | --- | --- |
+| Within 1 s | 99.81%; every failure fell into one overload of about 30 s | 99.9% |
+| CPU per transaction | 226 µs | |
+| p50 at sites a, b, c: transactions | 46.3, 45.5, 65.5 ms | 45, 45, 65 |
+| p50 at sites a, b, c: strong reads | 44.5, 44.2, 64.2 ms | 45, 45, 65 |
+| p99 | 184 ms overall; 88 to 106 ms in 16 of the 20 minutes | 130 |
+| Hot merchants | 99.3% within 1 s, p99 747 ms | 99.9%, 300 |
+| Resident memory of the leader | 8.90 to 8.93 GB in the last ten minutes | flat |
+| Ledger | 24.6 million tokens at 53 bytes each | 64 bytes |
+| Restart of a follower after `kill -9`, with 22 million tokens | ready in 4.8 s | 10 s |
+
+Latency rises about every five minutes, when the three sites' disk use shows a large compaction. The overload fell into
+the last of those periods. Its cause was not isolated from the other work on the machine.
+
+## Earlier reads of hot counters
+
+Before the read rule of [multi-shard-reads.md](multi-shard-reads.md), with 10 purchases/s on each counter:
+
+| read | p50, p99 (ms) | result |
+| --- | --- | --- |
+| `GetItem`, `Query` | 61 to 63, 106 | all succeed |
+| `Scan` page | 85, 110 | all succeed |
+| `BatchGetItem` of 2, 4, 10 | 103, 233; 133, 359; 330, 393 | returns 2.0, 3.8 and 7.0 items on average, and the rest as unprocessed |
+| `TransactGetItems` of 2, 4 | 103, 267; 138, 584 | none and 2 of about 450 are cancelled |
+| `TransactGetItems` of 10 | 421, 707 | **about 60% are cancelled**: it needs a moment at which none of its items is marked |
+
+## Earlier variants
+
+All runs below are of commit `8bb4532`, unless marked `baseline`, in the [baseline's conditions](baseline.md#conditions). Every
 audit passed. Latencies are in milliseconds, and CPU is in microseconds per transaction.
-
-## Variants
 
 One run each, on an otherwise idle 32-vCPU KVM guest whose vCPUs waited at most 6 s per cluster for the host. Rows with
 the same number ran in order on one cluster. Each cluster's first row had a 24 s warm-up, and later rows 2 to 4 s. Each
@@ -87,4 +176,4 @@ ramp, 10 s measured), while test suites and fault runs loaded cores 16-31. Every
 | 28a7e2f | 85.5, 79.5, 80.0 | 162, 165, 171 |
 
 This shows the overload control, not the speed: the baseline collapses where the later commit still finishes 56,000/s in
-time. The two have not yet run alternately on an idle machine.
+time.
