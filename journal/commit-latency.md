@@ -125,3 +125,17 @@ other load on the shared hosts may have fallen before the `41e018a` runs.
 
 The targets are still missed: 1 s for every shard, 2 s of recovery after a burst, and 99.9% of all and 98% of hot
 transactions within 1 s while a site is down. From 12 to 17 s after the last kill, those shares were 90% and 39%.
+
+## With the new retry slots
+
+Commit 1b87b39, one 8-vCPU server and one generator per site, default settings and TLS, 1,000,000 members, one run each.
+
+| run | within 1 s: all, hot | p50 at a, b, c (ms) | reads | p99: all, hot |
+| --- | --- | --- | --- | --- |
+| 40,000/s | 99.998%, 99.92% | 50.8, 49.4, 70.1 | 48.1, 47.3, 68.0 | 166, 551 |
+| 20,000/s | 96.9%, 94.8% | 53.5, 61.8, 71.2 | 50.9, 57.0, 68.7 | 2,777, 5,014 |
+| 20,000/s, `skewed-hot` | 99.27%, 63.9% | 46.3, 45.3, 65.7 | 44.8, 44.3, 64.7 | 233; 98 without the hot ones |
+| 20,000/s on an earlier leader machine, with half of its time stolen | 99.89%, 94.4% | 87.4, 72.5, 93.1 | 77.1, 63.1, 83.3 | 294, 2,538 |
+
+The second row had a stall that hit site b's clients most. Its cause was not isolated; other guests of the same pool were losing
+one to three cores to their hosts in those minutes.

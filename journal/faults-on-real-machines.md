@@ -99,3 +99,19 @@ The longer gaps include the 1 to 4 s until the restart. Sites a and b lost power
 run, b and c alone served the audits. No run used a deliberately broken build, so these runs do not show how likely they
 were to detect an early acknowledgement. [commit-latency.md](commit-latency.md#bursts-and-failover) has failovers at 80%
 of the sustained rate on the same machines.
+
+## With direct I/O and watermarks
+
+Commit 1b87b39 ran on one 8-vCPU server per site, with `wold check --cluster --rate 400` and the benchmark at 2,000/s. There was
+no violation in 194,767 replies, and the audit of 598,811 commits passed. The marker was deleted before every restart.
+
+| fault | gap without a commit |
+| --- | --- |
+| Power loss on site a, for 10 s | 0.4 s |
+| Power loss on all sites, restarted after 6 s | 14.4 s |
+| The same, with the disks capped at 300 operations/s beforehand | 15.5 s |
+| Packets from a to b and c lost, for 15 s; then the other direction | 0.4 s; 0.5 s |
+| Site a's clock an hour ahead; site b's an hour behind | none |
+
+The two sites' joint power loss and the replay at 570 s were not repeated. The membership run of [scaling.md](scaling.md)
+destroyed a node and a site, and replayed 2,415 tokens at 300 s.

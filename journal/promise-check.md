@@ -107,3 +107,10 @@ follower's larger apply batches.
 - No mutation covers `LogTail`.
 - The simulator never combines forwarding with token expiry.
 - These runs did not check the token window, power loss, five replicas, TLS or a load near the limit.
+
+### On the fixed commit
+
+The maintainers then ran 1b87b39 on otherwise idle 6-core machines. The four named schedules, seed 55101 with four nodes per
+site and seed 55102 passed, with 272,695 replies. The slowest probe took 3.2 s, so the 10 to 21 s above were probably the
+shared cores. The API cases passed in 18 of 18 runs right after a first start, six of them during the warm-up and eight with every
+core contended. The one failure above remains unexplained.

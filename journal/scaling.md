@@ -86,8 +86,8 @@ Not tried: shares by node speed.
 ## With forwarding
 
 Commit 604655a has [forwarding](forwarding.md), watermarks, compression, the new retry slots and one loop on two cores. The
-method is the same, with 30 s per row; the 6 and 24 machines ran at the same time. The hosts were busy with about 450 other
-cores of ours. The changes were not measured apart.
+method is the same, with 30 s per row; the 6 and 24 machines ran at the same time. About 250 further cores of ours
+were busy in the same pool. The changes were not measured apart.
 
 | machines | offered/s | goodput/s | within 1 s: all, hot | p50 / p99 ms | CPU | before, with one loop |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -170,3 +170,8 @@ schedules in which breaking such a rule does harm.
 
 Commit 3126502 ran seeds 1 to 20,000, with the two false alarms above. Commit 927cdfc passed seeds 100,001 to 112,000,
 in 97 s on 10 threads of a machine whose load average was about twice its core count.
+
+Commit 1b87b39, with watermarks, the second read rule, forwarding and the starved-CPU fault, passed seeds 1 to 100,000 in three
+minutes on 32 cores. 58 of its 59 mutations were run again and caught, 50 on 0ae9309 and 8 on 1b87b39;
+`NO_INFERENCE_WHILE_RECOVERING` was not run. No seed had found the lost entries that 1b87b39 fixes
+([promise-check.md](promise-check.md)), so a scripted test covers them.
