@@ -34,6 +34,13 @@ busy iterates more often, so some saved time probably returns as the cost of ite
   130 ms.
 - The `far` cluster ran on cores 16-27, with its generator on 28-31, beside the other cluster without load.
 - The run with 2 KB items had 32,207 refusals. Its cause was not isolated.
+- The run of twenty minutes was expected to need up to 30 GB per site, more than the disk had for three, so site c's files
+  were on tmpfs. It needed 19 GB. Site c used 52.5 µs per transaction, against 54.9 at site b and 88.4 at site a. The half
+  that overlapped with fault runs and the other half had the same p50 and p99, and a p99.9 of 198 and 195 ms.
+- In that run the leader's resident memory was 5.9 GB at the start, 7.5 GB when the ledger was full, and 7.9 GB at the end,
+  and the followers' grew alike. The cause of the last 0.4 GB was not isolated, and the run is too short to show its end.
+- The restart followed the audit, 90 s after the load, so a seventh of the tokens had expired. A restarting node of another
+  cluster was allowed to use the same cores.
 
 ## Earlier sustained rate
 
