@@ -139,3 +139,7 @@ Commit 1b87b39, one 8-vCPU server and one generator per site, default settings a
 
 The second row had a stall that hit site b's clients most. Its cause was not isolated; other guests of the same pool were losing
 one to three cores to their hosts in those minutes.
+
+Failovers at 24,000/s ran on three machines that the peak runs had rejected as starved, so the cluster was overloaded before any
+fault: 87% within 1 s, and shards went up to 0.7 s without a commit. The longest such gap was 1.3 s after an isolation of the
+leader, 1.1 s after a pause and 1.4 s after a kill, with medians of 0.9, 0.7 and 0.6 s. The audit passed.

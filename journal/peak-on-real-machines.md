@@ -3,8 +3,8 @@
 ## Problem
 
 The target is 150,000 transactions/s for 20 minutes with 60 million accounts, 99.9% within 1 s, on 48 server cores. The
-result is a miss: 95.0% on 164 cores, of which Wold's processes used 35 to 40. [The manual](../docs/scale.md) has the long
-run's table; `experiments/peak/` has its samples and plot script.
+first result was 95.0% on 164 cores, of which Wold's processes used 35 to 40; `experiments/peak/` has its samples and plot.
+The [second series](#with-forwarding), whose best run is in [the manual](../docs/scale.md), reached 99.89% on 148.
 
 The machines are KVM guests (AMD EPYC, 4 GiB per core, 24 GB of free disk) on a tunnelled network with round trips of 40,
 60 and 80 ms. TLS was on. Every figure is one run, and every audit passed. Fewer cores were not tried, because no
@@ -19,7 +19,20 @@ configuration met the latency target.
 | 8, 8, 6, one slow machine with packet loss | 4, 3,500 µs | 50 | 142,404 | 95.0%, 31% | 134 | 43.5 |
 | 8, 8, 6, that machine replaced | 4, 4,500 µs | 1,280, with the site loss | 139,644 | 93.1%, 48% | 132 | 39.9 |
 
-The first two rows ran `d68e6e3`, the others `176273b`.
+The first two rows ran `d68e6e3`, the others `176273b`. The last row in detail:
+
+| seconds | state | goodput/s | within 1 s: all, ordinary, hot | p50 / p99 ms |
+| --- | --- | --- | --- | --- |
+| 0 to 380 | undisturbed | 148,963 | 99.32%, 99.95%, 68% | 114 / 591 |
+| 383 to 630 | retransmission storm on one link | 129,604 | 86.5%, 87.8%, 24% | 172 / 5,000 |
+| 630 to 735 | two leader nodes killed and restarted | 145,379 | 96.8%, 97.8%, 46% | 148 / 3,775 |
+| 735 to 908 | the hypervisor took up to 3.6 cores of one leader | 135,665 | 90.5%, 91.2%, 54% | 196 / 5,000 |
+| 930 to 1,200 | before the site loss | 148,317 | 98.88%, 99.88%, 50% | 127 / 1,027 |
+| 1,200 to 1,220 | **leader site cut off** | 57,490 | 38.4%, 39.0%, 7% | 5,000 / 5,000 |
+| 1,220 to 1,250 | site back | 90,774 | 60.7%, 61.7%, 13% | 420 / 5,000 |
+| 1,250 to 1,280 | 30 s later | 128,480 | 85.6%, 86.8%, 24% | 192 / 5,000 |
+
+A killed node with 14 million tokens admitted clients again after 14 and 15 s, under full load.
 
 A final minute at 75,000/s on the same cluster was worse, not better: 91.8% within 1 s, and 39% of the hot purchases. Its
 p50 was 129, 130 and 140 ms at sites a, b and c, and 98, 92 and 107 ms for reads, with p99 at the 5 s deadline. After about
@@ -82,3 +95,27 @@ loss alone was not measured at this rate.
 
 One slow machine was also enough in the healthy cluster. While a leader lost 2.4 to 3.6 cores, goodput fell by 9%.
 [stable-leadership.md](stable-leadership.md) has the causes and fixes of both.
+
+## With forwarding
+
+All runs offered 150,000/s to 60 million accounts, except the first, which had 3 million. Steal is the time that the hypervisor
+withheld. Only the first and last runs were completed and audited; the others were stopped, and their figures are one generator's.
+
+| nodes per site, cores each | commit, loops | result | steal |
+| --- | --- | --- | --- |
+| 4, 8 | after 6dec15c, default | 99.81% for 150 s, 208 µs | under 1 core |
+| 6, 5 | 604655a, default | p50 about 100 ms, 0.02 to 0.06% failed | 3 cores on two followers |
+| The same, those two replaced | | 75 to 87% of the rate answered, p50 130 to 180 ms. Leaders were 4 of 5 cores busy. The cause was not isolated | half of one generator |
+| 8, 6 | 1b87b39, default | p50 105 ms, 0.15 to 0.3% failed | 2 to 3 cores on two followers |
+| 8, 6, one follower replaced | `loops = 3` | p50 86 ms in the first minute, then 84% answered | 2 to 3 cores on one leader, from second 100 |
+| The same, that leader replaced | `loops = 3` | 93% answered; one slow leader refused 31,000 requests/s | 1.3 cores on it |
+| 8, 6, with two 8-core machines for the worst two | default | **99.87, 99.89, 99.88 and 99.94% in successive five minutes** | at most 0.9 core on a leader |
+
+The machines of the last run were thus selected over three attempts. A six-second CPU test beforehand had shown no steal on any
+of them: it appeared only under this load, and moved between machines.
+
+Wrong guess: fewer loops would send fewer frames and so shorten marks. The median did fall, but three loops had no headroom
+when a machine slowed down. Twice the nodes also cost more CPU, 300 µs against 208, since each loop pays for its iterations.
+
+In the last run, 43 elections followed the start in site b, and the count did not change between seconds 700 and 1,180. The site
+loss left no shard without a leader. The hot merchants had 48% within 1 s while it lasted.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plots run.csv, the long run of ../../peak-on-real-machines.md in rows of 5 s, to the image file in the argument."""
+"""Plots run.csv, the first long run of ../../peak-on-real-machines.md in rows of 5 s, to the image file in the argument."""
 
 import csv
 import sys
