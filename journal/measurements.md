@@ -41,6 +41,31 @@ busy iterates more often, so some saved time probably returns as the cost of ite
   and the followers' grew alike. The cause of the last 0.4 GB was not isolated, and the run is too short to show its end.
 - The restart followed the audit, 90 s after the load, so a seventh of the tokens had expired. A restarting node of another
   cluster was allowed to use the same cores.
+- The returns after a kill were uneven. In the first cluster, six of the first nine had no error, and the last four had
+  175,000 to 493,000 each, from about when its first compaction was due. In the second, all seven had 4,000 to 114,000.
+  Neither cause was isolated. The sustained rate of six
+  nodes was not measured again.
+
+## Earlier failover figures
+
+Six nodes share six cores of a busy 32-vCPU KVM guest, with round trips of 40, 60 and 80 ms, 256 shards and 300,000
+members, at 16,000/s. Each fault ran three times, for 3 s, and every audit passed. The table has the worst value of each
+column.
+
+| fault | commits resumed (ms) | marks gone (ms) | within 1 s while down: all, hot | leaders back (s) | errors during the return |
+| --- | --- | --- | --- | --- | --- |
+| target | 1,000 | 1,500 | 99.9%, 98% | | 0 |
+| kill a node | 676 | 935 | 80.8%, 52% | 40 | 22,277 |
+| kill the site | 532 | 804 | 99.7%, 84% | 47 | 19,281 |
+| pause a node | 780 | 1,025 | 98.7%, 63% | 6.4 | 0 |
+| pause the site | 780 | 1,012 | 99.5%, 74% | 6.3 | 0 |
+| isolate a node | 924 | 1,202 | 95.2%, 53% | 6.4 | 0 |
+| isolate the site | 1,359 | 2,453 | 99.4%, 70% | 6.5 | 0 |
+| the three first failovers among these | 780 | 1,025 | 80.8%, 52% | | |
+
+The slow site isolation followed a stall; the other two took 771 ms or less. A drain and restart of a leader node at
+18,000/s caused no error, in one run. With 1,024 shards at 15,000/s, four pauses and isolations of the site resumed
+within 1,015 ms, and their marks were gone within 1,247 ms; the first of them throttled 50,000 requests.
 
 ## Earlier sustained rate
 
