@@ -9,6 +9,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 import wold.node.process.Listener;
+import wold.node.config.LoopTiming;
 import wold.node.process.LoopThread;
 import wold.node.process.SystemClock;
 import wold.runtime.FaultInjector;
@@ -35,7 +36,7 @@ public final class LoopBenchmark {
         final String address;
 
         Peer(int nodeId, long periodMicros, long delayMillis) {
-            loop = new LoopThread("loop-" + nodeId, periodMicros * 1000);
+            loop = new LoopThread("loop-" + nodeId, new LoopTiming(periodMicros * 1000, periodMicros * 1000, 0, 0));
             int port = FreePorts.findRange(1);
             address = "127.0.0.1:" + port;
             var conditions = new InjectedConditions(delayMillis == 0 ? Map.of() : Map.of("site", delayMillis * 1_000_000));

@@ -89,9 +89,15 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
         return TransportSettings.DEFAULT.sharedFramesPerSecond() / (sharesCore ? 3 : 1);
     }
 
-    /** Returns how late a tick may run if nothing else wakes the loop. Wake-ups are most of an idle node's CPU. */
-    public long getTickSlackNanos() {
-        return sharesCore ? TimeUnit.MILLISECONDS.toNanos(15) : 0;
+    /**
+     * On a shared core every wake-up finds the caches filled by another process and costs up to a millisecond, so the
+     * period grows further, and an idle loop ticks less often.
+     */
+    public LoopTiming createLoopTiming(long minPeriodNanos) {
+        return sharesCore
+                ? new LoopTiming(
+                        minPeriodNanos, TimeUnit.MILLISECONDS.toNanos(15), 8, TimeUnit.MILLISECONDS.toNanos(15))
+                : new LoopTiming(minPeriodNanos, TimeUnit.MILLISECONDS.toNanos(2), 2, 0);
     }
 
     /** Returns the options of the node's JVM. journal/event-loop.md has the reasons. */

@@ -3,6 +3,7 @@ package wold.node.process;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.function.LongSupplier;
+import wold.node.config.LoopTiming;
 
 /**
  * Decides whether a loop sleeps for a period between iterations or blocks until the next event. A wake-up costs the same
@@ -14,19 +15,7 @@ final class LoopPacer {
 
     private static final long ADJUSTMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
-    /**
-     * How the period grows. journal/event-loop.md compares other values.
-     *
-     * @param periodPerWait the period over the wait for a core in one iteration
-     */
-    record Growth(int periodPerWait, long maxPeriodNanos) {
-        static final Growth OWN_CORE = new Growth(2, MILLISECONDS.toNanos(2));
-        /** Every wake-up then finds the caches filled by another process, and costs up to a millisecond. */
-        static final Growth SHARED_CORE = new Growth(8, MILLISECONDS.toNanos(15));
-    }
-
-    private final long minPeriodNanos;
-    private final Growth growth;
+    private final LoopTiming timing;
     private final LongSupplier runQueueNanos;
     private long periodNanos;
     private long windowStartNanos;
@@ -40,14 +29,12 @@ final class LoopPacer {
     /**
      * Creates a pacer that is not pacing yet.
      *
-     * @param minPeriodNanos 0 turns pacing off
      * @param runQueueNanos the total time for which the loop's thread has waited for a core
      */
-    LoopPacer(long minPeriodNanos, Growth growth, LongSupplier runQueueNanos, long nowNanos) {
-        this.minPeriodNanos = minPeriodNanos;
-        this.growth = growth;
+    LoopPacer(LoopTiming timing, LongSupplier runQueueNanos, long nowNanos) {
+        this.timing = timing;
         this.runQueueNanos = runQueueNanos;
-        periodNanos = minPeriodNanos;
+        periodNanos = timing.minPeriodNanos();
         windowStartNanos = nowNanos;
         lastAdjustmentNanos = nowNanos;
         lastRunQueueNanos = runQueueNanos.getAsLong();
@@ -86,8 +73,9 @@ final class LoopPacer {
 
     private void adjustPeriod() {
         long totalNanos = runQueueNanos.getAsLong();
-        long targetNanos = growth.periodPerWait() * (totalNanos - lastRunQueueNanos) / iterationsSinceAdjustment;
-        periodNanos += (Math.max(minPeriodNanos, Math.min(targetNanos, growth.maxPeriodNanos())) - periodNanos) / 4;
+        long targetNanos = timing.periodPerWait() * (totalNanos - lastRunQueueNanos) / iterationsSinceAdjustment;
+        periodNanos +=
+                (Math.max(timing.minPeriodNanos(), Math.min(targetNanos, timing.maxPeriodNanos())) - periodNanos) / 4;
         lastRunQueueNanos = totalNanos;
         iterationsSinceAdjustment = 0;
     }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.node.NodeLoop;
+import wold.node.config.LoopTiming;
 
 /**
  * The thread of one event loop. Its tasks have their own queue because Netty logs and ignores an error in a task,
@@ -44,8 +45,7 @@ public final class LoopThread implements Executor {
 
     private final ManyToOneConcurrentLinkedQueue<Runnable> tasks = new ManyToOneConcurrentLinkedQueue<>();
     private final String name;
-    private final long periodNanos;
-    private final long tickSlackNanos;
+    private final LoopTiming timing;
     private final ManualIoEventLoop eventLoop = new ManualIoEventLoop(null, EpollIoHandler.newFactory()) {
         @Override
         protected boolean canBlock() {
@@ -59,16 +59,9 @@ public final class LoopThread implements Executor {
     private volatile boolean pacing;
     private volatile @Nullable Thread thread;
 
-    /** A {@code periodNanos} of 0 turns pacing off. */
-    public LoopThread(String name, long periodNanos) {
-        this(name, periodNanos, 0);
-    }
-
-    /** The loop may sleep for {@code tickSlackNanos} beyond a tick, whether it is idle or short of a core. */
-    public LoopThread(String name, long periodNanos, long tickSlackNanos) {
-        this.tickSlackNanos = tickSlackNanos;
+    public LoopThread(String name, LoopTiming timing) {
         this.name = name;
-        this.periodNanos = periodNanos;
+        this.timing = timing;
     }
 
     public EventLoop getEventLoop() {
@@ -115,8 +108,8 @@ public final class LoopThread implements Executor {
         work.start();
         long nowNanos = System.nanoTime();
         long nextTickNanos = nowNanos;
-        var growth = tickSlackNanos > 0 ? LoopPacer.Growth.SHARED_CORE : LoopPacer.Growth.OWN_CORE;
-        LoopPacer pacer = new LoopPacer(periodNanos, growth, LoopThread::readRunQueueNanos, nowNanos);
+        long tickSlackNanos = timing.tickSlackNanos();
+        LoopPacer pacer = new LoopPacer(timing, LoopThread::readRunQueueNanos, nowNanos);
         long pollNanos = nowNanos;
         while (running) {
             int workCount;

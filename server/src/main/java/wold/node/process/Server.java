@@ -78,9 +78,7 @@ public final class Server {
         List<LoopContext> contexts = new ArrayList<>();
         for (int i = 0; i < loopCount; i++) {
             LoopThread thread = new LoopThread(
-                    "loop-" + i,
-                    MICROSECONDS.toNanos(config.loopPeriodMicros()),
-                    config.resources().getTickSlackNanos());
+                    "loop-" + i, config.resources().createLoopTiming(MICROSECONDS.toNanos(config.loopPeriodMicros())));
             threads.add(thread);
             long seed = new SecureRandom().nextLong();
             contexts.add(LoopContexts.createContext(self.id(), i, loopCount, clock, seed, thread));

@@ -3,18 +3,19 @@ package wold.node.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import wold.node.config.LoopTiming;
 
 class LoopPacerTest {
     private static final long PERIOD_NANOS = 400_000;
 
-    private static final LoopPacer.Growth GROWTH = new LoopPacer.Growth(4, 4_000_000);
+    private static final LoopTiming TIMING = new LoopTiming(PERIOD_NANOS, 4_000_000, 4, 0);
 
     private long nowNanos;
     private long runQueueNanos;
 
     @Test
     void pacesOnlyWhileEventsArriveMoreOftenThanOncePerPeriod() {
-        LoopPacer pacer = new LoopPacer(PERIOD_NANOS, GROWTH, () -> 0, nowNanos);
+        LoopPacer pacer = new LoopPacer(TIMING, () -> 0, nowNanos);
         runIterations(pacer, 2 * PERIOD_NANOS, 1);
         assertThat(pacer.isPacing()).isFalse();
         runIterations(pacer, PERIOD_NANOS / 2, 1);
@@ -27,14 +28,14 @@ class LoopPacerTest {
 
     @Test
     void neverPacesWithZeroPeriod() {
-        LoopPacer pacer = new LoopPacer(0, GROWTH, () -> 0, nowNanos);
+        LoopPacer pacer = new LoopPacer(new LoopTiming(0, 4_000_000, 4, 0), () -> 0, nowNanos);
         runIterations(pacer, 1000, 1);
         assertThat(pacer.isPacing()).isFalse();
     }
 
     @Test
     void lengthensPeriodOnlyWhileLoopWaitsForCore() {
-        LoopPacer pacer = new LoopPacer(PERIOD_NANOS, GROWTH, () -> runQueueNanos, nowNanos);
+        LoopPacer pacer = new LoopPacer(TIMING, () -> runQueueNanos, nowNanos);
         runWaitingIterations(pacer, 20_000);
         assertThat(pacer.getPeriodNanos()).isEqualTo(PERIOD_NANOS);
         runWaitingIterations(pacer, 300_000);

@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import wold.node.config.LoopTiming;
 import wold.runtime.Network;
 import wold.transport.netty.InjectedConditions;
 import wold.transport.netty.PeerIdentity;
@@ -39,7 +40,9 @@ class TcpNetworkTest {
     private final class Peer implements Network.Receiver, LoopThread.Work {
         final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
         final BlockingQueue<Integer> failedNodeIds = new LinkedBlockingQueue<>();
-        final List<LoopThread> loops = List.of(new LoopThread("loop-0", 400_000), new LoopThread("loop-1", 0));
+        final List<LoopThread> loops = List.of(
+                new LoopThread("loop-0", new LoopTiming(400_000, 2_000_000, 2, 0)),
+                new LoopThread("loop-1", new LoopTiming(0, 0, 0, 0)));
         final InjectedConditions conditions;
         final TcpNetwork network;
         final int nodeId;
