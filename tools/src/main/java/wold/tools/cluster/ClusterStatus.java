@@ -79,6 +79,11 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
                         == placement.preferredLeaderIds().size();
     }
 
+    /** Returns whether a node that answers is still compiling the code of a failover. */
+    public boolean isWarmingUp() {
+        return listReports().stream().anyMatch(NodeReport::warmingUp);
+    }
+
     /** Returns the node's state in the cluster map, or null if the map does not list it. */
     public NodeEntry.@Nullable State findState(String name) {
         return placement == null
@@ -97,6 +102,9 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
             parts.add("unreachable: " + view.failure());
         } else {
             parts.add(Objects.requireNonNullElse(report.unreadyReason(), "ready"));
+            if (report.warmingUp()) {
+                parts.add("warming up");
+            }
             if (report.pressure() != LoopStorage.Pressure.NONE) {
                 parts.add("refuses writes: " + report.pressure());
             }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import wold.node.config.NodeConfig;
 import wold.node.config.Resources;
@@ -160,6 +161,22 @@ public final class LocalCluster implements AutoCloseable {
                 return ClusterStatus.fetchStatus(client).isSettled();
             })) {
                 throw new CommandException("the cluster does not serve every shard after "
+                        + SERVING_TIMEOUT.toSeconds() + " s:\n"
+                        + ClusterStatus.fetchStatus(client).formatText());
+            }
+        }
+    }
+
+    /** Waits until no node warms up, since that takes CPU from requests. Calls {@code onWaiting} first if one does. */
+    public void waitUntilWarm(Runnable onWaiting) {
+        try (AdminClient client = new AdminClient(getClusterFile())) {
+            BooleanSupplier isWarm = () -> !ClusterStatus.fetchStatus(client).isWarmingUp();
+            if (isWarm.getAsBoolean()) {
+                return;
+            }
+            onWaiting.run();
+            if (!Polling.waitUntil(SERVING_TIMEOUT, Duration.ofMillis(200), isWarm)) {
+                throw new CommandException("the cluster serves, but is still warming up after "
                         + SERVING_TIMEOUT.toSeconds() + " s:\n"
                         + ClusterStatus.fetchStatus(client).formatText());
             }

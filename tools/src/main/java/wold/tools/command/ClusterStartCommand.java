@@ -75,6 +75,7 @@ final class ClusterStartCommand implements Runnable {
         } else {
             cluster = LocalCluster.start(directory.path, options);
         }
+        cluster.waitUntilWarm(() -> System.out.println("Waiting for the nodes' warm-up."));
         for (ClusterFile.Node node : cluster.getClusterFile().nodes()) {
             System.out.println(node.name() + "  " + node.endpoint());
         }
