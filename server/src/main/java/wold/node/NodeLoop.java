@@ -12,6 +12,7 @@ import wold.raft.RaftHost;
 import wold.raft.ReplicaStatus;
 import wold.routing.ForwardingTable;
 import wold.routing.LocalReplicas;
+import wold.routing.NodeEntry;
 import wold.routing.ShardRouter;
 import wold.routing.Topology;
 import wold.runtime.ByteReader;
@@ -53,6 +54,8 @@ public final class NodeLoop {
     private final TransactionHost transactions;
     private final RaftHost raft;
     private final PlacementHost placement;
+    private @Nullable Topology appliedTopology;
+    private int nodeCount = 1;
 
     NodeLoop(
             NodeIdentity identity,
@@ -102,8 +105,7 @@ public final class NodeLoop {
 
     public void tick() {
         transport.tick();
-        routes.setTopology(cache.getMap().topology());
-        transactions.setNodeCount(getNodeCount());
+        applyTopology();
         nodeStorage.tick(context.loopIndex());
         placement.tick();
         raft.tick();
@@ -122,8 +124,9 @@ public final class NodeLoop {
         transport.flush();
     }
 
+    /** Returns the number of the cluster's nodes that have not been removed, and at least 1. */
     public int getNodeCount() {
-        return Math.max(1, cache.getMap().topology().getNodes().size());
+        return nodeCount;
     }
 
     public LoopContext getContext() {
@@ -162,6 +165,22 @@ public final class NodeLoop {
                 placement.getExpiredItemCount(),
                 raft.getStatistics(),
                 transactions.getStatistics());
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A topology is immutable.
+    private void applyTopology() {
+        Topology topology = cache.getMap().topology();
+        if (topology == appliedTopology) {
+            return;
+        }
+        appliedTopology = topology;
+        routes.setTopology(topology);
+        transactions.setHasRelays(routes.hasRelays());
+        nodeCount = (int) Math.max(
+                1,
+                topology.getNodes().stream()
+                        .filter(node -> node.state() != NodeEntry.State.REMOVED)
+                        .count());
     }
 
     private @Nullable ReplicaStatus getLeaderStatus(int shard) {

@@ -10,19 +10,21 @@ import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
-import org.jspecify.annotations.Nullable;
 import wold.runtime.Routes;
 
 /**
  * Bounds the number of nodes that one node exchanges transaction messages with, so that they batch.
  *
  * <p>A message for another site crosses to a replica peer there, on a link that carries the log anyway. Inside a large
- * site it goes to the sender's relay, then to the destination's relay. A suspected hop is skipped. Nodes need not agree
+ * site it goes to the sender's relay, then to the destination's relay. Many relays form a grid, which a message crosses
+ * along a row and then along a column. A suspected hop is skipped. Nodes need not agree
  * on the hops, because every node forwards whatever it receives.
  */
 public final class ForwardingTable implements Routes {
     private static final int ENTRY_NODE_COUNT = 3;
     private static final int RELAY_CANDIDATE_COUNT = 3;
+    /** A relay with more links than this gains more from the fewer links of a grid than the grid's hop costs. */
+    private static final int MAX_LINKS_WITHOUT_GRID = 20;
 
     private final Member self;
     private final ForwardingSettings settings;
@@ -31,13 +33,12 @@ public final class ForwardingTable implements Routes {
     /** For a node of another site, the nodes through which messages enter that site, in order of preference. */
     private final Int2ObjectHashMap<int[]> entryIdsByNodeId = new Int2ObjectHashMap<>();
 
-    /** For a node of the own site, its relays in order of preference. */
+    /** For a node of the own site, the relays through which this node or its relay reaches it, in order of preference. */
     private final Int2ObjectHashMap<int[]> relayIdsByNodeId = new Int2ObjectHashMap<>();
 
     private final IntHashSet sharedLinkIds = new IntHashSet();
     private int[] ownRelayIds = {};
     private boolean hasRelays;
-    private @Nullable Topology currentTopology;
 
     public ForwardingTable(Member self, Topology topology, ForwardingSettings settings, IntPredicate isSuspected) {
         this.self = self;
@@ -46,13 +47,7 @@ public final class ForwardingTable implements Routes {
         setTopology(topology);
     }
 
-    /** Does nothing if {@code topology} is the current one. */
-    @SuppressWarnings("ReferenceEquality") // A topology is immutable.
     public void setTopology(Topology topology) {
-        if (topology == currentTopology) {
-            return;
-        }
-        currentTopology = topology;
         entryIdsByNodeId.clear();
         relayIdsByNodeId.clear();
         sharedLinkIds.clear();
@@ -153,16 +148,27 @@ public final class ForwardingTable implements Routes {
     }
 
     private void assignRelays(List<Member> members, int[] relayIds) {
+        if (relayIds.length == 0) {
+            return;
+        }
+        int columnCount = relayIds.length + members.size() / relayIds.length > MAX_LINKS_WITHOUT_GRID
+                ? (int) Math.round(Math.sqrt(relayIds.length))
+                : 1;
+        int ownGroup = Arrays.stream(relayIds).boxed().toList().indexOf(self.id());
         int[][] candidatesByGroup = new int[relayIds.length][];
         for (int group = 0; group < relayIds.length; group++) {
-            candidatesByGroup[group] = IntStream.range(group, group + Math.min(RELAY_CANDIDATE_COUNT, relayIds.length))
-                    .map(index -> relayIds[index % relayIds.length])
+            int column = group % columnCount;
+            // A relay of another column enters this column in its own row. Substitutes stay within the column.
+            int firstRow = (ownGroup < 0 || ownGroup % columnCount == column ? group : ownGroup) / columnCount;
+            int rowCount = Math.ceilDiv(relayIds.length - column, columnCount);
+            candidatesByGroup[group] = IntStream.range(firstRow, firstRow + Math.min(RELAY_CANDIDATE_COUNT, rowCount))
+                    .map(row -> relayIds[row % rowCount * columnCount + column])
                     .toArray();
             relayIdsByNodeId.put(relayIds[group], candidatesByGroup[group]);
         }
         // Consecutive ids mostly share a machine, whose packets to one relay can then batch below the sockets.
         List<Member> leaves = members.stream()
-                .filter(member -> relayIds.length > 0 && !relayIdsByNodeId.containsKey(member.id()))
+                .filter(member -> !relayIdsByNodeId.containsKey(member.id()))
                 .sorted(Comparator.comparing(Member::gatewayOnly))
                 .toList();
         long holderCount =

@@ -11,7 +11,7 @@ public final class ConcurrencyLimit {
     /** In a larger cluster the minimum shrinks, or the loops' minimums together would overload what they share. */
     private static final int MAX_NODES_FOR_FULL_MINIMUM = 24;
 
-    private static final int LARGE_CLUSTER_MIN_LIMIT = 16;
+    private static final int LARGE_CLUSTER_MIN_LIMIT = 48;
 
     /** A request passes through about seven loop iterations, so this lag adds about 100 ms to it. */
     private static final long CONGESTED_LAG_NANOS = 10_000_000;

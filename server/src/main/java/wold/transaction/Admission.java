@@ -25,10 +25,6 @@ final class Admission {
         limit = new ConcurrencyLimit(settings.maxAttempts());
     }
 
-    void setNodeCount(int nodeCount) {
-        limit.setNodeCount(nodeCount);
-    }
-
     void recordLoopLag(long nanos) {
         limit.recordTick(nanos, storage.getLoadDelayNanos() > CONGESTED_LOAD_NANOS);
     }

@@ -152,7 +152,10 @@ abstract class LeaderLog {
 
     /** Returns whether the caller's own site can learn of a commit before a reply from here reaches it. */
     boolean canUseNotice(Caller caller) {
-        return !services.router.isInOwnSite(caller.nodeId()) && replica.formsMajorityWithLeader();
+        // Through relays, the three messages of a notice take longer than the replication that they overlap.
+        return !services.hasRelays
+                && !services.router.isInOwnSite(caller.nodeId())
+                && replica.formsMajorityWithLeader();
     }
 
     void sendNotice(Caller caller, Result result, List<Position> positions, boolean confirmsTerm) {

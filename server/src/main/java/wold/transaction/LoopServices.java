@@ -13,7 +13,7 @@ import wold.runtime.PeerStatus;
 final class LoopServices {
     final LoopContext context;
     final Router router;
-    final TransactionSettings settings;
+
     final TimerWheel timers;
     final PagePool ledgerPages = new PagePool();
     final ContentionTracker contention;
@@ -25,6 +25,10 @@ final class LoopServices {
     private final MessageCodec codec;
     private final Long2LongHashMap rejectionMillisByShard = new Long2LongHashMap(-1);
 
+    /** Its timeouts follow the measured round trip in a cluster with relays. */
+    TransactionSettings settings;
+
+    boolean hasRelays;
     long committedCount;
     long declinedCount;
     long conflictCount;

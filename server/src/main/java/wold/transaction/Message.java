@@ -112,5 +112,7 @@ sealed interface Message {
     /** One shard's {@link Watermarks}. */
     record Watermark(int shard, long decidedIndex, long resolvedIndex) {}
 
-    record WatermarkReport(List<Watermark> watermarks) implements Message {}
+    /** A report to a collector names the loop that awaits its answer. */
+    record WatermarkReport(
+            List<Watermark> watermarks, @Nullable Integer answerLoopIndex) implements Message {}
 }

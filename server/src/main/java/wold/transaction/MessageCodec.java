@@ -128,7 +128,8 @@ final class MessageCodec {
                 writePosition(beginMessage(nodeId, address, Type.ORPHAN_RELEASE, release.attempt()), release.voteId());
             case Message.WatermarkReport report ->
                 writeList(
-                        beginMessage(nodeId, address, Type.WATERMARK_REPORT),
+                        beginMessage(nodeId, address, Type.WATERMARK_REPORT)
+                                .writeVarint(report.answerLoopIndex() == null ? 0 : report.answerLoopIndex() + 1),
                         report.watermarks(),
                         (writer, watermark) -> writer.writeVarint(watermark.shard())
                                 .writeVarint(watermark.decidedIndex())
@@ -196,11 +197,15 @@ final class MessageCodec {
                         reader.readBoolean());
             case ORPHAN_QUERY -> new Message.OrphanQuery(readPosition(reader), readPosition(reader));
             case ORPHAN_RELEASE -> new Message.OrphanRelease(readPosition(reader), readPosition(reader));
-            case WATERMARK_REPORT ->
-                new Message.WatermarkReport(readList(
-                        reader,
-                        source -> new Message.Watermark(
-                                source.readVarint(), source.readVarlong(), source.readVarlong())));
+            case WATERMARK_REPORT -> {
+                int answerLoopIndex = reader.readVarint() - 1;
+                yield new Message.WatermarkReport(
+                        readList(
+                                reader,
+                                source -> new Message.Watermark(
+                                        source.readVarint(), source.readVarlong(), source.readVarlong())),
+                        answerLoopIndex < 0 ? null : answerLoopIndex);
+            }
         };
     }
 

@@ -17,6 +17,7 @@ import wold.runtime.ShardStore;
 
 /** The commit protocol on one loop: its shards' state machines, and the requests of its gateway. */
 public final class TransactionHost implements StateMachine.Factory, MessageHandler {
+    private final TransactionSettings settings;
     private final LoopServices services;
     private final RequestRouter requests;
     private final Database database;
@@ -31,6 +32,7 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
             LoopStorage storage,
             Watermarks watermarks,
             TransactionSettings settings) {
+        this.settings = settings;
         services = new LoopServices(context, outbox, router, storage, watermarks, settings);
         requests = new RequestRouter(services);
         roles = new LeaderRoles(services, requests);
@@ -53,11 +55,12 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
 
     public void tick() {
         batch.handleMessages();
+        services.settings = settings.withTimeoutsFor(services.hasRelays ? requests.getRoundTripMillis() : 0);
         services.timers.tick();
     }
 
-    public void setNodeCount(int nodeCount) {
-        services.admission.setNodeCount(nodeCount);
+    public void setHasRelays(boolean hasRelays) {
+        services.hasRelays = hasRelays;
     }
 
     /** Reports how long input has waited for this loop. Admission control refuses new writes while that is long. */
@@ -102,7 +105,12 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
             case Message.Retry retry -> requests.handleRetry(senderId, retry);
             case Message.Notice notice -> requests.handleNotice(notice);
             case Message.Watched watched -> requests.handleWatched(watched);
-            case Message.WatermarkReport report -> report.watermarks().forEach(this::recordWatermark);
+            case Message.WatermarkReport report -> {
+                report.watermarks().forEach(this::recordWatermark);
+                if (report.answerLoopIndex() != null) {
+                    services.watermarkSender.exchange.answerReport(senderId, address, report.answerLoopIndex());
+                }
+            }
         }
     }
 

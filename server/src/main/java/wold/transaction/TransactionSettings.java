@@ -34,6 +34,24 @@ public record TransactionSettings(
         return 5L * resendMillis;
     }
 
+    /**
+     * Returns settings in which a message is resent after no less than twice {@code roundTripMillis}, but within half
+     * of the request's time. On a slow path, resends and void attempts would only add to the delay.
+     */
+    TransactionSettings withTimeoutsFor(int roundTripMillis) {
+        int newResendMillis = Math.min(2 * roundTripMillis, requestTimeoutMillis / 2);
+        return newResendMillis <= resendMillis
+                ? this
+                : new TransactionSettings(
+                        tokenRetentionMillis,
+                        requestTimeoutMillis,
+                        newResendMillis,
+                        voteTimeoutMillis * newResendMillis / resendMillis,
+                        markWaitMillis,
+                        maxAttempts,
+                        maxLedgerBytes);
+    }
+
     public TransactionSettings withRetentionAndAttempts(long newTokenRetentionMillis, int newMaxAttempts) {
         return new TransactionSettings(
                 newTokenRetentionMillis,

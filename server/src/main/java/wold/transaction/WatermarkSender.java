@@ -1,20 +1,21 @@
 package wold.transaction;
 
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
 import org.agrona.collections.IntArrayQueue;
 import org.agrona.collections.IntHashSet;
 import wold.runtime.PeerStatus;
 
 /**
- * Sends the {@link Watermarks} of a loop's leaders to the nodes that wait for them. A lost report costs time only: the
+ * Sends the {@link Watermarks} of a loop's leaders to the nodes that wait for them, directly unless the cluster
+ * has relays. A lost report costs time only: the
  * receiver falls back on Finalize or an orphan query.
  */
 final class WatermarkSender {
     private static final int INTERVAL_MILLIS = 50;
     /** In a large cluster each report is a packet, and a longer wait lets one report finish more transactions. */
     private static final int MAX_REPORTS_PER_INTERVAL = 20;
+
+    final WatermarkExchange exchange;
 
     private final LoopServices services;
     private final BitSet ledShards = new BitSet();
@@ -23,6 +24,7 @@ final class WatermarkSender {
 
     WatermarkSender(LoopServices services) {
         this.services = services;
+        exchange = new WatermarkExchange(services, ledShards);
     }
 
     void setLeading(int shard, boolean isLeading) {
@@ -30,7 +32,11 @@ final class WatermarkSender {
     }
 
     void queueReport(int nodeId) {
-        if (nodeId != services.context.nodeId() && nodeId != PeerStatus.NO_NODE && waitingNodeIdSet.add(nodeId)) {
+        if (services.hasRelays) {
+            exchange.requestRounds();
+        } else if (nodeId != services.context.nodeId()
+                && nodeId != PeerStatus.NO_NODE
+                && waitingNodeIdSet.add(nodeId)) {
             if (waitingNodeIds.isEmpty()) {
                 services.timers.repeatUntil(INTERVAL_MILLIS, this::sendReports);
             }
@@ -40,12 +46,7 @@ final class WatermarkSender {
 
     /** Returns whether no node waits any more. */
     private boolean sendReports() {
-        Watermarks watermarks = services.watermarks;
-        List<Message.Watermark> entries = new ArrayList<>();
-        ledShards.stream()
-                .forEach(shard -> entries.add(new Message.Watermark(
-                        shard, watermarks.getDecidedIndex(shard), watermarks.getResolvedIndex(shard))));
-        var report = new Message.WatermarkReport(entries);
+        var report = services.watermarks.createReport(ledShards.stream(), null);
         for (int count = 0; count < MAX_REPORTS_PER_INTERVAL && !waitingNodeIds.isEmpty(); count++) {
             int nodeId = waitingNodeIds.pollInt();
             waitingNodeIdSet.remove(nodeId);

@@ -1,6 +1,8 @@
 package wold.transaction;
 
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node knows of every shard's finished work, shared by its loops. A watermark describes committed entries, so it
@@ -24,6 +26,13 @@ public final class Watermarks {
     /** Every vote in the shard's log through this index has a committed resolution. */
     long getResolvedIndex(int shard) {
         return indexes.get(2 * shard + 1);
+    }
+
+    Message.WatermarkReport createReport(IntStream shards, @Nullable Integer answerLoopIndex) {
+        return new Message.WatermarkReport(
+                shards.mapToObj(shard -> new Message.Watermark(shard, getDecidedIndex(shard), getResolvedIndex(shard)))
+                        .toList(),
+                answerLoopIndex);
     }
 
     void advanceIndexes(int shard, long decidedIndex, long resolvedIndex) {

@@ -18,17 +18,17 @@ public final class Forwarder implements Outbox {
     static final int ENVELOPE = 2;
     private static final int PING = 3;
     private static final int PONG = 4;
+    /** The body is the id of a node that its last hop suspects. */
+    private static final int UNREACHABLE = 5;
 
-    /** The longest path has four hops. Nodes with different maps or suspicions can add more, or form a cycle. */
+    /** The longest path has five hops. Nodes with different maps or suspicions can add more, or form a cycle. */
     private static final int MAX_HOP_COUNT = 8;
-
-    /** Multiplies the ping interval and the timeout. A false suspicion sends requests to another site and back. */
-    private static final int RELAY_SLOWDOWN = 4;
 
     private final LoopContext context;
     private final LoopTransport links;
     private final Routes routes;
     private final FailureDetector detector;
+    private final UnreachableNodes unreachableNodes;
     private final TransportSettings settings;
     private final TransportCounters counters;
     private final Int2ObjectHashMap<RouteMonitor> monitorByNodeId = new Int2ObjectHashMap<>();
@@ -41,6 +41,7 @@ public final class Forwarder implements Outbox {
         this.links = links;
         this.routes = routes;
         detector = transport.getDetector();
+        unreachableNodes = transport.getUnreachableNodes();
         settings = transport.getSettings();
         counters = transport.getCounters();
     }
@@ -67,13 +68,15 @@ public final class Forwarder implements Outbox {
         if (hopId == nodeId) {
             return false;
         }
+        if (routes.hasRelays()) {
+            // Among so many nodes, nearly every message would need a ping and an answer of its own.
+            return unreachableNodes.isUnreachable(nodeId, context.clock().getNanos());
+        }
         RouteMonitor monitor = getMonitor(nodeId);
-        int slowdown = routes.hasRelays() ? RELAY_SLOWDOWN : 1;
-        if (monitor.tryBeginPing(runningNanos, slowdown * settings.pingIntervalNanos())) {
+        if (monitor.tryBeginPing(runningNanos, settings.pingIntervalNanos())) {
             sendProbe(hopId, nodeId, context.loopIndex(), PING);
         }
-        return monitor.isTimedOut(
-                runningNanos, slowdown * (settings.suspicionTimeoutNanos() - settings.pingIntervalNanos()));
+        return monitor.isTimedOut(runningNanos, settings.suspicionTimeoutNanos() - settings.pingIntervalNanos());
     }
 
     void advanceTime(long elapsedNanos) {
@@ -94,18 +97,34 @@ public final class Forwarder implements Outbox {
                 counters.droppedFrames().increment();
                 return;
             }
-            beginEnvelope(routes.getNextHop(destinationId), address, destinationId, sourceId, hopCount + 1, type)
+            int hopId = routes.getNextHop(destinationId);
+            beginEnvelope(hopId, address, destinationId, sourceId, hopCount + 1, type)
                     .writeRaw(envelope.getArray(), envelope.getPosition(), envelope.getRemaining());
             links.endMessage();
+            if (hopId == destinationId && type > Transport.MAX_TRANSPORT_TYPE) {
+                reportIfUnreachable(destinationId, sourceId);
+            }
             return;
         }
-        getMonitor(sourceId).recordMessage(runningNanos);
+        if (!routes.hasRelays()) {
+            getMonitor(sourceId).recordMessage(runningNanos);
+        }
         if (type == PING) {
             sendProbe(routes.getNextHop(sourceId), sourceId, address, PONG);
+        } else if (type == UNREACHABLE) {
+            unreachableNodes.recordReport(envelope.readVarint(), context.clock().getNanos());
         } else if (type > Transport.MAX_TRANSPORT_TYPE) {
             handler.handleMessage(sourceId, address, type, envelope);
         } else if (type != PONG) {
             throw new DecodingException("unknown forwarded message type=" + type);
+        }
+    }
+
+    private void reportIfUnreachable(int destinationId, int sourceId) {
+        if (routes.hasRelays() && sourceId != context.nodeId() && detector.isSuspected(destinationId)) {
+            beginEnvelope(routes.getNextHop(sourceId), 0, sourceId, context.nodeId(), 1, UNREACHABLE)
+                    .writeVarint(destinationId);
+            links.endMessage();
         }
     }
 

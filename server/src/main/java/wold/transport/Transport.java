@@ -12,12 +12,13 @@ import wold.runtime.PeerStatus;
 
 /** The sans-IO transport of one node: it hands each inbound frame to the loops that its messages address. */
 public final class Transport implements Network.Receiver {
-    public static final int MAX_LOOP_COUNT = Long.SIZE;
+    public static final int MAX_LOOP_COUNT = 64;
     static final int MAX_TRANSPORT_TYPE = 15;
     private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
 
     private final List<LoopTransport> loops = new ArrayList<>();
     private final TransportCounters counters = new TransportCounters();
+    private final UnreachableNodes unreachableNodes = new UnreachableNodes();
     private final FailureDetector detector;
     private final TransportSettings settings;
 
@@ -70,6 +71,10 @@ public final class Transport implements Network.Receiver {
 
     TransportSettings getSettings() {
         return settings;
+    }
+
+    UnreachableNodes getUnreachableNodes() {
+        return unreachableNodes;
     }
 
     FailureDetector getDetector() {

@@ -3,11 +3,13 @@ package wold.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,7 +19,7 @@ class ForwardingTableTest {
     private final Map<Integer, ForwardingTable> tableByNodeId = new HashMap<>();
 
     @ParameterizedTest
-    @CsvSource({"3, 1, 8", "8, 2, 17", "100, 4, 29"})
+    @CsvSource({"3, 1, 8", "8, 2, 17", "100, 4, 29", "300, 5, 33"})
     void boundsHopsAndLinks(int nodesPerSite, int maxHopCount, int maxLinkCount) {
         createTables(Topologies.createMembers(nodesPerSite));
         tableByNodeId.forEach((sourceId, table) -> {
@@ -44,6 +46,29 @@ class ForwardingTableTest {
                 for (int destinationId : liveIds) {
                     assertThat(findPath(sourceId, destinationId).contains(suspectedId))
                             .isFalse();
+                }
+            }
+        }
+    }
+
+    @Test
+    void crossesGridOfRelaysAroundAnyTwoSuspectedOnes() {
+        List<Member> members = Topologies.createMembers(24);
+        List<Integer> relayIds = IntStream.range(101, 124).boxed().toList();
+        relayIds.forEach(id -> members.add(new Member(id, "r" + id, "a", "h" + id + ":7000", "http://h:" + id, true)));
+        createTables(members);
+        assertThat(findPath(1, 22)).containsExactly(101, 102, 107, 22);
+        for (int firstId : relayIds) {
+            for (int secondId : relayIds) {
+                suspectedIds.clear();
+                suspectedIds.addAll(List.of(firstId, secondId));
+                for (int sourceId = 1; sourceId < 72; sourceId += 3) {
+                    for (int destinationId = 1; destinationId < 72; destinationId += 3) {
+                        List<Integer> path = findPath(sourceId, destinationId);
+                        assertThat(path.size() <= 4 && Collections.disjoint(path, suspectedIds))
+                                .as("path=%s", path)
+                                .isTrue();
+                    }
                 }
             }
         }

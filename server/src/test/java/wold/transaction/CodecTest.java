@@ -63,7 +63,8 @@ class CodecTest {
             new Message.QueryAnswer(ATTEMPT, 7, 6, VOTE, REASONS, true),
             new Message.OrphanQuery(ATTEMPT, VOTE),
             new Message.OrphanRelease(ATTEMPT, VOTE),
-            new Message.WatermarkReport(List.of(new Message.Watermark(7, 8, 1L << 40))));
+            new Message.WatermarkReport(List.of(new Message.Watermark(7, 8, 1L << 40)), null),
+            new Message.WatermarkReport(List.of(), 0));
 
     private static final class RecordingOutbox implements Outbox {
         final ByteWriter writer = new ByteWriter(1);

@@ -23,6 +23,7 @@ class ForwarderTest {
 
     private record Delivery(int loopIndex, int senderId, int address, int value) {}
 
+    private boolean hasRelays;
     private final ManualClock clock = new ManualClock();
     private final Endpoint first = new Endpoint(1);
     private final Endpoint middle = new Endpoint(2);
@@ -63,6 +64,23 @@ class ForwarderTest {
         last.paused = false;
         advanceTime(10 * MILLISECOND, query);
         assertThat(first.forwarders.getLast().isSuspected(3)).isFalse();
+    }
+
+    @Test
+    void learnsOfSilentNodeFromItsRelayWithoutPinging() {
+        hasRelays = true;
+        Forwarder forwarder = first.forwarders.getLast();
+        advanceTime(
+                1000 * MILLISECOND, () -> assertThat(forwarder.isSuspected(3)).isFalse());
+        assertThat(first.dataFrameCount).isZero();
+        advanceTime(1000 * MILLISECOND, () -> first.sendValue(1, 3, 0, 0));
+        assertThat(forwarder.isSuspected(3)).isFalse();
+        last.paused = true;
+        advanceTime(370 * MILLISECOND, () -> first.sendValue(1, 3, 0, 0));
+        assertThat(forwarder.isSuspected(3)).isTrue();
+        last.paused = false;
+        advanceTime(520 * MILLISECOND, () -> {});
+        assertThat(forwarder.isSuspected(3)).isFalse();
     }
 
     @Test
@@ -153,7 +171,7 @@ class ForwarderTest {
 
         @Override
         public boolean hasRelays() {
-            return false;
+            return hasRelays;
         }
 
         @Override
