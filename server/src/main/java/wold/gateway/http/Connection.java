@@ -23,6 +23,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final Channel channel;
     private @Nullable Protocol protocol;
     private boolean flushScheduled;
+    private boolean paused;
     private boolean outputEnded;
     private long unsentBytes;
 
@@ -64,8 +65,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** Returns whether the connection is busy, and if so stops reading it until the next {@link #flush}. */
+    boolean pauseIfBusy() {
+        if (protocol == null || !protocol.isBusy()) {
+            return false;
+        }
+        if (!paused) {
+            paused = true;
+            updateBackpressure();
+        }
+        return true;
+    }
+
     void flush() {
         flushScheduled = false;
+        paused = false;
         if (protocol != null) {
             protocol.flush();
         }
@@ -101,9 +115,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         });
     }
 
-    /** Stops reading while the client does not take its responses or has too many requests open. */
+    /** Stops reading during a pause, and while the client does not take its responses or has too many requests open. */
     void updateBackpressure() {
-        boolean readable = outputEnded || (channel.isWritable() && (protocol == null || protocol.canReceive()));
+        boolean readable = outputEnded || (!paused && channel.isWritable() && (protocol == null || protocol.canReceive()));
         if (channel.config().isAutoRead() != readable) {
             channel.config().setAutoRead(readable);
         }

@@ -194,6 +194,11 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     }
 
     @Override
+    public boolean isBusy() {
+        return false;
+    }
+
+    @Override
     public void release() {
         for (Http1Exchange exchange; (exchange = exchanges.poll()) != null; ) {
             exchange.abandonRequest();

@@ -121,6 +121,11 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
     }
 
     @Override
+    public boolean isBusy() {
+        return streams.isBusy();
+    }
+
+    @Override
     public void release() {
         streams.closeAll();
         output.flush();

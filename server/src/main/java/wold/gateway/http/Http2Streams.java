@@ -42,6 +42,11 @@ final class Http2Streams {
         return streams.isEmpty();
     }
 
+    /** A pause would delay the window updates for which a blocked response waits. */
+    boolean isBusy() {
+        return streams.size() >= ConnectionPacer.MIN_STREAM_COUNT && blockedStreams.isEmpty();
+    }
+
     void receiveHeaders(int streamId, HeaderList headers, boolean endOfStream) throws Http2Exception {
         if (streamId % 2 == 0) {
             throw Http2Exception.connectionError(Http2Error.PROTOCOL_ERROR, "a client cannot open stream %d", streamId);
@@ -110,6 +115,8 @@ final class Http2Streams {
         }
         var stream = new Stream(streamId, headers);
         streams.put(streamId, stream);
+        // The flush is where a busy connection is paused.
+        connection.scheduleFlush();
         return stream;
     }
 

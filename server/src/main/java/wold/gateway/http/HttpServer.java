@@ -30,6 +30,8 @@ public final class HttpServer {
     private final ArrayDeque<HeaderList> freeHeaderLists = new ArrayDeque<>();
     private final Set<Connection> connections = new LinkedHashSet<>();
     private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
+    private final ArrayDeque<Connection> pausedConnections = new ArrayDeque<>();
+    private final ConnectionPacer pacer = new ConnectionPacer();
     /** Stays in the CPU cache, which a new array for each request would not be in. */
     private final byte[] sharedBody = new byte[SHARED_BODY_BYTES];
 
@@ -79,10 +81,23 @@ public final class HttpServer {
         }
     }
 
-    /** Sends the responses of this loop iteration, with one write for each connection. */
+    /** Reports how late the loop's latest tick ran. */
+    public void recordLoopLag(long nanos) {
+        pacer.recordLoopLag(nanos);
+    }
+
+    /** Sends the finished responses, with one write for each connection that the {@link ConnectionPacer} does not pause. */
     public void flush() {
+        boolean hasPeriodEnded = pacer.advancePeriod(clock.getNanos());
+        while (!pausedConnections.isEmpty()) {
+            unflushedConnections.add(pausedConnections.remove());
+        }
         for (Connection connection; (connection = unflushedConnections.poll()) != null; ) {
-            connection.flush();
+            if (!hasPeriodEnded && connection.pauseIfBusy()) {
+                pausedConnections.add(connection);
+            } else {
+                connection.flush();
+            }
         }
     }
 

@@ -17,6 +17,9 @@ interface Protocol {
     /** Returns whether the connection has room for more requests. */
     boolean canReceive();
 
+    /** Returns whether so many requests are open that the {@link ConnectionPacer} may delay input and output. */
+    boolean isBusy();
+
     /** Releases everything after the channel has closed. */
     void release();
 }
