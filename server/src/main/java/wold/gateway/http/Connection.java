@@ -17,13 +17,12 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure of a channel ends in channelInactive.
 final class Connection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
-    private static final int INITIAL_OUTPUT_BYTES = 2048;
+    private static final int INITIAL_OUTPUT_BYTES = 4096;
 
     private final HttpServer server;
     private final Channel channel;
     private @Nullable Protocol protocol;
     private boolean flushScheduled;
-    private boolean paused;
     private boolean outputEnded;
     private long unsentBytes;
 
@@ -65,21 +64,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** Returns whether the connection is busy, and if so stops reading it until the next {@link #flush}. */
-    boolean pauseIfBusy() {
-        if (protocol == null || !protocol.isBusy()) {
-            return false;
-        }
-        if (!paused) {
-            paused = true;
-            updateBackpressure();
-        }
-        return true;
+    boolean canDelayOutput() {
+        return protocol != null && protocol.canDelayOutput();
     }
 
     void flush() {
         flushScheduled = false;
-        paused = false;
         if (protocol != null) {
             protocol.flush();
         }
@@ -115,9 +105,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         });
     }
 
-    /** Stops reading during a pause, and while the client does not take its responses or has too many requests open. */
+    /** Stops reading while the client does not take its responses or has too many requests open. */
     void updateBackpressure() {
-        boolean readable = outputEnded || (!paused && channel.isWritable() && (protocol == null || protocol.canReceive()));
+        boolean readable = outputEnded || (channel.isWritable() && (protocol == null || protocol.canReceive()));
         if (channel.config().isAutoRead() != readable) {
             channel.config().setAutoRead(readable);
         }

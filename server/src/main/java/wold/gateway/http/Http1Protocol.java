@@ -165,6 +165,11 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     }
 
     @Override
+    public boolean canDelayOutput() {
+        return false;
+    }
+
+    @Override
     public void expireRequests(long cutoffNanos) {
         if (receiveStartNanos < cutoffNanos) {
             if (receiving == null) {
@@ -191,11 +196,6 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     @Override
     public boolean canReceive() {
         return exchanges.size() <= server.getSettings().maxStreamsPerConnection();
-    }
-
-    @Override
-    public boolean isBusy() {
-        return false;
     }
 
     @Override

@@ -8,13 +8,17 @@ import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Settings;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the outgoing HTTP/2 frames of one loop iteration in one buffer. */
+/** Collects the outgoing HTTP/2 frames in one buffer until the next flush. */
 final class Http2Output {
     private static final int TABLE_SIZE_ZERO = 0x20;
+
+    /** A write of this size costs more for its bytes than for the system call. */
+    private static final int MAX_DELAYED_BYTES = 16 << 10;
 
     private final Connection connection;
     private @Nullable ByteBuf buffer;
     private boolean tableSizeUpdateDue;
+    private boolean hasRetryHint;
 
     /** Counted at once, so that the large responses of one iteration cannot exceed the memory budget together. */
     private int bodyBytes;
@@ -54,6 +58,7 @@ final class Http2Output {
     }
 
     void writeHeaders(int streamId, Response response, boolean endOfStream) {
+        hasRetryHint |= response.retryAfterMillis() != Response.NO_RETRY_HINT;
         byte[] head = connection.getServer().createHttp2Head(response);
         int length = (tableSizeUpdateDue ? 1 : 0) + head.length;
         int flags = Http2Flags.END_HEADERS | (endOfStream ? Http2Flags.END_STREAM : 0);
@@ -77,6 +82,11 @@ final class Http2Output {
         }
     }
 
+    /** A delayed retry hint would make its client miss the time at which the item is free. */
+    boolean canWait() {
+        return !hasRetryHint && bodyBytes < MAX_DELAYED_BYTES;
+    }
+
     /** Passes the collected frames to the channel, which releases them even if it is closed. */
     void flush() {
         ByteBuf frames = buffer;
@@ -84,6 +94,7 @@ final class Http2Output {
             buffer = null;
             connection.getServer().addBufferedBytes(-bodyBytes);
             bodyBytes = 0;
+            hasRetryHint = false;
             connection.send(frames);
         }
     }

@@ -97,6 +97,11 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
     }
 
     @Override
+    public boolean canDelayOutput() {
+        return streams.isBusy() && output.canWait();
+    }
+
+    @Override
     public void expireRequests(long cutoffNanos) {
         streams.expireStreams(cutoffNanos);
     }
@@ -118,11 +123,6 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
     @Override
     public boolean canReceive() {
         return true;
-    }
-
-    @Override
-    public boolean isBusy() {
-        return streams.isBusy();
     }
 
     @Override

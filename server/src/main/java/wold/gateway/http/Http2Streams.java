@@ -42,9 +42,9 @@ final class Http2Streams {
         return streams.isEmpty();
     }
 
-    /** A pause would delay the window updates for which a blocked response waits. */
+    /** Returns whether further responses will finish soon, and no response waits for a window. */
     boolean isBusy() {
-        return streams.size() >= ConnectionPacer.MIN_STREAM_COUNT && blockedStreams.isEmpty();
+        return streams.size() >= OutputPacer.MIN_STREAM_COUNT && blockedStreams.isEmpty();
     }
 
     void receiveHeaders(int streamId, HeaderList headers, boolean endOfStream) throws Http2Exception {
@@ -115,8 +115,6 @@ final class Http2Streams {
         }
         var stream = new Stream(streamId, headers);
         streams.put(streamId, stream);
-        // The flush is where a busy connection is paused.
-        connection.scheduleFlush();
         return stream;
     }
 

@@ -30,8 +30,8 @@ public final class HttpServer {
     private final ArrayDeque<HeaderList> freeHeaderLists = new ArrayDeque<>();
     private final Set<Connection> connections = new LinkedHashSet<>();
     private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
-    private final ArrayDeque<Connection> pausedConnections = new ArrayDeque<>();
-    private final ConnectionPacer pacer = new ConnectionPacer();
+    private final ArrayDeque<Connection> delayedConnections = new ArrayDeque<>();
+    private final OutputPacer pacer = new OutputPacer();
     /** Stays in the CPU cache, which a new array for each request would not be in. */
     private final byte[] sharedBody = new byte[SHARED_BODY_BYTES];
 
@@ -86,15 +86,15 @@ public final class HttpServer {
         pacer.recordLoopLag(nanos);
     }
 
-    /** Sends the finished responses, with one write for each connection that the {@link ConnectionPacer} does not pause. */
+    /** Sends the finished responses, with one write for each connection that the {@link OutputPacer} does not delay. */
     public void flush() {
         boolean hasPeriodEnded = pacer.advancePeriod(clock.getNanos());
-        while (!pausedConnections.isEmpty()) {
-            unflushedConnections.add(pausedConnections.remove());
+        while (!delayedConnections.isEmpty()) {
+            unflushedConnections.add(delayedConnections.remove());
         }
         for (Connection connection; (connection = unflushedConnections.poll()) != null; ) {
-            if (!hasPeriodEnded && connection.pauseIfBusy()) {
-                pausedConnections.add(connection);
+            if (!hasPeriodEnded && connection.canDelayOutput()) {
+                delayedConnections.add(connection);
             } else {
                 connection.flush();
             }

@@ -5,6 +5,9 @@ interface Protocol {
     /** Passes the finished responses to the channel and flushes it. */
     void flush();
 
+    /** Returns whether the next {@link #flush} may wait for the end of the {@link OutputPacer}'s period. */
+    boolean canDelayOutput();
+
     /** Refuses each request that started before {@code cutoffNanos} and is still incomplete. */
     void expireRequests(long cutoffNanos);
 
@@ -16,9 +19,6 @@ interface Protocol {
 
     /** Returns whether the connection has room for more requests. */
     boolean canReceive();
-
-    /** Returns whether so many requests are open that the {@link ConnectionPacer} may delay input and output. */
-    boolean isBusy();
 
     /** Releases everything after the channel has closed. */
     void release();

@@ -1,20 +1,20 @@
 package wold.gateway.http;
 
 /**
- * Decides in which iterations a loop that is short of CPU serves its busy HTTP/2 connections. Fewer and larger batches
- * share the system calls, and the cache misses on the gateway's code. Unlike a longer loop period, this does not
- * lengthen the time for which items stay marked (journal/gateway.md).
+ * Decides in which iterations a loop that is short of CPU writes to its busy HTTP/2 connections, so that more responses
+ * share a system call. Unlike a longer loop period, this does not lengthen the time for which items stay marked
+ * (journal/gateway.md).
  */
-final class ConnectionPacer {
-    /** With fewer open streams, a period collects too few requests to repay the system calls of a pause. */
-    static final int MIN_STREAM_COUNT = 32;
+final class OutputPacer {
+    /** With fewer open streams, a period seldom collects a second response. */
+    static final int MIN_STREAM_COUNT = 16;
 
     private static final long MAX_PERIOD_NANOS = 4_000_000;
 
-    /** The mean lag of a paced loop that never waits for a core is below this. */
-    private static final long NORMAL_LAG_NANOS = 700_000;
+    /** The mean lag of a paced loop that does not wait for a core is below this. */
+    private static final long NORMAL_LAG_NANOS = 500_000;
 
-    private static final int PERIOD_PER_EXCESS_LAG = 8;
+    private static final int PERIOD_PER_EXCESS_LAG = 16;
 
     /** A garbage collection is no shortage of CPU, so a sample is bounded. */
     private static final long MAX_LAG_SAMPLE_NANOS = 3_000_000;
@@ -32,7 +32,7 @@ final class ConnectionPacer {
 
     /** Returns whether the current period has ended, and if so starts the next one. */
     boolean advancePeriod(long nowNanos) {
-        if (nowNanos - periodStartNanos < periodNanos) {
+        if (periodNanos > 0 && nowNanos - periodStartNanos < periodNanos) {
             return false;
         }
         periodStartNanos = nowNanos;
