@@ -37,7 +37,7 @@ public class StoreBenchmark implements Clock, LoopStorage.Listener {
         StorageSettings settings = StorageSettings.DEFAULT.withMemoryBytes(Long.parseLong(arguments[1]) << 20);
         accountCount = Integer.parseInt(arguments[2]);
         var environment = FileStorage.createEnvironment(
-                directory, directory.resolve("marker"), settings, (_, failure) -> failure.printStackTrace());
+                directory, directory.resolve("marker"), settings, () -> 0, (_, failure) -> failure.printStackTrace());
         storage = NodeStorage.open(environment, settings, "benchmark",
                 List.of(new LoopContext(1, 0, 1, this, random.split(), tasks::add, FaultInjector.NONE)));
         loop = storage.getLoopStorage(0);

@@ -315,17 +315,17 @@ final class Leader {
     void sweep() {
         int reachableWeight = 0;
         int countedWeight = 0;
-        retainedIndex = group.commitIndex;
-        for (Progress member : members) {
+        // A heartbeat carries retainedIndex, so that field must never hold a partial minimum.
+long newRetainedIndex = group.commitIndex;
+for (Progress member : members) {
             member.sweep();
             if (member.isReachable()) {
                 reachableWeight += member.weight;
                 countedWeight += member.isRecovering() ? 0 : member.weight;
             }
             if (member.retainedIndex >= log.getBaseIndex()) {
-                retainedIndex = Math.min(retainedIndex, member.retainedIndex);
-            }
-        }
+                newRetainedIndex = Math.min(newRetainedIndex, member.retainedIndex); } }
+retainedIndex = newRetainedIndex;
         canCommit = countedWeight >= requiredWeight;
         // Recovering voters need this leader to catch up with, so they prevent a step-down.
         if (reachableWeight < requiredWeight) {

@@ -28,7 +28,9 @@ final class PositionQueue {
         positions.addLong(leaderBatch);
     }
 
-    void drainThrough(long syncedBatch) {
+    boolean isEmpty() { return positions.isEmpty(); }
+
+void drainThrough(long syncedBatch) {
         prefetchGroups(syncedBatch);
         while (!positions.isEmpty() && positions.peekLong() <= syncedBatch) {
             positions.pollLong();

@@ -123,6 +123,11 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         return loop.isLagging();
     }
 
+    /** Returns whether a leader waits for a sync of this loop's log. */
+    public boolean hasPendingAcknowledgements() {
+        return loop.syncQueue.hasFollowerPositions();
+    }
+
     /** Writes and sends this iteration's urgent entries and confirmations. Call it before {@link LoopStorage#flush}. */
     public void flush() {
         while (!loop.dirtyLeaders.isEmpty()) {

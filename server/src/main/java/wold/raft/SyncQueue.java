@@ -35,7 +35,9 @@ final class SyncQueue {
         return batch <= syncedBatch;
     }
 
-    /** Returns for how long a written record has waited without any sync completing. */
+    boolean hasFollowerPositions() { return !followerPositions.isEmpty(); }
+
+/** Returns for how long a written record has waited without any sync completing. */
     long getStallNanos(long nowNanos) {
         return isSynced(writtenBatch) ? 0 : nowNanos - waitStartNanos;
     }

@@ -9,6 +9,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import wold.storage.file.AnonymousMemory;
 import wold.storage.file.FileDisk;
 import wold.storage.file.Libc;
@@ -29,11 +30,12 @@ public final class FileStorage {
      * Locks {@code dataDirectory}, creating it if needed.
      *
      * @param markerFile a file of this node alone, on a file system that a reboot empties
+     * @param syncIntervalNanos lengthens the interval between the syncs of a busy log
      * @param onFailure stops the node
      */
     @SuppressWarnings("MustBeClosedChecker") // The environment's shutdown closes the arena.
     public static StorageEnvironment createEnvironment(
-            Path dataDirectory, Path markerFile, StorageSettings settings, Thread.UncaughtExceptionHandler onFailure) {
+            Path dataDirectory, Path markerFile, StorageSettings settings, LongSupplier syncIntervalNanos, Thread.UncaughtExceptionHandler onFailure) {
         FileDisk disk = FileDisk.open(dataDirectory, settings.getEngineBytes());
         Arena arena = Arena.ofShared();
         MappedMarker marker;
@@ -59,7 +61,7 @@ public final class FileStorage {
                 disk,
                 marker,
                 byteCount -> AnonymousMemory.allocate(arena, byteCount),
-                new PacedExecutor(log),
+                new PacedExecutor(log, syncIntervalNanos),
                 checkpoint,
                 maintenance,
                 read,
@@ -87,10 +89,10 @@ public final class FileStorage {
 
     /** Delays a task that the running task submits. One that finds the executor idle starts at once. */
     private static final class PacedExecutor implements Executor {
-        private final Executor delegate;
+        private final Executor delegate; private final LongSupplier intervalNanos;
         private final ThreadLocal<Long> taskStartNanos = new ThreadLocal<>();
 
-        PacedExecutor(Executor delegate) {
+        PacedExecutor(Executor delegate, LongSupplier intervalNanos) { this.intervalNanos = intervalNanos;
             this.delegate = delegate;
         }
 
@@ -99,7 +101,7 @@ public final class FileStorage {
             Long submitterStartNanos = taskStartNanos.get();
             delegate.execute(() -> {
                 if (submitterStartNanos != null) {
-                    LockSupport.parkNanos(submitterStartNanos + MIN_SYNC_INTERVAL_NANOS - System.nanoTime());
+                    LockSupport.parkNanos(submitterStartNanos + Math.max(MIN_SYNC_INTERVAL_NANOS, intervalNanos.getAsLong()) - System.nanoTime());
                 }
                 taskStartNanos.set(System.nanoTime());
                 task.run();

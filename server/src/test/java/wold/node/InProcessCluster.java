@@ -128,7 +128,7 @@ final class InProcessCluster implements Clock, AutoCloseable {
             var storage = FileStorage.createEnvironment(
                     directory.resolve(member.name()),
                     directory.resolve(member.name() + ".marker"),
-                    SETTINGS.storage(),
+                    SETTINGS.storage(), () -> 0,
                     (_, cause) -> failure.completeExceptionally(cause));
             node = new Node(identity, SETTINGS, new NodeEnvironment(contexts, this, storage));
             for (LoopContext context : contexts) {

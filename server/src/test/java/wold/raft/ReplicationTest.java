@@ -155,6 +155,17 @@ class ReplicationTest {
     }
 
     @Test
+    void followerRetainsEntriesThatAnAbsentMemberLacksAcrossHeartbeats() {
+        cluster.getNode(3).crash();
+        cluster.appendCommands(100);
+        cluster.runFor(3_000);
+
+        assertThat(cluster.getNode(2).host.getStatistics().logBytes())
+                .isPositive()
+                .isEqualTo(cluster.getNode(1).host.getStatistics().logBytes());
+    }
+
+    @Test
     void catchesUpFromTheLogAfterEveryNodeCrashed() {
         cluster.getNode(3).crash();
         cluster.appendCommands(20_000);

@@ -101,7 +101,7 @@ class FileStorageTest implements Clock, LoopStorage.Listener {
         StorageEnvironment environment = FileStorage.createEnvironment(
                 root,
                 root.resolve("marker"),
-                SETTINGS,
+                SETTINGS, () -> 0,
                 (_, failure) -> tasks.add(() -> {
                     throw new AssertionError(failure);
                 }));

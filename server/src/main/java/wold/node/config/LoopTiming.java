@@ -4,8 +4,9 @@ package wold.node.config;
  * When an event loop wakes up. journal/event-loop.md compares other values.
  *
  * @param minPeriodNanos the period of a loaded loop that does not wait for a core; 0 turns pacing off
- * @param maxPeriodNanos the limit of the period's growth
+ * @param busyPeriodNanos the period while the machine's cores are busy
+ * @param maxPeriodNanos the limit of the period's growth with the wait for a core
  * @param periodPerWait the period over the wait for a core in one iteration
  * @param tickSlackNanos how long the loop may sleep beyond a tick, whether it is idle or short of a core
  */
-public record LoopTiming(long minPeriodNanos, long maxPeriodNanos, int periodPerWait, long tickSlackNanos) {}
+public record LoopTiming(long minPeriodNanos, long busyPeriodNanos, long maxPeriodNanos, int periodPerWait, long tickSlackNanos) {}

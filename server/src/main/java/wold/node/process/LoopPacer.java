@@ -16,7 +16,8 @@ final class LoopPacer {
     private static final long ADJUSTMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
     private final LoopTiming timing;
-    private final LongSupplier runQueueNanos;
+    private final LongSupplier basePeriodNanos;
+private final LongSupplier runQueueNanos;
     private long periodNanos;
     private long windowStartNanos;
     private int iterationCount;
@@ -31,8 +32,8 @@ final class LoopPacer {
      *
      * @param runQueueNanos the total time for which the loop's thread has waited for a core
      */
-    LoopPacer(LoopTiming timing, LongSupplier runQueueNanos, long nowNanos) {
-        this.timing = timing;
+    LoopPacer(LoopTiming timing, LongSupplier basePeriodNanos, LongSupplier runQueueNanos, long nowNanos) {
+        this.timing = timing; this.basePeriodNanos = basePeriodNanos;
         this.runQueueNanos = runQueueNanos;
         periodNanos = timing.minPeriodNanos();
         windowStartNanos = nowNanos;
@@ -75,7 +76,7 @@ final class LoopPacer {
         long totalNanos = runQueueNanos.getAsLong();
         long targetNanos = timing.periodPerWait() * (totalNanos - lastRunQueueNanos) / iterationsSinceAdjustment;
         periodNanos +=
-                (Math.max(timing.minPeriodNanos(), Math.min(targetNanos, timing.maxPeriodNanos())) - periodNanos) / 4;
+                (Math.max(basePeriodNanos.getAsLong(), Math.min(targetNanos, timing.maxPeriodNanos())) - periodNanos) / 4;
         lastRunQueueNanos = totalNanos;
         iterationsSinceAdjustment = 0;
     }

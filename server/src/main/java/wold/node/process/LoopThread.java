@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.agrona.concurrent.ManyToOneConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +29,9 @@ public final class LoopThread implements Executor {
     /** Bounds one iteration if tasks keep posting tasks. */
     private static final int MAX_TASKS_PER_ITERATION = 8192;
 
+    /** A shorter rest of a period is not worth a further wake-up. */
+    private static final long MIN_INTERRUPTED_SLEEP_NANOS = MILLISECONDS.toNanos(4);
+
     private static final long STALL_NANOS = MILLISECONDS.toNanos(100);
     private static final Path SCHEDULER_STATISTICS = Path.of("/proc/thread-self/schedstat");
     private static final Logger LOG = LoggerFactory.getLogger(LoopThread.class);
@@ -41,11 +45,15 @@ public final class LoopThread implements Executor {
         void tick(long lagNanos);
 
         void finishIteration();
+
+        /** Returns whether another node waits for a result that a task will bring. */
+        default boolean isAwaitingTask() { return false; }
     }
 
     private final ManyToOneConcurrentLinkedQueue<Runnable> tasks = new ManyToOneConcurrentLinkedQueue<>();
     private final String name;
     private final LoopTiming timing;
+private final LongSupplier basePeriodNanos;
     private final ManualIoEventLoop eventLoop = new ManualIoEventLoop(null, EpollIoHandler.newFactory()) {
         @Override
         protected boolean canBlock() {
@@ -57,9 +65,10 @@ public final class LoopThread implements Executor {
     private volatile long iterationCount;
     private volatile long lagNanos;
     private volatile boolean pacing;
+private volatile boolean awaitingTask;
     private volatile @Nullable Thread thread;
 
-    public LoopThread(String name, LoopTiming timing) {
+    public LoopThread(String name, LoopTiming timing, LongSupplier basePeriodNanos) { this.basePeriodNanos = basePeriodNanos;
         this.name = name;
         this.timing = timing;
     }
@@ -84,7 +93,9 @@ public final class LoopThread implements Executor {
         return lagNanos;
     }
 
-    StackTraceElement[] getStackTrace() {
+    boolean isPacing() { return pacing; }
+
+StackTraceElement[] getStackTrace() {
         return Objects.requireNonNull(thread).getStackTrace();
     }
 
@@ -97,9 +108,14 @@ public final class LoopThread implements Executor {
     @Override
     public void execute(Runnable task) {
         tasks.offer(task);
-        // The loop clears the flag before it checks the queue and blocks, so no wake-up is lost.
+        if (Thread.currentThread() == thread) {
+            return;
+        }
+        // The loop changes either flag before it checks the queue and blocks, so no wake-up is lost.
         if (!pacing) {
             eventLoop.wakeup();
+        } else if (awaitingTask) {
+            LockSupport.unpark(thread);
         }
     }
 
@@ -109,12 +125,12 @@ public final class LoopThread implements Executor {
         long nowNanos = System.nanoTime();
         long nextTickNanos = nowNanos;
         long tickSlackNanos = timing.tickSlackNanos();
-        LoopPacer pacer = new LoopPacer(timing, LoopThread::readRunQueueNanos, nowNanos);
+        LoopPacer pacer = new LoopPacer(timing, basePeriodNanos, LoopThread::readRunQueueNanos, nowNanos);
         long pollNanos = nowNanos;
         while (running) {
             int workCount;
             if (pacing) {
-                LockSupport.parkNanos(pollNanos + pacer.getPeriodNanos() - System.nanoTime());
+                sleepUntil(pollNanos + pacer.getPeriodNanos(), work);
                 pollNanos = System.nanoTime();
                 workCount = eventLoop.runNow();
             } else {
@@ -129,7 +145,7 @@ public final class LoopThread implements Executor {
                         0,
                         nowNanos
                                 - nextTickNanos
-                                - (pacing ? Math.min(pacer.getPeriodNanos(), tickSlackNanos) : tickSlackNanos));
+                                - (pacing ? pacer.getPeriodNanos() : tickSlackNanos));
                 lagNanos += (tickLagNanos - lagNanos) / 64;
                 if (nowNanos - nextTickNanos > STALL_NANOS) {
                     LOG.warn("the event loop stalled for {} ms", (nowNanos - nextTickNanos) / 1_000_000);
@@ -149,6 +165,24 @@ public final class LoopThread implements Executor {
             eventLoop.runNow();
         }
         termination.complete(null);
+    }
+
+    /** A long sleep is interrupted for an awaited task, without a poll, so that requests still batch for the period. */
+    private void sleepUntil(long deadlineNanos, Work work) {
+        for (long remainingNanos; (remainingNanos = deadlineNanos - System.nanoTime()) > 0; ) {
+            if (remainingNanos < MIN_INTERRUPTED_SLEEP_NANOS || !work.isAwaitingTask()) {
+                LockSupport.parkNanos(remainingNanos);
+                continue;
+            }
+            awaitingTask = true;
+            if (tasks.isEmpty()) {
+                LockSupport.parkNanos(remainingNanos);
+            }
+            awaitingTask = false;
+            if (deadlineNanos - System.nanoTime() > 0 && runTasks() > 0) {
+                work.finishIteration();
+            }
+        }
     }
 
     /** Returns 0 on a kernel that keeps no scheduler statistics, so that the period stays at its minimum. */

@@ -32,6 +32,7 @@ import wold.node.NodeLoop;
 import wold.node.NodeSettings;
 import wold.node.NodeStatus;
 import wold.node.StartupException;
+import wold.node.config.LoopTiming;
 import wold.node.config.NodeConfig;
 import wold.node.config.Resources;
 import wold.node.monitoring.OperatorApi;
@@ -65,6 +66,7 @@ public final class Server {
     private final TcpNetwork network;
     private final Node node;
     private final Startup startup;
+private final BasePeriod basePeriod;
     private volatile boolean draining;
     private int nextClientLoopIndex;
 
@@ -74,11 +76,13 @@ public final class Server {
         int loopCount = config.resources().loopCount();
         TlsContexts tls = config.tls() == null ? null : TlsContexts.loadFiles(config.tls());
         Clock clock = new SystemClock();
-        List<LoopThread> threads = new ArrayList<>();
+        LoopTiming timing = config.resources().createLoopTiming(MICROSECONDS.toNanos(config.loopPeriodMicros()));
+basePeriod = new BasePeriod(timing);
+List<LoopThread> threads = new ArrayList<>();
         List<LoopContext> contexts = new ArrayList<>();
         for (int i = 0; i < loopCount; i++) {
             LoopThread thread = new LoopThread(
-                    "loop-" + i, config.resources().createLoopTiming(MICROSECONDS.toNanos(config.loopPeriodMicros())));
+                    "loop-" + i, timing, basePeriod::getNanos);
             threads.add(thread);
             long seed = new SecureRandom().nextLong();
             contexts.add(LoopContexts.createContext(self.id(), i, loopCount, clock, seed, thread));
@@ -90,7 +94,7 @@ public final class Server {
                         tls == null ? null : tls.peers(),
                         createConditions(config)),
                 threads.stream().map(LoopThread::getEventLoop).toList());
-        node = openNode(config, trustDisk, contexts, network);
+        node = openNode(config, trustDisk, contexts, network, basePeriod);
         network.setReceiver(node.getTransport());
         startup = new Startup(node, loops);
         replayBarrier = new Phaser(loopCount + 1);
@@ -145,8 +149,10 @@ public final class Server {
     private void watchLoops() {
         long[] iterationCounts = new long[loops.size()];
         int[] stallSeconds = new int[loops.size()];
+CoreMeter coreMeter = new CoreMeter(Path.of("/proc"));
         while (true) {
             LockSupport.parkNanos(SECONDS.toNanos(1));
+basePeriod.recordUtilization(coreMeter.measureUtilization());
             for (int i = 0; i < loops.size(); i++) {
                 LoopThread thread = loops.get(i).thread;
                 stallSeconds[i] = thread.getIterationCount() == iterationCounts[i] ? stallSeconds[i] + 1 : 0;
@@ -229,7 +235,7 @@ public final class Server {
                 node.getTransport().getCounters());
     }
 
-    private static Node openNode(NodeConfig config, boolean trustDisk, List<LoopContext> contexts, TcpNetwork network) {
+    private static Node openNode(NodeConfig config, boolean trustDisk, List<LoopContext> contexts, TcpNetwork network, BasePeriod basePeriod) {
         Resources resources = config.resources();
         NodeSettings defaults = NodeSettings.DEFAULT;
         NodeSettings settings = new NodeSettings(
@@ -252,7 +258,7 @@ public final class Server {
                     PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
             loadStorageLibrary();
             var storage = FileStorage.createEnvironment(
-                    config.dataDirectory(), config.getMarkerFile(), settings.storage(), Server::haltProcess);
+                    config.dataDirectory(), config.getMarkerFile(), settings.storage(), basePeriod::getNanos, Server::haltProcess);
             return new Node(config.identity(), settings, new NodeEnvironment(contexts, network, storage));
         } catch (IOException | StorageException exception) {
             throw new StartupException(

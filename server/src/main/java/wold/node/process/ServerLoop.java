@@ -65,4 +65,9 @@ final class ServerLoop implements LoopThread.Work {
         components.flush();
         gateway.flush();
     }
+
+    @Override
+    public boolean isAwaitingTask() {
+        return components.getRaft().hasPendingAcknowledgements();
+    }
 }

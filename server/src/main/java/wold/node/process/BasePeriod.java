@@ -1,0 +1,40 @@
+package wold.node.process;
+
+import wold.node.config.LoopTiming;
+
+/**
+ * The shortest period of a node's loops and of its log's syncs. It trades latency for CPU only while the cores are
+ * busy. One thread updates it, and any thread reads it.
+ */
+final class BasePeriod {
+    /** The period grows above this utilization. Half of the sustained rate stays below it, at the lowest latency. */
+    private static final double UTILIZATION_THRESHOLD = 0.62;
+    /** About what the busy period saves. The threshold falls by as much, or the saving would undo the growth. */
+    private static final double SAVED_UTILIZATION = 0.15;
+    /** The change of {@code level} in one update, over the utilization's distance from the threshold. */
+    private static final double GAIN = 5;
+
+    private final LoopTiming timing;
+    /** From 0 at the minimum period to 1 at the busy period. */
+private double level;
+
+    private volatile long nanos;
+
+    BasePeriod(LoopTiming timing) {
+        this.timing = timing;
+        nanos = timing.minPeriodNanos();
+    }
+
+    long getNanos() {
+        return nanos;
+    }
+
+    void recordUtilization(double utilization) {
+        level = Math.clamp(level + GAIN * (utilization - UTILIZATION_THRESHOLD + SAVED_UTILIZATION * level), 0, 1);
+        long minNanos = timing.minPeriodNanos();
+        if (minNanos > 0 && minNanos < timing.busyPeriodNanos()) {
+            // Geometric, because each doubling saves half as much CPU as the one before.
+            nanos = Math.round(minNanos * Math.pow((double) timing.busyPeriodNanos() / minNanos, level));
+        }
+    }
+}

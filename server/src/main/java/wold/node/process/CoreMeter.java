@@ -1,0 +1,76 @@
+package wold.node.process;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Measures how busy all processes keep the cores that this one may use. Work at a lowered priority, such as a checkpoint,
+ * yields to the loops and counts as idle. The JDK's figure includes that work, and ignores the affinity mask.
+ */
+final class CoreMeter {
+    private static final String AFFINITY_PREFIX = "Cpus_allowed_list:";
+    /** The columns of a core's line in {@code stat}. Later ones repeat time that these include. */
+    private static final int NICE_COLUMN = 2;
+
+private static final int IDLE_COLUMN = 4;
+
+    private static final int IO_WAIT_COLUMN = 5;
+    private static final int LAST_COLUMN = 8;
+
+    private final Path procDirectory;
+    private long lastTotalTicks;
+    private long lastIdleTicks;
+
+    CoreMeter(Path procDirectory) {
+        this.procDirectory = procDirectory;
+        measureUtilization();
+    }
+
+    /** Returns the utilization since the previous call, from 0 to 1. */
+    double measureUtilization() {
+        BitSet cores = readAllowedCores();
+        long totalTicks = -lastTotalTicks;
+        long idleTicks = -lastIdleTicks;
+        for (String line : readLines("stat")) {
+            if (!line.startsWith("cpu") || line.startsWith("cpu ")) {
+                continue;
+            }
+            String[] columns = line.split(" ", -1);
+            if (cores.get(Integer.parseInt(columns[0].substring("cpu".length())))) {
+                for (int column = 1; column <= LAST_COLUMN; column++) {
+                    long ticks = Long.parseLong(columns[column]);
+                    totalTicks += ticks;
+                    idleTicks += column == NICE_COLUMN || column == IDLE_COLUMN || column == IO_WAIT_COLUMN ? ticks : 0;
+                }
+            }
+        }
+        lastTotalTicks += totalTicks;
+        lastIdleTicks += idleTicks;
+        return totalTicks <= 0 ? 0 : Math.clamp(1 - (double) idleTicks / totalTicks, 0, 1);
+    }
+
+    private BitSet readAllowedCores() {
+        BitSet cores = new BitSet();
+        for (String line : readLines("self/status")) {
+            if (line.startsWith(AFFINITY_PREFIX)) {
+                for (String range : line.substring(AFFINITY_PREFIX.length()).strip().split(",", -1)) {
+                    String[] bounds = range.split("-", -1);
+                    cores.set(Integer.parseInt(bounds[0]), Integer.parseInt(bounds[bounds.length - 1]) + 1);
+                }
+            }
+        }
+        return cores;
+    }
+
+    private List<String> readLines(String name) {
+        try {
+            return Files.readAllLines(procDirectory.resolve(name));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package wold.node.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import wold.node.config.LoopTiming;
+
+class BasePeriodTest {
+    @Test
+    void growsWhileCoresAreBusyAndIgnoresItsOwnSaving() {
+        BasePeriod period = new BasePeriod(new LoopTiming(400_000, 3_000_000, 0, 0, 0));
+        assertThat(settlePeriod(period, 0.5)).isEqualTo(400_000);
+        assertThat(settlePeriod(period, 0.95)).isEqualTo(3_000_000); assertThat(settlePeriod(period, 0.5)).isEqualTo(3_000_000); assertThat(settlePeriod(period, 0.4)).isEqualTo(400_000);
+    }
+
+    @Test
+    void keepsAConfiguredPeriodOfZeroOrAboveTheBusyPeriod() {
+        assertThat(settlePeriod(new BasePeriod(new LoopTiming(0, 3_000_000, 0, 0, 0)), 1)).isZero();
+        assertThat(settlePeriod(new BasePeriod(new LoopTiming(5_000_000, 3_000_000, 0, 0, 0)), 1)).isEqualTo(5_000_000);
+    }
+
+    @Test
+    void measuresNormalPriorityTimeOfAllowedCoresSinceThePreviousCall(@TempDir Path procDirectory) throws IOException {
+        Files.createDirectory(procDirectory.resolve("self"));
+        Files.writeString(procDirectory.resolve("self/status"), "Name:\tjava\nCpus_allowed_list:\t0-1,3\n");
+        Files.writeString(procDirectory.resolve("stat"), "cpu0 500 0 0 0 0 0 0 0 0 0\n");
+        CoreMeter meter = new CoreMeter(procDirectory);
+        Files.writeString(procDirectory.resolve("stat"), """
+                cpu  625 75 20 150 25 0 5 0 0 0
+                cpu0 505 75 20 0 0 0 0 0 0 0
+                cpu1 70 0 0 0 25 0 5 0 0 0
+                cpu2 0 0 0 100 0 0 0 0 0 0
+                cpu3 50 0 0 50 0 0 0 0 0 0
+                intr 1 2 3
+                """);
+        assertThat(meter.measureUtilization()).isEqualTo(0.5);
+        assertThat(meter.measureUtilization()).isZero();
+    }
+
+    private static long settlePeriod(BasePeriod period, double utilization) {
+        for (int i = 0; i < 50; i++) {
+            period.recordUtilization(utilization);
+        }
+        return period.getNanos();
+    }
+}

@@ -1,0 +1,53 @@
+package wold.node.process;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import wold.node.config.LoopTiming;
+
+class LoopThreadTest {
+    private static final long PERIOD_NANOS = MILLISECONDS.toNanos(10);
+    private static final int TASK_COUNT = 100;
+
+    @Test
+    void runsAwaitedTasksBetweenThePollsOfALongPeriod() throws Exception {
+        var loop = new LoopThread("loop-0", new LoopTiming(PERIOD_NANOS, 0, 0, 0, 0), () -> PERIOD_NANOS);
+        loop.start(new AwaitingWork());
+        try {
+            // Back-to-back tasks make the loop pace itself after 32 periods.
+            while (!loop.isPacing()) {
+                runTask(loop);
+            }
+            long firstIterationCount = loop.getIterationCount();
+            for (int i = 0; i < TASK_COUNT; i++) {
+                runTask(loop);
+            }
+            assertThat(loop.getIterationCount() - firstIterationCount).isLessThan(TASK_COUNT - 1);
+        } finally {
+            loop.stop();
+        }
+    }
+
+    private static void runTask(LoopThread loop) throws Exception {
+        CompletableFuture.runAsync(() -> {}, loop).get(10, SECONDS);
+    }
+
+    private static final class AwaitingWork implements LoopThread.Work {
+        @Override
+        public void start() {}
+
+        @Override
+        public void tick(long lagNanos) {}
+
+        @Override
+        public void finishIteration() {}
+
+        @Override
+        public boolean isAwaitingTask() {
+            return true;
+        }
+    }
+}
