@@ -316,16 +316,18 @@ final class Leader {
         int reachableWeight = 0;
         int countedWeight = 0;
         // A heartbeat carries retainedIndex, so that field must never hold a partial minimum.
-long newRetainedIndex = group.commitIndex;
-for (Progress member : members) {
+        long newRetainedIndex = group.commitIndex;
+        for (Progress member : members) {
             member.sweep();
             if (member.isReachable()) {
                 reachableWeight += member.weight;
                 countedWeight += member.isRecovering() ? 0 : member.weight;
             }
             if (member.retainedIndex >= log.getBaseIndex()) {
-                newRetainedIndex = Math.min(newRetainedIndex, member.retainedIndex); } }
-retainedIndex = newRetainedIndex;
+                newRetainedIndex = Math.min(newRetainedIndex, member.retainedIndex);
+            }
+        }
+        retainedIndex = newRetainedIndex;
         canCommit = countedWeight >= requiredWeight;
         // Recovering voters need this leader to catch up with, so they prevent a step-down.
         if (reachableWeight < requiredWeight) {

@@ -28,9 +28,11 @@ final class PositionQueue {
         positions.addLong(leaderBatch);
     }
 
-    boolean isEmpty() { return positions.isEmpty(); }
+    boolean isEmpty() {
+        return positions.isEmpty();
+    }
 
-void drainThrough(long syncedBatch) {
+    void drainThrough(long syncedBatch) {
         prefetchGroups(syncedBatch);
         while (!positions.isEmpty() && positions.peekLong() <= syncedBatch) {
             positions.pollLong();

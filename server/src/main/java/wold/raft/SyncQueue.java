@@ -35,9 +35,11 @@ final class SyncQueue {
         return batch <= syncedBatch;
     }
 
-    boolean hasFollowerPositions() { return !followerPositions.isEmpty(); }
+    boolean hasFollowerPositions() {
+        return !followerPositions.isEmpty();
+    }
 
-/** Returns for how long a written record has waited without any sync completing. */
+    /** Returns for how long a written record has waited without any sync completing. */
     long getStallNanos(long nowNanos) {
         return isSynced(writtenBatch) ? 0 : nowNanos - waitStartNanos;
     }

@@ -35,7 +35,11 @@ public final class FileStorage {
      */
     @SuppressWarnings("MustBeClosedChecker") // The environment's shutdown closes the arena.
     public static StorageEnvironment createEnvironment(
-            Path dataDirectory, Path markerFile, StorageSettings settings, LongSupplier syncIntervalNanos, Thread.UncaughtExceptionHandler onFailure) {
+            Path dataDirectory,
+            Path markerFile,
+            StorageSettings settings,
+            LongSupplier syncIntervalNanos,
+            Thread.UncaughtExceptionHandler onFailure) {
         FileDisk disk = FileDisk.open(dataDirectory, settings.getEngineBytes());
         Arena arena = Arena.ofShared();
         MappedMarker marker;
@@ -89,10 +93,12 @@ public final class FileStorage {
 
     /** Delays a task that the running task submits. One that finds the executor idle starts at once. */
     private static final class PacedExecutor implements Executor {
-        private final Executor delegate; private final LongSupplier intervalNanos;
+        private final Executor delegate;
+        private final LongSupplier intervalNanos;
         private final ThreadLocal<Long> taskStartNanos = new ThreadLocal<>();
 
-        PacedExecutor(Executor delegate, LongSupplier intervalNanos) { this.intervalNanos = intervalNanos;
+        PacedExecutor(Executor delegate, LongSupplier intervalNanos) {
+            this.intervalNanos = intervalNanos;
             this.delegate = delegate;
         }
 
@@ -101,7 +107,9 @@ public final class FileStorage {
             Long submitterStartNanos = taskStartNanos.get();
             delegate.execute(() -> {
                 if (submitterStartNanos != null) {
-                    LockSupport.parkNanos(submitterStartNanos + Math.max(MIN_SYNC_INTERVAL_NANOS, intervalNanos.getAsLong()) - System.nanoTime());
+                    LockSupport.parkNanos(submitterStartNanos
+                            + Math.max(MIN_SYNC_INTERVAL_NANOS, intervalNanos.getAsLong())
+                            - System.nanoTime());
                 }
                 taskStartNanos.set(System.nanoTime());
                 task.run();

@@ -128,7 +128,8 @@ final class InProcessCluster implements Clock, AutoCloseable {
             var storage = FileStorage.createEnvironment(
                     directory.resolve(member.name()),
                     directory.resolve(member.name() + ".marker"),
-                    SETTINGS.storage(), () -> 0,
+                    SETTINGS.storage(),
+                    () -> 0,
                     (_, cause) -> failure.completeExceptionally(cause));
             node = new Node(identity, SETTINGS, new NodeEnvironment(contexts, this, storage));
             for (LoopContext context : contexts) {

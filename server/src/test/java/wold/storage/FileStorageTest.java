@@ -101,7 +101,8 @@ class FileStorageTest implements Clock, LoopStorage.Listener {
         StorageEnvironment environment = FileStorage.createEnvironment(
                 root,
                 root.resolve("marker"),
-                SETTINGS, () -> 0,
+                SETTINGS,
+                () -> 0,
                 (_, failure) -> tasks.add(() -> {
                     throw new AssertionError(failure);
                 }));

@@ -9,4 +9,5 @@ package wold.node.config;
  * @param periodPerWait the period over the wait for a core in one iteration
  * @param tickSlackNanos how long the loop may sleep beyond a tick, whether it is idle or short of a core
  */
-public record LoopTiming(long minPeriodNanos, long busyPeriodNanos, long maxPeriodNanos, int periodPerWait, long tickSlackNanos) {}
+public record LoopTiming(
+        long minPeriodNanos, long busyPeriodNanos, long maxPeriodNanos, int periodPerWait, long tickSlackNanos) {}

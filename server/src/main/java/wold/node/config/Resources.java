@@ -96,8 +96,13 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
     public LoopTiming createLoopTiming(long minPeriodNanos) {
         return sharesCore
                 ? new LoopTiming(
-                        minPeriodNanos, minPeriodNanos, TimeUnit.MILLISECONDS.toNanos(15), 8, TimeUnit.MILLISECONDS.toNanos(15))
-                : new LoopTiming(minPeriodNanos, TimeUnit.MILLISECONDS.toNanos(3), TimeUnit.MILLISECONDS.toNanos(2), 2, 0);
+                        minPeriodNanos,
+                        minPeriodNanos,
+                        TimeUnit.MILLISECONDS.toNanos(15),
+                        8,
+                        TimeUnit.MILLISECONDS.toNanos(15))
+                : new LoopTiming(
+                        minPeriodNanos, TimeUnit.MILLISECONDS.toNanos(3), TimeUnit.MILLISECONDS.toNanos(2), 2, 0);
     }
 
     /** Returns the options of the node's JVM. journal/event-loop.md has the reasons. */

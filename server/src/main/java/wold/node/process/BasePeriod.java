@@ -16,7 +16,7 @@ final class BasePeriod {
 
     private final LoopTiming timing;
     /** From 0 at the minimum period to 1 at the busy period. */
-private double level;
+    private double level;
 
     private volatile long nanos;
 

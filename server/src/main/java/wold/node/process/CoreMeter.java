@@ -16,7 +16,7 @@ final class CoreMeter {
     /** The columns of a core's line in {@code stat}. Later ones repeat time that these include. */
     private static final int NICE_COLUMN = 2;
 
-private static final int IDLE_COLUMN = 4;
+    private static final int IDLE_COLUMN = 4;
 
     private static final int IO_WAIT_COLUMN = 5;
     private static final int LAST_COLUMN = 8;
@@ -57,7 +57,8 @@ private static final int IDLE_COLUMN = 4;
         BitSet cores = new BitSet();
         for (String line : readLines("self/status")) {
             if (line.startsWith(AFFINITY_PREFIX)) {
-                for (String range : line.substring(AFFINITY_PREFIX.length()).strip().split(",", -1)) {
+                for (String range :
+                        line.substring(AFFINITY_PREFIX.length()).strip().split(",", -1)) {
                     String[] bounds = range.split("-", -1);
                     cores.set(Integer.parseInt(bounds[0]), Integer.parseInt(bounds[bounds.length - 1]) + 1);
                 }

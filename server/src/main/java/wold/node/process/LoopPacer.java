@@ -17,7 +17,7 @@ final class LoopPacer {
 
     private final LoopTiming timing;
     private final LongSupplier basePeriodNanos;
-private final LongSupplier runQueueNanos;
+    private final LongSupplier runQueueNanos;
     private long periodNanos;
     private long windowStartNanos;
     private int iterationCount;
@@ -33,7 +33,8 @@ private final LongSupplier runQueueNanos;
      * @param runQueueNanos the total time for which the loop's thread has waited for a core
      */
     LoopPacer(LoopTiming timing, LongSupplier basePeriodNanos, LongSupplier runQueueNanos, long nowNanos) {
-        this.timing = timing; this.basePeriodNanos = basePeriodNanos;
+        this.timing = timing;
+        this.basePeriodNanos = basePeriodNanos;
         this.runQueueNanos = runQueueNanos;
         periodNanos = timing.minPeriodNanos();
         windowStartNanos = nowNanos;
@@ -76,7 +77,8 @@ private final LongSupplier runQueueNanos;
         long totalNanos = runQueueNanos.getAsLong();
         long targetNanos = timing.periodPerWait() * (totalNanos - lastRunQueueNanos) / iterationsSinceAdjustment;
         periodNanos +=
-                (Math.max(basePeriodNanos.getAsLong(), Math.min(targetNanos, timing.maxPeriodNanos())) - periodNanos) / 4;
+                (Math.max(basePeriodNanos.getAsLong(), Math.min(targetNanos, timing.maxPeriodNanos())) - periodNanos)
+                        / 4;
         lastRunQueueNanos = totalNanos;
         iterationsSinceAdjustment = 0;
     }

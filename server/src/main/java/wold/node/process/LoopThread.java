@@ -47,13 +47,15 @@ public final class LoopThread implements Executor {
         void finishIteration();
 
         /** Returns whether another node waits for a result that a task will bring. */
-        default boolean isAwaitingTask() { return false; }
+        default boolean isAwaitingTask() {
+            return false;
+        }
     }
 
     private final ManyToOneConcurrentLinkedQueue<Runnable> tasks = new ManyToOneConcurrentLinkedQueue<>();
     private final String name;
     private final LoopTiming timing;
-private final LongSupplier basePeriodNanos;
+    private final LongSupplier basePeriodNanos;
     private final ManualIoEventLoop eventLoop = new ManualIoEventLoop(null, EpollIoHandler.newFactory()) {
         @Override
         protected boolean canBlock() {
@@ -65,10 +67,11 @@ private final LongSupplier basePeriodNanos;
     private volatile long iterationCount;
     private volatile long lagNanos;
     private volatile boolean pacing;
-private volatile boolean awaitingTask;
+    private volatile boolean awaitingTask;
     private volatile @Nullable Thread thread;
 
-    public LoopThread(String name, LoopTiming timing, LongSupplier basePeriodNanos) { this.basePeriodNanos = basePeriodNanos;
+    public LoopThread(String name, LoopTiming timing, LongSupplier basePeriodNanos) {
+        this.basePeriodNanos = basePeriodNanos;
         this.name = name;
         this.timing = timing;
     }
@@ -93,9 +96,11 @@ private volatile boolean awaitingTask;
         return lagNanos;
     }
 
-    boolean isPacing() { return pacing; }
+    boolean isPacing() {
+        return pacing;
+    }
 
-StackTraceElement[] getStackTrace() {
+    StackTraceElement[] getStackTrace() {
         return Objects.requireNonNull(thread).getStackTrace();
     }
 
@@ -141,11 +146,8 @@ StackTraceElement[] getStackTrace() {
             workCount += runTasks();
             nowNanos = System.nanoTime();
             if (nowNanos - nextTickNanos >= 0) {
-                long tickLagNanos = Math.max(
-                        0,
-                        nowNanos
-                                - nextTickNanos
-                                - (pacing ? pacer.getPeriodNanos() : tickSlackNanos));
+                long tickLagNanos =
+                        Math.max(0, nowNanos - nextTickNanos - (pacing ? pacer.getPeriodNanos() : tickSlackNanos));
                 lagNanos += (tickLagNanos - lagNanos) / 64;
                 if (nowNanos - nextTickNanos > STALL_NANOS) {
                     LOG.warn("the event loop stalled for {} ms", (nowNanos - nextTickNanos) / 1_000_000);

@@ -66,7 +66,7 @@ public final class Server {
     private final TcpNetwork network;
     private final Node node;
     private final Startup startup;
-private final BasePeriod basePeriod;
+    private final BasePeriod basePeriod;
     private volatile boolean draining;
     private int nextClientLoopIndex;
 
@@ -77,12 +77,11 @@ private final BasePeriod basePeriod;
         TlsContexts tls = config.tls() == null ? null : TlsContexts.loadFiles(config.tls());
         Clock clock = new SystemClock();
         LoopTiming timing = config.resources().createLoopTiming(MICROSECONDS.toNanos(config.loopPeriodMicros()));
-basePeriod = new BasePeriod(timing);
-List<LoopThread> threads = new ArrayList<>();
+        basePeriod = new BasePeriod(timing);
+        List<LoopThread> threads = new ArrayList<>();
         List<LoopContext> contexts = new ArrayList<>();
         for (int i = 0; i < loopCount; i++) {
-            LoopThread thread = new LoopThread(
-                    "loop-" + i, timing, basePeriod::getNanos);
+            LoopThread thread = new LoopThread("loop-" + i, timing, basePeriod::getNanos);
             threads.add(thread);
             long seed = new SecureRandom().nextLong();
             contexts.add(LoopContexts.createContext(self.id(), i, loopCount, clock, seed, thread));
@@ -149,10 +148,10 @@ List<LoopThread> threads = new ArrayList<>();
     private void watchLoops() {
         long[] iterationCounts = new long[loops.size()];
         int[] stallSeconds = new int[loops.size()];
-CoreMeter coreMeter = new CoreMeter(Path.of("/proc"));
+        CoreMeter coreMeter = new CoreMeter(Path.of("/proc"));
         while (true) {
             LockSupport.parkNanos(SECONDS.toNanos(1));
-basePeriod.recordUtilization(coreMeter.measureUtilization());
+            basePeriod.recordUtilization(coreMeter.measureUtilization());
             for (int i = 0; i < loops.size(); i++) {
                 LoopThread thread = loops.get(i).thread;
                 stallSeconds[i] = thread.getIterationCount() == iterationCounts[i] ? stallSeconds[i] + 1 : 0;
@@ -235,7 +234,12 @@ basePeriod.recordUtilization(coreMeter.measureUtilization());
                 node.getTransport().getCounters());
     }
 
-    private static Node openNode(NodeConfig config, boolean trustDisk, List<LoopContext> contexts, TcpNetwork network, BasePeriod basePeriod) {
+    private static Node openNode(
+            NodeConfig config,
+            boolean trustDisk,
+            List<LoopContext> contexts,
+            TcpNetwork network,
+            BasePeriod basePeriod) {
         Resources resources = config.resources();
         NodeSettings defaults = NodeSettings.DEFAULT;
         NodeSettings settings = new NodeSettings(
@@ -258,7 +262,11 @@ basePeriod.recordUtilization(coreMeter.measureUtilization());
                     PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
             loadStorageLibrary();
             var storage = FileStorage.createEnvironment(
-                    config.dataDirectory(), config.getMarkerFile(), settings.storage(), basePeriod::getNanos, Server::haltProcess);
+                    config.dataDirectory(),
+                    config.getMarkerFile(),
+                    settings.storage(),
+                    basePeriod::getNanos,
+                    Server::haltProcess);
             return new Node(config.identity(), settings, new NodeEnvironment(contexts, network, storage));
         } catch (IOException | StorageException exception) {
             throw new StartupException(

@@ -11,7 +11,7 @@ class LoopPacerTest {
     private static final LoopTiming TIMING = new LoopTiming(PERIOD_NANOS, 0, 4_000_000, 4, 0);
 
     private long basePeriodNanos = PERIOD_NANOS;
-private long nowNanos;
+    private long nowNanos;
     private long runQueueNanos;
 
     @Test
