@@ -11,7 +11,7 @@ public interface StateMachine {
     /** Puts the in-memory part of the applied state into the store, for a checkpoint or a snapshot. */
     void saveState();
 
-    /** Applies a committed command. {@code command} is valid only during the call. Must not append. */
+    /** Applies a committed command. The bytes of {@code command} stay valid until {@link #onEntriesApplied}. Must not append. */
     void applyEntry(long term, long index, ByteReader command);
 
     /** Follows each batch of applied entries. Must not append. */

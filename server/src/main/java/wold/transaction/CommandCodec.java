@@ -3,12 +3,13 @@ package wold.transaction;
 import static wold.transaction.FieldCodec.readDigest;
 import static wold.transaction.FieldCodec.writeDigest;
 
+import java.util.List;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 
-/** The stored encoding of a {@link Command}. */
+/** The stored encoding of a {@link Command}: its type, then its body. {@link ShardState} reads only what it needs. */
 final class CommandCodec {
-    private enum Type {
+    enum Type {
         BEGIN,
         DECISION,
         END,
@@ -23,7 +24,7 @@ final class CommandCodec {
     }
 
     private static final Type[] TYPES = Type.values();
-    static final Command.Resolution[] RESOLUTIONS = Command.Resolution.values();
+    private static final Command.Resolution[] RESOLUTIONS = Command.Resolution.values();
 
     private CommandCodec() {}
 
@@ -46,8 +47,8 @@ final class CommandCodec {
             case Command.End end -> writeIndexes(writeType(writer, Type.END), end.beginIndexes());
             case Command.DropVotes drop -> writeIndexes(writeType(writer, Type.DROP_VOTES), drop.voteIndexes());
             case Command.Vote vote -> {
-                FieldCodec.writePosition(writeType(writer, Type.VOTE), vote.attempt());
-                FieldCodec.writeReasons(writer, vote.reasons());
+                FieldCodec.writeReasons(writeType(writer, Type.VOTE), vote.reasons());
+                FieldCodec.writePosition(writer, vote.attempt());
                 // The changes fill the rest of the entry.
                 writer.writeRaw(vote.changes(), 0, vote.changes().length);
             }
@@ -56,7 +57,8 @@ final class CommandCodec {
                         .writeVarint(resolve.voteIndex())
                         .writeByte(resolve.resolution().ordinal())
                         .writeBoolean(resolve.drop());
-            case Command.Write write -> writeType(writer, Type.WRITE).writeBytes(write.changes());
+            case Command.Write write ->
+                writeType(writer, Type.WRITE).writeRaw(write.changes(), 0, write.changes().length);
             case Command.RecordOutcome entry -> {
                 writeDigest(writeType(writer, Type.RECORD_OUTCOME), entry.token());
                 writeDigest(writer, entry.payload());
@@ -74,33 +76,46 @@ final class CommandCodec {
         }
     }
 
-    static Command readCommand(ByteReader reader) {
-        return switch (reader.readEnum(TYPES)) {
-            case BEGIN -> new Command.Begin(readDigest(reader), readDigest(reader), readShards(reader));
-            case DECISION ->
-                new Command.Decision(
-                        reader.readVarlong(), reader.readVarlong(), reader.readBytes(), reader.readBytes());
-            case END -> new Command.End(readIndexes(reader));
-            case DROP_VOTES -> new Command.DropVotes(readIndexes(reader));
-            case VOTE ->
-                new Command.Vote(
-                        FieldCodec.readPosition(reader),
-                        FieldCodec.readReasons(reader),
-                        reader.readRaw(reader.getRemaining()));
-            case RESOLVE ->
-                new Command.Resolve(reader.readVarlong(), reader.readEnum(RESOLUTIONS), reader.readBoolean());
-            case WRITE -> new Command.Write(reader.readBytes());
-            case RECORD_OUTCOME ->
-                new Command.RecordOutcome(
-                        readDigest(reader),
-                        readDigest(reader),
-                        reader.readVarlong(),
-                        reader.readBytes(),
-                        reader.readBytes());
-            case FENCE -> new Command.Fence(reader.readVarint(), reader.readVarlong());
-            case ADVANCE_CLOCK -> new Command.AdvanceClock(reader.readVarlong());
-            case DROP_TABLE -> new Command.DropTable(reader.readVarint());
-        };
+    static Type readType(ByteReader reader) {
+        return reader.readEnum(TYPES);
+    }
+
+    static Command.Begin readBegin(ByteReader body) {
+        return new Command.Begin(readDigest(body), readDigest(body), readShards(body));
+    }
+
+    static Command.Decision readDecision(ByteReader body) {
+        return new Command.Decision(body.readVarlong(), body.readVarlong(), body.readBytes(), body.readBytes());
+    }
+
+    static Command.Vote readVote(ByteReader body) {
+        List<Reason> reasons = FieldCodec.readReasons(body);
+        return new Command.Vote(FieldCodec.readPosition(body), reasons, body.readRaw(body.getRemaining()));
+    }
+
+    /** Returns whether the vote's reason count is 0, without advancing {@code body}. */
+    static boolean isYesVote(ByteReader body) {
+        return body.getArray()[body.getPosition()] == 0;
+    }
+
+    /** Advances the {@code body} of a vote to its changes, and returns it. */
+    static ByteReader skipToChanges(ByteReader body) {
+        FieldCodec.readReasons(body);
+        FieldCodec.readPosition(body);
+        return body;
+    }
+
+    static Command.Resolve readResolve(ByteReader body) {
+        return new Command.Resolve(body.readVarlong(), body.readEnum(RESOLUTIONS), body.readBoolean());
+    }
+
+    static Command.RecordOutcome readRecordOutcome(ByteReader body) {
+        return new Command.RecordOutcome(
+                readDigest(body), readDigest(body), body.readVarlong(), body.readBytes(), body.readBytes());
+    }
+
+    static Command.Fence readFence(ByteReader body) {
+        return new Command.Fence(body.readVarint(), body.readVarlong());
     }
 
     /** {@code indexes} must be ascending. */
@@ -113,7 +128,7 @@ final class CommandCodec {
         }
     }
 
-    private static long[] readIndexes(ByteReader reader) {
+    static long[] readIndexes(ByteReader reader) {
         long[] indexes = new long[reader.readCount()];
         long index = 0;
         for (int slot = 0; slot < indexes.length; slot++) {

@@ -43,15 +43,16 @@ final class Coordinator {
     }
 
     void recoverAttempts(ShardLeader leader) {
-        for (ShardState.StoredAttempt stored : leader.state.getAttempts().listValues()) {
-            Attempt attempt = addAttempt(leader, new Position(leader.shard, stored.term, stored.index), stored.begin);
-            if (stored.decision == null) {
+        for (ShardState.StoredAttempt stored : leader.state.listAttempts()) {
+            Attempt attempt =
+                    addAttempt(leader, new Position(leader.shard, stored.term(), stored.index()), stored.begin());
+            if (stored.decision() == null) {
                 services.admission.addUndecided(1);
                 sendToUnanswered(attempt);
                 continue;
             }
-            attempt.recordDecision(Outcome.decode(stored.decision.outcome()), 0);
-            attempt.decodeVoteIds(stored.decision.voteIds());
+            attempt.recordDecision(Outcome.decode(stored.decision().outcome()), 0);
+            attempt.decodeVoteIds(stored.decision().voteIds());
             finisher.finalizeAttempt(attempt);
             if (attempt.isVoid()) {
                 // The ledger has it, or the outcome of a later attempt.

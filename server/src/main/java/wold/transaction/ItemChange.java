@@ -33,8 +33,9 @@ record ItemChange(byte[] key, boolean isWrite, byte @Nullable [] value) {
     }
 
     /** Copies the writes straight from their encoding into {@code store}. */
-    static void installAll(byte[] encoded, ShardStore store, IntHashSet droppedTableIds) {
-        for (ByteReader reader = new ByteReader(encoded); reader.hasRemaining(); ) {
+    static void installAll(ByteReader reader, ShardStore store, IntHashSet droppedTableIds) {
+        byte[] encoded = reader.getArray();
+        while (reader.hasRemaining()) {
             int keyLength = reader.readVarint();
             int keyOffset = reader.skip(keyLength);
             boolean isWrite = reader.readBoolean();

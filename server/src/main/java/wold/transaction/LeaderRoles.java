@@ -38,7 +38,7 @@ final class LeaderRoles {
     /** Takes over the work that earlier leaders of the shard left unfinished. */
     ShardLeader startServing(Replica replica, ShardState state) {
         ShardLeader leader = new ShardLeader(replica, services, state, due -> scheduleSweep(due, SWEEP_MILLIS));
-        if (state.getVotes().getValueCount() > 0) {
+        if (state.getVoteCount() > 0) {
             services.admission.recordTakeover();
         }
         // The first sweep comes at once, for the inherited work.

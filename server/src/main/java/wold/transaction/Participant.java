@@ -30,10 +30,16 @@ final class Participant {
 
     void recoverVotes(ShardLeader leader) {
         long nowNanos = services.context.clock().getNanos();
-        for (ShardState.StoredVote stored : leader.state.getVotes().listValues()) {
-            Vote vote = new Vote(leader, stored.attempt, stored.term, stored.index, stored.reasons, nowNanos);
-            vote.resolution = stored.resolution;
-            items.addMark(vote, ItemChange.decodeAll(stored.changes));
+        for (ShardState.StoredVote stored : leader.state.listVotes()) {
+            Vote vote = new Vote(
+                    leader,
+                    stored.vote().attempt(),
+                    stored.term(),
+                    stored.index(),
+                    stored.vote().reasons(),
+                    nowNanos);
+            vote.resolution = stored.resolution();
+            items.addMark(vote, ItemChange.decodeAll(stored.vote().changes()));
             votes.addEntry(vote);
         }
     }

@@ -86,7 +86,7 @@ final class ShardReplica implements StateMachine {
     @Override
     public void applyEntry(long term, long index, ByteReader command) {
         try {
-            state.applyCommand(term, index, CommandCodec.readCommand(command));
+            state.applyCommand(term, index, command, replica.getCommitIndex());
         } catch (DecodingException e) {
             throw new AssertionError("shard=" + replica.getShard() + " cannot decode committed index=" + index, e);
         }
@@ -109,7 +109,7 @@ final class ShardReplica implements StateMachine {
 
     @Override
     public void onEntriesApplied() {
-        state.getLedger().indexNewRecords();
+        state.endBatch();
         if (leader != null) {
             long appliedIndex = replica.getAppliedIndex();
             services.watermarks.advanceIndexes(

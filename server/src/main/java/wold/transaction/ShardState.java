@@ -15,50 +15,29 @@ import wold.transaction.Command.Resolution;
 
 /** A shard's state after its committed commands, the same on every replica. */
 final class ShardState {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final byte[] STATE_KEY = {0, 0, 0, 0, 1};
 
+    // The tags of retained entries. A decided Begin has the index of its Decision, which is positive.
+    private static final long UNDECIDED_BEGIN = -1;
+    private static final long DECISION = -2;
+    private static final long PENDING_VOTE = -3;
+    private static final long INSTALLED_VOTE = -4;
+    private static final long RELEASED_VOTE = -5;
+
     /** An attempt between its Begin and its End. It answers for its token even after the ledger's record expires. */
-    static final class StoredAttempt {
-        final long term;
-        final long index;
-        final Command.Begin begin;
-        Command.@Nullable Decision decision;
+    record StoredAttempt(long term, long index, Command.Begin begin, Command.@Nullable Decision decision) {}
 
-        StoredAttempt(long term, long index, Command.Begin begin) {
-            this.term = term;
-            this.index = index;
-            this.begin = begin;
-        }
-    }
-
-    /** A vote that has not been dropped. */
-    static final class StoredVote {
-        final long term;
-        final long index;
-        final Position attempt;
-        final List<Reason> reasons;
-        /** Empty once the vote is resolved. */
-        byte[] changes;
-
-        Resolution resolution;
-
-        StoredVote(long term, long index, Command.Vote vote) {
-            this.term = term;
-            this.index = index;
-            attempt = vote.attempt();
-            reasons = vote.reasons();
-            changes = vote.changes();
-            resolution = reasons.isEmpty() ? Resolution.PENDING : Resolution.RELEASED;
-        }
-    }
+    /** A vote that has not been dropped. It has no changes once it is resolved. */
+    record StoredVote(long term, long index, Command.Vote vote, Resolution resolution) {}
 
     private final ShardStore store;
     private final TokenLedger ledger;
-    private final IndexedQueue<StoredAttempt> attemptsByIndex = new IndexedQueue<>();
-    private final IndexedQueue<StoredVote> votesByIndex = new IndexedQueue<>();
+    private final RetainedEntries entries = new RetainedEntries();
     private final Long2LongHashMap fenceTermsByShard = new Long2LongHashMap(0);
     private final IntHashSet droppedTableIds = new IntHashSet();
+    private int attemptCount;
+    private int voteCount;
     private long decidedIndex;
     private long resolvedIndex;
     private boolean closed;
@@ -76,27 +55,44 @@ final class ShardState {
         return ledger;
     }
 
-    IndexedQueue<StoredAttempt> getAttempts() {
-        return attemptsByIndex;
+    int getAttemptCount() {
+        return attemptCount;
     }
 
-    IndexedQueue<StoredVote> getVotes() {
-        return votesByIndex;
+    int getVoteCount() {
+        return voteCount;
+    }
+
+    List<StoredAttempt> listAttempts() {
+        return entries.listEntries().stream()
+                .filter(entry -> isBegin(entry.tag()))
+                .map(entry -> new StoredAttempt(
+                        entry.term(),
+                        entry.index(),
+                        CommandCodec.readBegin(entry.body()),
+                        entry.tag() == UNDECIDED_BEGIN
+                                ? null
+                                : CommandCodec.readDecision(entries.openBody(entry.tag()))))
+                .toList();
+    }
+
+    List<StoredVote> listVotes() {
+        return entries.listEntries().stream()
+                .filter(entry -> isVote(entry.tag()))
+                .map(entry -> new StoredVote(
+                        entry.term(), entry.index(), CommandCodec.readVote(entry.body()), getResolution(entry.tag())))
+                .toList();
     }
 
     /** Returns the watermark of {@link Watermarks#getDecidedIndex}, given that this state is as of {@code appliedIndex}. */
     long advanceDecidedIndex(long appliedIndex) {
-        decidedIndex =
-                attemptsByIndex.findFirstIndex(decidedIndex + 1, attempt -> attempt.decision == null, appliedIndex + 1)
-                        - 1;
+        decidedIndex = entries.findFirstIndex(decidedIndex + 1, UNDECIDED_BEGIN, appliedIndex + 1) - 1;
         return decidedIndex;
     }
 
     /** Like {@link #advanceDecidedIndex}, for {@link Watermarks#getResolvedIndex}. */
     long advanceResolvedIndex(long appliedIndex) {
-        resolvedIndex = votesByIndex.findFirstIndex(
-                        resolvedIndex + 1, vote -> vote.resolution == Resolution.PENDING, appliedIndex + 1)
-                - 1;
+        resolvedIndex = entries.findFirstIndex(resolvedIndex + 1, PENDING_VOTE, appliedIndex + 1) - 1;
         return resolvedIndex;
     }
 
@@ -108,44 +104,57 @@ final class ShardState {
         return droppedTableIds;
     }
 
-    void applyCommand(long term, long index, Command command) {
-        switch (command) {
-            case Command.Begin begin -> attemptsByIndex.addValue(index, new StoredAttempt(term, index, begin));
-            case Command.Decision decision -> {
-                StoredAttempt attempt = requireEntry(attemptsByIndex.findValue(decision.beginIndex()), index, command);
-                attempt.decision = decision;
-                ledger.advanceClock(decision.clockMillis());
-                ledger.addRecord(attempt.begin.token(), attempt.begin.payload(), decision.outcome());
+    /**
+     * The array of {@code command} must not change before {@link #endBatch}.
+     *
+     * @param batchEndIndex an estimate of the batch's last index
+     */
+    void applyCommand(long term, long index, ByteReader command, long batchEndIndex) {
+        switch (CommandCodec.readType(command)) {
+            case BEGIN -> retainEntry(term, index, UNDECIDED_BEGIN, command, batchEndIndex);
+            case DECISION -> {
+                retainEntry(term, index, DECISION, command, batchEndIndex);
+                applyDecision(index, CommandCodec.readDecision(command));
             }
-            case Command.End end -> removeEntries(attemptsByIndex, end.beginIndexes(), index);
-            case Command.DropVotes drop -> removeEntries(votesByIndex, drop.voteIndexes(), index);
-            case Command.Vote vote -> votesByIndex.addValue(index, new StoredVote(term, index, vote));
-            case Command.Resolve resolve -> {
-                StoredVote stored = requireEntry(votesByIndex.findValue(resolve.voteIndex()), index, command);
-                if (stored.resolution == Resolution.PENDING) {
-                    stored.resolution = resolve.resolution();
-                    if (resolve.resolution() == Resolution.INSTALLED) {
-                        ItemChange.installAll(stored.changes, store, droppedTableIds);
-                    }
-                    stored.changes = ItemChange.NO_CHANGES;
-                }
-                if (resolve.drop()) {
-                    votesByIndex.removeValue(resolve.voteIndex());
+            case END -> {
+                for (long beginIndex : CommandCodec.readIndexes(command)) {
+                    entries.removeEntry(entries.getTag(beginIndex));
+                    entries.removeEntry(beginIndex);
+                    attemptCount--;
                 }
             }
-            case Command.Write write -> ItemChange.installAll(write.changes(), store, droppedTableIds);
-            case Command.RecordOutcome entry -> {
+            case VOTE ->
+                retainEntry(
+                        term,
+                        index,
+                        CommandCodec.isYesVote(command) ? PENDING_VOTE : RELEASED_VOTE,
+                        command,
+                        batchEndIndex);
+            case RESOLVE -> applyResolve(CommandCodec.readResolve(command));
+            case DROP_VOTES -> {
+                for (long voteIndex : CommandCodec.readIndexes(command)) {
+                    dropVote(voteIndex);
+                }
+            }
+            case WRITE -> ItemChange.installAll(command, store, droppedTableIds);
+            case RECORD_OUTCOME -> {
+                Command.RecordOutcome entry = CommandCodec.readRecordOutcome(command);
                 ledger.advanceClock(entry.clockMillis());
                 ledger.addRecord(entry.token(), entry.payload(), entry.outcome());
-                ItemChange.installAll(entry.changes(), store, droppedTableIds);
+                ItemChange.installAll(new ByteReader(entry.changes()), store, droppedTableIds);
             }
-            case Command.Fence fence -> fenceTermsByShard.put(fence.coordinatorShard(), fence.term());
-            case Command.AdvanceClock advance -> ledger.advanceClock(advance.clockMillis());
-            case Command.DropTable drop -> {
-                droppedTableIds.add(drop.tableId());
-                store.discardTable(drop.tableId());
+            case FENCE -> {
+                Command.Fence fence = CommandCodec.readFence(command);
+                fenceTermsByShard.put(fence.coordinatorShard(), fence.term());
             }
+            case ADVANCE_CLOCK -> ledger.advanceClock(command.readVarlong());
+            case DROP_TABLE -> dropTable(command.readVarint());
         }
+    }
+
+    void endBatch() {
+        entries.endBatch();
+        ledger.indexNewRecords();
     }
 
     void saveState(ByteWriter writer) {
@@ -154,21 +163,7 @@ final class ShardState {
                 .writeByte(FORMAT_VERSION)
                 .writeVarint(ledger.getHeadOffset())
                 .writeVarint(ledger.getClockMillis());
-        writer.writeVarint(attemptsByIndex.getValueCount());
-        for (StoredAttempt attempt : attemptsByIndex.listValues()) {
-            CommandCodec.writeCommand(writer.writeVarint(attempt.term).writeVarint(attempt.index), attempt.begin);
-            writer.writeBoolean(attempt.decision != null);
-            if (attempt.decision != null) {
-                CommandCodec.writeCommand(writer, attempt.decision);
-            }
-        }
-        writer.writeVarint(votesByIndex.getValueCount());
-        for (StoredVote vote : votesByIndex.listValues()) {
-            FieldCodec.writePosition(writer.writeVarint(vote.term).writeVarint(vote.index), vote.attempt);
-            FieldCodec.writeReasons(writer, vote.reasons);
-            writer.writeBytes(vote.changes);
-            writer.writeByte(vote.resolution.ordinal());
-        }
+        FieldCodec.writeList(writer, entries.listEntries(), ShardState::writeEntry);
         writer.writeVarint(fenceTermsByShard.size());
         fenceTermsByShard.forEachLong((shard, term) -> writer.writeVarint(shard).writeVarint(term));
         writer.writeVarint(droppedTableIds.size());
@@ -202,44 +197,84 @@ final class ShardState {
         long ledgerHeadOffset = reader.readVarlong();
         long clockMillis = reader.readVarlong();
         for (int count = reader.readCount(); count > 0; count--) {
-            var attempt = new StoredAttempt(
-                    reader.readVarlong(), reader.readVarlong(), (Command.Begin) CommandCodec.readCommand(reader));
-            attempt.decision = reader.readBoolean() ? (Command.Decision) CommandCodec.readCommand(reader) : null;
-            attemptsByIndex.addValue(attempt.index, attempt);
+            long term = reader.readVarlong();
+            long index = reader.readVarlong();
+            retainEntry(term, index, reader.readLong(), new ByteReader(reader.readBytes()), index);
         }
-        for (int count = reader.readCount(); count > 0; count--) {
-            var vote = new StoredVote(
-                    reader.readVarlong(),
-                    reader.readVarlong(),
-                    new Command.Vote(
-                            FieldCodec.readPosition(reader), FieldCodec.readReasons(reader), reader.readBytes()));
-            vote.resolution = reader.readEnum(CommandCodec.RESOLUTIONS);
-            votesByIndex.addValue(vote.index, vote);
-        }
+        entries.endBatch();
         for (int count = reader.readCount(); count > 0; count--) {
             fenceTermsByShard.put(reader.readVarint(), reader.readVarlong());
         }
         for (int count = reader.readCount(); count > 0; count--) {
-            int tableId = reader.readVarint();
-            droppedTableIds.add(tableId);
-            store.discardTable(tableId);
+            dropTable(reader.readVarint());
         }
         ledger.loadChunks(ledgerHeadOffset, clockMillis, onLoaded);
     }
 
-    private static void removeEntries(IndexedQueue<?> entries, long[] removedIndexes, long index) {
-        for (long removedIndex : removedIndexes) {
-            if (!entries.removeValue(removedIndex)) {
-                throw Invariants.createViolation(
-                        "the entry at index=%d removes the absent index=%d", index, removedIndex);
+    private void retainEntry(long term, long index, long tag, ByteReader body, long batchEndIndex) {
+        entries.addEntry(term, index, tag, body, batchEndIndex);
+        attemptCount += isBegin(tag) ? 1 : 0;
+        voteCount += isVote(tag) ? 1 : 0;
+    }
+
+    private void applyDecision(long index, Command.Decision decision) {
+        long tag = entries.getTag(decision.beginIndex());
+        if (tag != UNDECIDED_BEGIN) {
+            throw Invariants.createViolation(
+                    "the Decision at index=%d refers to beginIndex=%d with tag=%d", index, decision.beginIndex(), tag);
+        }
+        entries.setTag(decision.beginIndex(), index);
+        ByteReader begin = entries.openBody(decision.beginIndex());
+        ledger.advanceClock(decision.clockMillis());
+        ledger.addRecord(FieldCodec.readDigest(begin), FieldCodec.readDigest(begin), decision.outcome());
+    }
+
+    private void applyResolve(Command.Resolve resolve) {
+        long voteIndex = resolve.voteIndex();
+        if (getResolution(entries.getTag(voteIndex)) == Resolution.PENDING) {
+            boolean isInstalled = resolve.resolution() == Resolution.INSTALLED;
+            entries.setTag(voteIndex, isInstalled ? INSTALLED_VOTE : RELEASED_VOTE);
+            ByteReader changes = CommandCodec.skipToChanges(entries.openBody(voteIndex));
+            entries.shortenBody(voteIndex, changes.getRemaining());
+            if (isInstalled) {
+                ItemChange.installAll(changes, store, droppedTableIds);
             }
+        }
+        if (resolve.drop()) {
+            dropVote(voteIndex);
         }
     }
 
-    private static <T> T requireEntry(@Nullable T entry, long index, Command command) {
-        if (entry == null) {
-            throw Invariants.createViolation("command=%s at index=%d refers to no earlier entry", command, index);
+    private void dropVote(long voteIndex) {
+        entries.removeEntry(voteIndex);
+        voteCount--;
+    }
+
+    private void dropTable(int tableId) {
+        droppedTableIds.add(tableId);
+        store.discardTable(tableId);
+    }
+
+    private static void writeEntry(ByteWriter writer, RetainedEntries.Entry entry) {
+        ByteReader body = entry.body();
+        writer.writeVarint(entry.term()).writeVarint(entry.index()).writeLong(entry.tag());
+        writer.writeVarint(body.getRemaining()).writeRaw(body.getArray(), body.getPosition(), body.getRemaining());
+    }
+
+    private static boolean isBegin(long tag) {
+        return tag == UNDECIDED_BEGIN || tag > 0;
+    }
+
+    private static boolean isVote(long tag) {
+        return tag <= PENDING_VOTE;
+    }
+
+    private static Resolution getResolution(long tag) {
+        if (!isVote(tag)) {
+            throw Invariants.createViolation("expected the tag of a vote, got tag=%d", tag);
         }
-        return entry;
+        return tag == PENDING_VOTE
+                ? Resolution.PENDING
+                : tag == INSTALLED_VOTE ? Resolution.INSTALLED : Resolution.RELEASED;
     }
 }

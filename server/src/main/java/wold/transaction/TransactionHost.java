@@ -136,12 +136,8 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
         return new TransactionStatistics(
                 markCount,
                 (nowNanos - oldestMarkNanos) / 1_000_000,
-                states.stream()
-                        .mapToLong(state -> state.getVotes().getValueCount())
-                        .sum(),
-                states.stream()
-                        .mapToLong(state -> state.getAttempts().getValueCount())
-                        .sum(),
+                states.stream().mapToLong(ShardState::getVoteCount).sum(),
+                states.stream().mapToLong(ShardState::getAttemptCount).sum(),
                 states.stream()
                         .mapToLong(state -> state.getLedger().getRecordCount())
                         .sum(),

@@ -129,11 +129,27 @@ class CodecTest {
         for (Command command : commands) {
             ByteWriter writer = new ByteWriter(1);
             CommandCodec.writeCommand(writer, command);
-            assertThat(CommandCodec.readCommand(new ByteReader(writer.toByteArray())))
+            assertThat(readCommand(new ByteReader(writer.toByteArray())))
                     .hasSameClassAs(command)
                     .usingRecursiveComparison()
                     .isEqualTo(command);
         }
+    }
+
+    private static Command readCommand(ByteReader reader) {
+        return switch (CommandCodec.readType(reader)) {
+            case BEGIN -> CommandCodec.readBegin(reader);
+            case DECISION -> CommandCodec.readDecision(reader);
+            case END -> new Command.End(CommandCodec.readIndexes(reader));
+            case DROP_VOTES -> new Command.DropVotes(CommandCodec.readIndexes(reader));
+            case VOTE -> CommandCodec.readVote(reader);
+            case RESOLVE -> CommandCodec.readResolve(reader);
+            case WRITE -> new Command.Write(reader.readRaw(reader.getRemaining()));
+            case RECORD_OUTCOME -> CommandCodec.readRecordOutcome(reader);
+            case FENCE -> CommandCodec.readFence(reader);
+            case ADVANCE_CLOCK -> new Command.AdvanceClock(reader.readVarlong());
+            case DROP_TABLE -> new Command.DropTable(reader.readVarint());
+        };
     }
 
     private static Message createCall(Request request) {

@@ -3,37 +3,63 @@ package wold.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import wold.item.KeyLayout;
+import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 
 class InFlightCollectionsTest {
     @Test
-    void indexedQueueBehavesLikeASortedMap() {
+    void retainedEntriesBehaveLikeASortedMapWhileTheLogArrayIsReused() {
+        record Expected(long term, long tag, int firstByte, int length) {}
         Random random = new Random(1);
-        var queue = new IndexedQueue<Long>();
-        var expected = new TreeMap<Long, Long>();
+        var entries = new RetainedEntries();
+        var expected = new TreeMap<Long, Expected>();
+        byte[] logArray = new byte[1 << 16];
         long lastIndex = 0;
         for (int step = 0; step < 5_000; step++) {
             lastIndex += 1 + random.nextInt(3);
-            queue.addValue(lastIndex, lastIndex);
-            expected.put(lastIndex, lastIndex);
+            logArray[4 * step] = (byte) (1 + step % 100);
+            var added = new Expected(step / 70, 1 + random.nextInt(3), logArray[4 * step], 4);
+            var body = new ByteReader(logArray).wrap(logArray, 4 * step, 4);
+            entries.addEntry(added.term(), lastIndex, added.tag(), body, lastIndex + random.nextInt(40));
+            expected.put(lastIndex, added);
+            if (random.nextInt(10) == 0) {
+                entries.endBatch();
+                Arrays.fill(logArray, (byte) 0);
+            }
             for (int count = 0; count < 6; count++) {
                 long index = lastIndex - random.nextInt(100);
-                assertThat(queue.findValue(index)).isEqualTo(expected.get(index));
-                assertThat(queue.findFirstIndex(index, value -> value % 2 == 0, -1))
+                Expected entry = expected.get(index);
+                assertThat(entries.getTag(index)).isEqualTo(entry == null ? RetainedEntries.ABSENT : entry.tag());
+                assertThat(entries.findFirstIndex(index, 2, -1))
                         .isEqualTo(expected.tailMap(index).keySet().stream()
-                                .filter(key -> key % 2 == 0)
+                                .filter(key -> expected.get(key).tag() == 2)
                                 .findFirst()
                                 .orElse(-1L));
-                assertThat(queue.removeValue(index)).isEqualTo(expected.remove(index) != null);
+                if (entry != null && entry.length() == 4) {
+                    entries.shortenBody(index, 3);
+                    entries.setTag(index, 2);
+                    expected.put(index, new Expected(entry.term(), 2, entry.firstByte(), 1));
+                } else if (entry != null) {
+                    assertThat(entries.openBody(index).readByte()).isEqualTo(entry.firstByte());
+                    entries.removeEntry(index);
+                    expected.remove(index);
+                }
             }
         }
-        assertThat(queue.listValues()).isNotEmpty().containsExactlyElementsOf(expected.values());
-        assertThat(queue.getValueCount()).isEqualTo(expected.size());
+        var actual = new TreeMap<Long, Expected>();
+        for (RetainedEntries.Entry entry : entries.listEntries()) {
+            int length = entry.body().getRemaining();
+            actual.put(
+                    entry.index(),
+                    new Expected(entry.term(), entry.tag(), entry.body().readByte(), length));
+        }
+        assertThat(actual).isNotEmpty().isEqualTo(expected);
     }
 
     @Test
