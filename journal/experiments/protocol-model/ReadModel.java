@@ -133,9 +133,12 @@ public class ReadModel {
         if (!vote.durable) actions.add(() -> vote.durable = true);
         if (vote.durable && !vote.knownDurable) actions.add(() -> vote.knownDurable = true);
         if ((vote.reported || vote.knownDurable) && writer.heldVotes.get(index) != vote) actions.add(() -> writer.heldVotes.put(index, vote));
-        if (shard.mark == vote && (writer.committed || writer.aborted)) {
+        // A conditional commit installs a vote before the coordinator knows the outcome.
+        boolean mayInstall = writer.committed || !writer.aborted && writer.holdsAllVotes() && writer.heldVotes.get(index) == vote
+                && writer.heldVotes.values().stream().allMatch(held -> held.knownDurable);
+        if (shard.mark == vote && (mayInstall || writer.aborted)) {
             actions.add(() -> {
-                if (writer.committed) shard.value = appendWriter(shard.value, writer);
+                if (mayInstall) shard.value = appendWriter(shard.value, writer);
                 shard.mark = null;
             });
         }

@@ -39,14 +39,18 @@ public class TransactionModel {
         REVOKED_REPLY_AFTER_COMMIT, REVOKED_REPLAY_AFTER_COMMIT, NO_REVOKE_WHILE_RUNNING, NO_BEGIN_AFTER_REVOKE,
         FIRST_PASS_WAITS_FOR_MARK, SECOND_PASS_SAME_TERM,
         // Rules that were added with watermarks.
-        DECIDED_WATERMARK_IS_COMMITTED, RESOLVED_WATERMARK_IS_COMMITTED, WATERMARK_DROPS_RESOLVED_ONLY
+        DECIDED_WATERMARK_IS_COMMITTED, RESOLVED_WATERMARK_IS_COMMITTED, WATERMARK_DROPS_RESOLVED_ONLY,
+        // Rules that were added with the conditional commit.
+        CONDITIONAL_AFTER_BEGIN_COMMITS, CONDITIONAL_AFTER_DURABLE_VOTES, NO_CONDITIONAL_AFTER_RELEASE,
+        NO_RELEASE_AFTER_CONDITIONAL, CONDITIONAL_VOTE_ID, CONDITIONAL_KEEPS_OTHER_VOTE, CONDITIONAL_WAITS_FOR_VOTE
     }
 
     enum ReaderMode { NONE, SINGLE, DOUBLE_COLLECT }
 
     /**
      * With {@code isReduced}, shard 2 never fails over, and a shard that has no failover left commits each entry at
-     * once. A later commit would only delay messages, which the network already does.
+     * once. A later commit would only delay messages, which the network already does. {@code maxNotices} also counts
+     * conditional commits.
      */
     record Bounds(String name, int tokenCount, int maxAttempts, int maxCoordinatorFailovers, int maxParticipantFailovers,
             int maxNotices, boolean hasPlainWrite, boolean hasExpiry, ReaderMode reader, boolean isReduced, boolean hasRevoke) {}
@@ -109,6 +113,7 @@ public class TransactionModel {
     sealed interface Request extends Message { int term(); int attemptId(); }
     record Prepare(int term, int attemptId) implements Request {}
     record Commit(int term, int attemptId, Result result) implements Request {}
+    record ConditionalCommit(int term, int attemptId, int shard, Result result) implements Request {}
     record Release(int term, int attemptId) implements Request {}
     record Finalize(int term, int attemptId, Result result) implements Request {}
     record Query(int term, int attemptId) implements Request {}
@@ -141,6 +146,7 @@ public class TransactionModel {
             case ClientReply(int attemptId, Result result) -> hashFields(13, attemptId, result.computeHash(), 0, 0);
             case PlainWriteReply() -> hashFields(14, 0, 0, 0, 0);
             case ReadReply(int shard, long value) -> hashFields(15, shard, value, 0, 0);
+            case ConditionalCommit(int term, int attemptId, int shard, Result result) -> hashFields(16, term, attemptId, shard, result.computeHash());
         };
     }
 
@@ -221,6 +227,7 @@ public class TransactionModel {
     record ReleaseEarly(int term, int attemptId) implements Action {}
     record Abandon(int term, int attemptId) implements Action {}
     record SendNotice(int attemptId, Result result) implements Action {}
+    record SendConditionalCommit(ConditionalCommit commit) implements Action {}
     record Decide(int term, int attemptId, Result result) implements Action {}
     record AppendEnd(int term, int attemptId) implements Action {}
     record DropVote(int shard, int term, int attemptId) implements Action {}
@@ -472,28 +479,43 @@ public class TransactionModel {
             if (!isBeginTerm && isEnabled(Rule.ONLY_BEGIN_TERM_RELEASES)) return;
             boolean hasNotice = false;
             boolean hasCommittedNotice = false;
+            boolean hasConditionalCommit = false;
             boolean hasDurableNo = false;
             for (Message message : network) {
                 if (isBeginTerm && message instanceof Notice notice && notice.attemptId == attemptId) {
                     hasNotice = true;
                     hasCommittedNotice |= notice.result.outcome == Outcome.COMMITTED;
                 }
+                hasConditionalCommit |= message instanceof ConditionalCommit commit && commit.term == term && commit.attemptId == attemptId;
                 hasDurableNo |= message instanceof DurableVote(_, Vote vote) && vote.attemptId == attemptId && vote.reason != Reason.YES;
             }
             if (!wasSent(new Release(term, attemptId))) {
-                if (!hasCommittedNotice || hasDurableNo || !isEnabled(Rule.NO_RELEASE_AFTER_COMMITTED_NOTICE)) {
-                    actions.add(new ReleaseEarly(term, attemptId));
-                }
+                boolean isBound = hasCommittedNotice && isEnabled(Rule.NO_RELEASE_AFTER_COMMITTED_NOTICE)
+                        || hasConditionalCommit && isEnabled(Rule.NO_RELEASE_AFTER_CONDITIONAL);
+                if (!isBound || hasDurableNo) actions.add(new ReleaseEarly(term, attemptId));
             } else if (!hasNotice || !isEnabled(Rule.NO_ABANDON_AFTER_NOTICE)) {
                 actions.add(new Abandon(term, attemptId));
             }
         }
 
         void addNoticeActions(List<Action> actions, int term, int attemptId) {
-            if (countMessages(message -> message instanceof Notice) >= bounds.maxNotices) return;
+            if (countMessages(message -> message instanceof Notice || message instanceof ConditionalCommit) >= bounds.maxNotices) return;
             boolean isCommitExcluded = wasSent(new Release(term, attemptId)) && isEnabled(Rule.NO_COMMITTED_NOTICE_AFTER_RELEASE);
             for (Result result : listResults(attemptId, false)) {
                 if (result.outcome != Outcome.COMMITTED || !isCommitExcluded) actions.add(new SendNotice(attemptId, result));
+                if (result.outcome == Outcome.COMMITTED) addConditionalCommitActions(actions, term, attemptId, result);
+            }
+        }
+
+        /** Either participant may be the last one. A deferral appends nothing, so it is the same as a lost Prepare. */
+        void addConditionalCommitActions(List<Action> actions, int term, int attemptId, Result result) {
+            if (wasSent(new Release(term, attemptId)) && isEnabled(Rule.NO_CONDITIONAL_AFTER_RELEASE)) return;
+            if (getLeader(COORDINATOR, term).committed.findAttempt(attemptId) == null && isEnabled(Rule.CONDITIONAL_AFTER_BEGIN_COMMITS)) return;
+            for (int shard : PARTICIPANTS) {
+                boolean isOtherDurable = listVotes(3 - shard, attemptId, true).stream().anyMatch(vote -> vote.voteId == result.getVoteId(3 - shard));
+                if (isOtherDurable || !isEnabled(Rule.CONDITIONAL_AFTER_DURABLE_VOTES)) {
+                    actions.add(new SendConditionalCommit(new ConditionalCommit(term, attemptId, shard, result)));
+                }
             }
         }
 
@@ -597,6 +619,7 @@ public class TransactionModel {
             switch (request) {
                 case Prepare _ -> handlePrepare(shard, term, attemptId);
                 case Commit commit -> appendEntry(shard, term, resolveVote(shard, tail, vote, commit.result));
+                case ConditionalCommit commit -> handleConditionalCommit(shard, term, commit);
                 case Release _ -> appendEntry(shard, term, resolveVote(shard, tail, vote, Result.VOID));
                 case Finalize finalize -> {
                     var acknowledgement = new FinalizeAcknowledgement(shard, attemptId);
@@ -617,6 +640,22 @@ public class TransactionModel {
                     }
                 }
             }
+        }
+
+        /** Waiting for the vote to commit is a later delivery. Readers can see the install, so it is checked like a reply. */
+        void handleConditionalCommit(int shard, int term, ConditionalCommit commit) {
+            Leader leader = getLeader(shard, term);
+            ShardState tail = leader.getTail();
+            Vote vote = tail.findVote(commit.attemptId);
+            if (vote == null || !vote.isPending()) return;
+            if (vote.voteId != commit.result.getVoteId(shard) && isEnabled(Rule.CONDITIONAL_VOTE_ID)) {
+                if (!isEnabled(Rule.CONDITIONAL_KEEPS_OTHER_VOTE)) appendEntry(shard, term, resolveVote(shard, tail, vote, Result.VOID));
+                return;
+            }
+            Vote committedVote = leader.committed.findVote(commit.attemptId);
+            if ((committedVote == null || committedVote.voteId != vote.voteId) && isEnabled(Rule.CONDITIONAL_WAITS_FOR_VOTE)) return;
+            appendEntry(shard, term, resolveVote(shard, tail, vote, Result.combineVotes(vote, vote)));
+            sendMessage(new ClientReply(commit.attemptId, commit.result));
         }
 
         void handlePrepare(int shard, int term, int attemptId) {
@@ -745,6 +784,7 @@ public class TransactionModel {
             return switch (request) {
                 case Prepare _, Query _, Finalize _ -> true;
                 case Commit _, Release _ -> tail.findVote(request.attemptId()) != null;
+                case ConditionalCommit commit -> commit.shard == shard && tail.findVote(request.attemptId()) != null;
                 case OrphanRelease orphan -> orphan.shard == shard && tail.findVote(request.attemptId()) != null;
             };
         }
@@ -771,6 +811,7 @@ public class TransactionModel {
                 case ReleaseEarly(int term, int attemptId) -> sendMessage(new Release(term, attemptId));
                 case Abandon(int term, int attemptId) -> decideAttempt(term, attemptId, Result.VOID);
                 case SendNotice(int attemptId, Result result) -> sendMessage(new Notice(attemptId, result));
+                case SendConditionalCommit(ConditionalCommit commit) -> sendMessage(commit);
                 case Decide(int term, int attemptId, Result result) -> decideAttempt(term, attemptId, result);
                 case AppendEnd(int term, int attemptId) -> {
                     ShardState tail = getLeader(COORDINATOR, term).getTail();

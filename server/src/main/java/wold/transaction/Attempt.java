@@ -39,6 +39,8 @@ final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
         boolean answered;
         /** Whether its Prepare waits for the tentative vote of an earlier participant with a hot item. */
         boolean deferred;
+        /** Whether it is prepared after the others, and gets a ConditionalCommit if its vote is the last one missing. */
+        boolean hot;
 
         int lastTargetId = PeerStatus.NO_NODE;
         long lastSendMillis;
@@ -115,7 +117,11 @@ final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
     boolean released;
 
     boolean noticeSent;
-    boolean committedNoticeSent;
+    boolean conditionalCommitSent;
+    /** Whether a notice or a ConditionalCommit has promised a commit if certain votes are durable. */
+    boolean commitPromised;
+
+    boolean hasHotPart;
     int slotDelayMillis;
 
     Attempt(
@@ -234,6 +240,19 @@ final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
             }
         }
         return true;
+    }
+
+    /** Returns the participant whose tentative yes is the only vote that is not a durable yes, if it is hot. */
+    @Nullable
+    Part findDecidingPart() {
+        Part deciding = null;
+        for (Part part : parts) {
+            if (part.voteIndex == 0 || !part.reasons.isEmpty() || (!part.answered && (deciding != null || !part.hot))) {
+                return null;
+            }
+            deciding = part.answered ? deciding : part;
+        }
+        return deciding;
     }
 
     /** Returns the outcome that the votes held now give if they are durable. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 import wold.item.KeyLayout;
 import wold.runtime.Clock;
 
@@ -19,36 +20,38 @@ final class ContentionTracker {
     private static final int REPORTED_KEY_COUNT = 10;
     /** A writer that finds the schedule full returns after this long, plus a random delay of the same range. */
     private static final int OVERFLOW_MILLIS = 1_000;
-    /** Holds that end together are alike, so the estimate averages over time and not over a number of holds. */
-    private static final double ESTIMATE_WINDOW_MILLIS = 400;
+    /** Fewer conflicts happen by chance, and a deferral would only delay the item's next writers. */
+    private static final int MIN_HOT_CONFLICT_COUNT = 3;
 
-    private static final double MAX_SAMPLE_WEIGHT = 0.125;
-    /** A hold that a pause or a failover has lengthened says little about the next one. */
-    private static final double MAX_ERROR_PER_JITTER = 2;
-    /** Hints are whole milliseconds, and clients' timers are no better. */
-    private static final double MIN_JITTER_MILLIS = 1;
-    /** Wider spacing would leave the item idle for longer than the early retries that it prevents. */
-    private static final double MIN_HOLD_PER_JITTER = 12;
+    private static final double DEFERRAL_SAMPLE_WEIGHT = 0.125;
 
-    private static final class Contention {
-        final RetrySchedule schedule = new RetrySchedule();
-        long conflictCount;
-        long lastConflictMillis;
+    /** An item that had a conflict at a participant of this loop. */
+    static final class Contention {
+        private final RetrySchedule schedule = new RetrySchedule();
+        /** Its own, since deferrals shorten it and its shard may have a more distant quorum than the loop's others. */
+        private final HoldEstimate hold = new HoldEstimate();
+
+        private double meanDeferralMillis;
+        private long conflictCount;
+        private long lastConflictMillis;
+
+        void recordDeferral(double deferralMillis) {
+            // One pause must not move the next slots by much.
+            meanDeferralMillis += meanDeferralMillis == 0
+                    ? deferralMillis
+                    : DEFERRAL_SAMPLE_WEIGHT * Math.min(deferralMillis - meanDeferralMillis, meanDeferralMillis);
+        }
     }
 
     private final TimerWheel timers;
     private final RandomGenerator random;
     private final Map<ItemKey, Contention> contentionByKey = new HashMap<>();
     private final Long2LongHashMap conflictMillisByPrefix = new Long2LongHashMap(-1);
-    /** A superset of that map's keys, small enough to stay in the CPU cache. */
+    /** A superset of that map's keys and of the hot items' prefixes, small enough to stay in the CPU cache. */
     private final BitSet prefixFilter = new BitSet();
 
     private final Clock clock;
-    private double meanHoldMillis;
-    /** Twice the mean absolute deviation of a hold. */
-    private double jitterMillis = MIN_JITTER_MILLIS;
-
-    private long lastHoldEndNanos;
+    private final HoldEstimate ordinaryHold = new HoldEstimate();
 
     ContentionTracker(TimerWheel timers, Clock clock, RandomGenerator random) {
         this.clock = clock;
@@ -57,42 +60,58 @@ final class ContentionTracker {
         timers.scheduleTask(SWEEP_MILLIS, this::removeExpired);
     }
 
-    /** A committing attempt has held its marks from {@code markNanos} until now. */
-    void recordHold(long markNanos) {
-        long nowNanos = clock.getNanos();
-        double holdMillis = (nowNanos - markNanos) / 1e6;
-        double weight = Math.min((nowNanos - lastHoldEndNanos) / 1e6 / ESTIMATE_WINDOW_MILLIS, MAX_SAMPLE_WEIGHT);
-        lastHoldEndNanos = nowNanos;
-        // No hold is shorter than a round trip, so a much shorter one shows that the estimate dates from a stall.
-        if (meanHoldMillis == 0 || holdMillis < meanHoldMillis / 2) {
-            meanHoldMillis = holdMillis;
-        }
-        double maxErrorMillis = MAX_ERROR_PER_JITTER * jitterMillis;
-        double errorMillis = Math.clamp(holdMillis - meanHoldMillis, -maxErrorMillis, maxErrorMillis);
-        meanHoldMillis += weight * errorMillis;
-        jitterMillis = Math.max(jitterMillis + weight * (2 * Math.abs(errorMillis) - jitterMillis), MIN_JITTER_MILLIS);
+    /** Returns the state of the item if its conflicts here make it hot. */
+    @Nullable
+    Contention findHotItem(byte[] key) {
+        Contention contention = prefixFilter.get(getFilterBit(KeyLayout.getPrefix(key)))
+                ? contentionByKey.get(new ItemKey(key))
+                : null;
+        return contention != null && contention.conflictCount >= MIN_HOT_CONFLICT_COUNT ? contention : null;
+    }
+
+    /** A committing attempt has held its marks, {@code hotItem} among them, from {@code markNanos} until now. */
+    void recordHold(@Nullable Contention hotItem, long markNanos) {
+        (hotItem == null ? ordinaryHold : hotItem.hold).recordHold(markNanos, clock.getNanos());
+    }
+
+    /** Returns whether a Prepare that is deferred now would find the mark of {@code markNanos} again. */
+    boolean outlastsDeferral(Contention hotItem, long markNanos) {
+        HoldEstimate hold = getHold(hotItem);
+        return (clock.getNanos() - markNanos) / 1e6 + hotItem.meanDeferralMillis
+                < hold.getMeanMillis() - 2 * hold.getJitterMillis();
     }
 
     /**
-     * Records a conflict and returns the delay until the rejected writer's slot.
+     * Records a conflict and returns by how much the writer's retry should follow its rejected request.
      *
      * @param retryTravelMillis the least time until the writer's retry can be here
      * @param writerId equal for a transaction and its retries under new tokens
+     * @param deferralMillis for how long the rejected Prepare was deferred
      */
-    int assignSlot(ItemKey key, long markNanos, int retryTravelMillis, int writerId) {
-        double nowMillis = clock.getNanos() / 1e6;
+    int assignSlot(ItemKey key, long markNanos, int retryTravelMillis, int writerId, double deferralMillis) {
         Contention contention = contentionByKey.size() < MAX_TRACKED_ITEMS
                 ? contentionByKey.computeIfAbsent(key, _ -> new Contention())
                 : contentionByKey.getOrDefault(key, new Contention());
-        contention.conflictCount++;
         contention.lastConflictMillis = timers.getNowMillis();
+        if (++contention.conflictCount == MIN_HOT_CONFLICT_COUNT) {
+            prefixFilter.set(getFilterBit(KeyLayout.getPrefix(key.bytes())));
+        }
+        double nowMillis = clock.getNanos() / 1e6;
+        // A slot is the time of an evaluation, which follows the retry's arrival by a deferral.
+        double travelMillis = retryTravelMillis + contention.meanDeferralMillis;
+        HoldEstimate hold = getHold(contention);
         double slotMillis = contention.schedule.assignSlot(
-                new RetrySchedule.Conflict(writerId, nowMillis, markNanos / 1e6, retryTravelMillis),
-                meanHoldMillis,
-                Math.min(jitterMillis, meanHoldMillis / MIN_HOLD_PER_JITTER));
+                new RetrySchedule.Conflict(writerId, nowMillis, markNanos / 1e6, travelMillis),
+                hold.getMeanMillis(),
+                hold.getJitterMillis());
         return Double.isNaN(slotMillis)
                 ? OVERFLOW_MILLIS + random.nextInt(OVERFLOW_MILLIS)
-                : (int) Math.max(1, Math.round(slotMillis - nowMillis));
+                : (int) Math.max(
+                        1, Math.round(slotMillis - contention.meanDeferralMillis - (nowMillis - deferralMillis)));
+    }
+
+    private HoldEstimate getHold(Contention contention) {
+        return contention.hold.getMeanMillis() == 0 ? ordinaryHold : contention.hold;
     }
 
     /** A participant reported a conflict on {@code key} to a coordinator of this loop. */
@@ -125,6 +144,11 @@ final class ContentionTracker {
         long oldestMillis = timers.getNowMillis() - RETENTION_MILLIS;
         contentionByKey.values().removeIf(contention -> contention.lastConflictMillis < oldestMillis);
         prefixFilter.clear();
+        contentionByKey.forEach((key, contention) -> {
+            if (contention.conflictCount >= MIN_HOT_CONFLICT_COUNT) {
+                prefixFilter.set(getFilterBit(KeyLayout.getPrefix(key.bytes())));
+            }
+        });
         for (var iterator = conflictMillisByPrefix.entrySet().iterator(); iterator.hasNext(); ) {
             var entry = iterator.next();
             if (entry.getValue() < oldestMillis) {

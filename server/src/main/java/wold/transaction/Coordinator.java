@@ -2,6 +2,7 @@ package wold.transaction;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
@@ -48,7 +49,9 @@ final class Coordinator {
                     addAttempt(leader, new Position(leader.shard, stored.term(), stored.index()), stored.begin());
             if (stored.decision() == null) {
                 services.admission.addUndecided(1);
-                sendToUnanswered(attempt);
+                for (Part part : attempt.parts) {
+                    sendToPart(attempt, part);
+                }
                 continue;
             }
             attempt.recordDecision(Outcome.decode(stored.decision().outcome()), 0);
@@ -96,8 +99,12 @@ final class Coordinator {
         attempt.retryTravelMillis = submit.roundTripMillis();
         attempt.reportsTentative = voidAttempt != null || leader.canUseNotice(caller);
         services.admission.addUndecided(1);
-        deferHotParts(attempt, operations);
-        sendToUnanswered(attempt);
+        orderHotParts(attempt, operations);
+        for (Part part : attempt.parts) {
+            if (!part.deferred) {
+                sendPrepare(attempt, part, part.hot ? Message.Prepare.MUST_VOTE : Message.Prepare.MAY_DEFER);
+            }
+        }
         services.reachFaultPoint("coordinator.afterBeginAppended");
     }
 
@@ -163,6 +170,11 @@ final class Coordinator {
                     attempt.answerInspections();
                 }
             }
+            case Message.Deferral deferral -> {
+                if (attempt != null && attempt.phase == Phase.VOTING) {
+                    handleDeferral(attempt, deferral);
+                }
+            }
             case Message.QueryAnswer answer -> {
                 if (attempt != null && attempt.phase == Phase.RECOVERING && answer.queryTerm() == leader.term) {
                     handleQueryAnswer(attempt, answer);
@@ -189,19 +201,34 @@ final class Coordinator {
      * Attempts that prepare two hot items at once can each win one and abort each other indefinitely. So participants
      * with hot items are prepared one after another, in shard order, which costs an in-site round trip each.
      */
-    private void deferHotParts(Attempt attempt, OperationList operations) {
+    private void orderHotParts(Attempt attempt, OperationList operations) {
         for (int index = 0; index < operations.size(); index++) {
             if (services.contention.isHot(operations.getKeyPrefix(index))) {
                 attempt.getPart(attempt.operationShards[index]).deferred = true;
             }
         }
-        boolean hasHotPart = false;
+        Part firstHotPart = null;
         for (Part part : attempt.parts) {
-            if (part.deferred) {
-                part.deferred = hasHotPart;
-                attempt.reportsTentative |= hasHotPart;
-                hasHotPart = true;
+            if (part.deferred && firstHotPart == null) {
+                part.deferred = false;
+                firstHotPart = part;
+            } else if (part.deferred) {
+                part.hot = true;
+                Objects.requireNonNull(firstHotPart).hot = true;
+                attempt.hasHotPart = true;
+                attempt.reportsTentative = true;
             }
+        }
+    }
+
+    /** The other participants have had their Prepare for an in-site round trip, so this one's turn is now. */
+    private void handleDeferral(Attempt attempt, Message.Deferral deferral) {
+        Part part = attempt.getPart(deferral.participantShard());
+        if (!part.hot && !part.answered) {
+            part.hot = true;
+            attempt.hasHotPart = true;
+            sendPrepare(attempt, part, deferral.timeMicros());
+            services.reachFaultPoint("coordinator.afterDeferral");
         }
     }
 
@@ -224,7 +251,7 @@ final class Coordinator {
             // The first Release may have arrived while the participant was loading an item.
             sendResolve(attempt, part, null);
         }
-        if (!attempt.released && !part.reasons.isEmpty() && (report.durable() || !attempt.committedNoticeSent)) {
+        if (!attempt.released && !part.reasons.isEmpty() && (report.durable() || !attempt.commitPromised)) {
             releaseAttempt(attempt);
         }
         if (attempt.hasAllAnswers()) {
@@ -232,6 +259,21 @@ final class Coordinator {
         } else if (attempt.reportsTentative || attempt.released) {
             prepareDeferredParts(attempt);
             sendNoticeIfComplete(attempt);
+        }
+        if (attempt.hasHotPart && attempt.findDecidingPart() != null) {
+            attempt.leader.awaitCommit(attempt.index, () -> sendConditionalCommit(attempt));
+        }
+    }
+
+    /** Lets a hot participant clear its mark when its own vote is durable, without a round trip to here. */
+    private void sendConditionalCommit(Attempt attempt) {
+        Part part = attempt.findDecidingPart();
+        if (part != null && attempt.phase == Phase.VOTING && !attempt.released && !attempt.conditionalCommitSent) {
+            attempt.conditionalCommitSent = true;
+            attempt.commitPromised = true;
+            services.sendToShard(
+                    part.shard, new Message.ConditionalCommit(attempt.getId(), Objects.requireNonNull(part.getVoteId())));
+            services.reachFaultPoint("coordinator.afterConditionalCommit");
         }
     }
 
@@ -260,7 +302,7 @@ final class Coordinator {
         }
         if (attempt.computeOutcome() instanceof Outcome.Final outcome) {
             attempt.noticeSent = true;
-            attempt.committedNoticeSent = outcome.isCommitted();
+            attempt.commitPromised |= outcome.isCommitted();
             List<Position> positions = attempt.listVoteIds();
             positions.add(attempt.getId());
             attempt.leader.sendNotice(caller, attempt.addRetrySlot(outcome.result()), positions, false);
@@ -341,7 +383,7 @@ final class Coordinator {
         if (attempt.outcome != null || !attempt.leader.isServing()) {
             return;
         }
-        if (attempt.phase == Phase.VOTING && !attempt.noticeSent && !attempt.hasAllAnswers() && hasTimedOut(attempt)) {
+        if (attempt.phase == Phase.VOTING && !attempt.noticeSent && !attempt.conditionalCommitSent && !attempt.hasAllAnswers() && hasTimedOut(attempt)) {
             releaseAttempt(attempt);
             appendDecision(attempt, new Outcome.Voided(attempt.getId()), false);
             return;
@@ -368,28 +410,27 @@ final class Coordinator {
                         && attempt.listVoteIds().size() < attempt.parts.length;
     }
 
-    private void sendToUnanswered(Attempt attempt) {
-        for (Part part : attempt.parts) {
-            if (!part.answered && !part.deferred) {
-                sendToPart(attempt, part);
-            }
+    /** Sends the message whose answer the undecided attempt waits for. */
+    private void sendToPart(Attempt attempt, Part part) {
+        if (attempt.phase == Phase.RECOVERING) {
+            services.sendToPart(part, new Message.Query(attempt.getId(), attempt.leader.term));
+        } else {
+            sendPrepare(attempt, part, Message.Prepare.MUST_VOTE);
         }
     }
 
-    /** Sends the message whose answer the undecided attempt waits for. */
-    private void sendToPart(Attempt attempt, Part part) {
+    private void sendPrepare(Attempt attempt, Part part, int deferralMicros) {
         services.sendToPart(
                 part,
-                attempt.phase == Phase.RECOVERING
-                        ? new Message.Query(attempt.getId(), attempt.leader.term)
-                        : new Message.Prepare(
-                                attempt.getId(),
-                                attempt.getOperations(part),
-                                attempt.voidAttempt,
-                                attempt.released,
-                                attempt.reportsTentative,
-                                attempt.retryTravelMillis,
-                                (int) attempt.payload.low()));
+                new Message.Prepare(
+                        attempt.getId(),
+                        attempt.getOperations(part),
+                        attempt.voidAttempt,
+                        attempt.released,
+                        attempt.reportsTentative || part.hot,
+                        attempt.retryTravelMillis,
+                        (int) attempt.payload.low(),
+                        deferralMicros));
     }
 
     private void sendResolve(Attempt attempt, Part part, @Nullable Position voteId) {

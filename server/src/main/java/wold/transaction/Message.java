@@ -57,6 +57,7 @@ sealed interface Message {
      * @param reportsTentative whether the coordinator has a use for a yes vote before it is durable
      * @param retryTravelMillis the least time from a conflict until the client's retry is back at the participant
      * @param writerId part of the payload digest, by which the participant recognizes a retry under a new token
+     * @param deferralMicros {@link #MAY_DEFER}, {@link #MUST_VOTE}, or the time of the Deferral that this answers
      */
     record Prepare(
             Position attempt,
@@ -65,8 +66,12 @@ sealed interface Message {
             boolean released,
             boolean reportsTentative,
             int retryTravelMillis,
-            int writerId)
+            int writerId,
+            int deferralMicros)
             implements CoordinatorMessage {
+        static final int MAY_DEFER = 0;
+        static final int MUST_VOTE = 2;
+
         @Override
         public long senderTerm() {
             return attempt.term();
@@ -76,6 +81,14 @@ sealed interface Message {
     /** Commit of exactly {@code voteId}, or Release if that is null; with {@code drop}, Finalize. */
     record Resolve(
             Position attempt, long senderTerm, @Nullable Position voteId, boolean drop) implements CoordinatorMessage {}
+
+    /** Commit of exactly {@code voteId} once that is durable, as Begin and all other votes are. No other vote changes. */
+    record ConditionalCommit(Position attempt, Position voteId) implements CoordinatorMessage {
+        @Override
+        public long senderTerm() {
+            return attempt.term();
+        }
+    }
 
     record Query(Position attempt, long senderTerm) implements CoordinatorMessage {}
 
@@ -87,6 +100,12 @@ sealed interface Message {
             return voteId.shard();
         }
     }
+
+    /**
+     * Answers a first Prepare of a hot item without a vote: the participant keeps nothing, and is to be prepared last.
+     * {@code timeMicros} is odd, and has the low bits of the participant's clock.
+     */
+    record Deferral(Position attempt, int participantShard, int timeMicros) implements ParticipantMessage {}
 
     record FinalizeAcknowledgement(Position attempt, int participantShard) implements ParticipantMessage {}
 

@@ -33,7 +33,9 @@ final class MessageCodec {
         QUERY_ANSWER,
         ORPHAN_QUERY,
         ORPHAN_RELEASE,
-        WATERMARK_REPORT
+        WATERMARK_REPORT,
+        DEFERRAL,
+        CONDITIONAL_COMMIT
     }
 
     private static final int FIRST_TYPE = 48;
@@ -97,8 +99,16 @@ final class MessageCodec {
                 writer.writeBoolean(prepare.released())
                         .writeBoolean(prepare.reportsTentative())
                         .writeVarint(prepare.retryTravelMillis())
-                        .writeInt(prepare.writerId());
+                        .writeInt(prepare.writerId())
+                        .writeVarint(prepare.deferralMicros());
             }
+            case Message.Deferral deferral ->
+                beginMessage(nodeId, address, Type.DEFERRAL, deferral.attempt())
+                        .writeVarint(deferral.participantShard())
+                        .writeVarint(deferral.timeMicros());
+            case Message.ConditionalCommit commit ->
+                writePosition(
+                        beginMessage(nodeId, address, Type.CONDITIONAL_COMMIT, commit.attempt()), commit.voteId());
             case Message.Resolve resolve -> {
                 ByteWriter writer = beginMessage(nodeId, address, Type.RESOLVE, resolve.attempt());
                 writeNullablePosition(writer.writeVarint(resolve.senderTerm()), resolve.voteId());
@@ -173,7 +183,10 @@ final class MessageCodec {
                         reader.readBoolean(),
                         reader.readBoolean(),
                         reader.readVarint(),
-                        reader.readInt());
+                        reader.readInt(),
+                        reader.readVarint());
+            case DEFERRAL -> new Message.Deferral(readPosition(reader), reader.readVarint(), reader.readVarint());
+            case CONDITIONAL_COMMIT -> new Message.ConditionalCommit(readPosition(reader), readPosition(reader));
             case RESOLVE ->
                 new Message.Resolve(
                         readPosition(reader), reader.readVarlong(), readNullablePosition(reader), reader.readBoolean());

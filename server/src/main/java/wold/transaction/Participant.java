@@ -2,9 +2,11 @@ package wold.transaction;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import wold.transaction.Command.Resolution;
+import wold.transaction.ContentionTracker.Contention;
 
 /**
  * A leader's role as the owner of items: it votes, resolves each vote once, and fences deposed coordinators. It never
@@ -12,6 +14,10 @@ import wold.transaction.Command.Resolution;
  */
 @SuppressWarnings("ReferenceEquality")
 final class Participant {
+    private static final int CLOCK_MICROS_MASK = (1 << 28) - 1;
+    /** A longer one was measured across a pause, or by another leader's clock. */
+    private static final int MAX_DEFERRAL_MICROS = 500_000;
+
     private final LoopServices services;
     private final TailItems items;
     private final VoteReporter reporter;
@@ -86,6 +92,7 @@ final class Participant {
         switch (message) {
             case Message.Prepare prepare -> handlePrepare(leader, senderId, prepare);
             case Message.Resolve resolve -> handleResolve(leader, senderId, resolve);
+            case Message.ConditionalCommit commit -> handleConditionalCommit(leader, commit);
             case Message.Query query -> handleQuery(leader, senderId, query);
         }
     }
@@ -128,7 +135,17 @@ final class Participant {
                         new Message.NotLeader(leader.shard, services.context.nodeId()));
                 return;
             }
-            vote = appendVote(leader, prepare);
+            Contention hotItem = null;
+            for (int index = 0; hotItem == null && index < prepare.operations().size(); index++) {
+                byte[] key = prepare.operations().get(index).key();
+                hotItem = services.contention.findHotItem(key);
+                if (hotItem != null && shouldDefer(prepare, hotItem, items.findMark(leader, key))) {
+                    var deferral = new Message.Deferral(prepare.attempt(), leader.shard, getClockMicros());
+                    services.sendMessage(senderId, prepare.attempt().shard(), deferral);
+                    return;
+                }
+            }
+            vote = appendVote(leader, prepare, hotItem);
         }
         if (vote == null) {
             items.loadItems(
@@ -151,8 +168,27 @@ final class Participant {
         }
     }
 
+    /**
+     * A hot item is evaluated one in-site round trip after the attempt's other items, so that their votes are known to
+     * be durable by the time that its own is. A writer that would then meet the same mark is rejected now.
+     */
+    private boolean shouldDefer(Message.Prepare prepare, Contention hotItem, @Nullable Mark mark) {
+        return prepare.deferralMicros() == Message.Prepare.MAY_DEFER
+                && (mark == null || !services.contention.outlastsDeferral(hotItem, mark.createdNanos));
+    }
+
+    private int getClockMicros() {
+        return (int) (services.context.clock().getNanos() / 1_000) & CLOCK_MICROS_MASK | 1;
+    }
+
+    /** Returns 0 if {@code prepare} answers no Deferral. */
+    private double measureDeferralMillis(Message.Prepare prepare) {
+        int micros = (getClockMicros() - prepare.deferralMicros()) & CLOCK_MICROS_MASK;
+        return prepare.deferralMicros() % 2 == 1 && micros <= MAX_DEFERRAL_MICROS ? micros / 1e3 : 0;
+    }
+
     /** Returns null, having changed nothing, if an item must be loaded first. */
-    private @Nullable Vote appendVote(ShardLeader leader, Message.Prepare prepare) {
+    private @Nullable Vote appendVote(ShardLeader leader, Message.Prepare prepare, @Nullable Contention hotItem) {
         List<Operation> operations = prepare.operations();
         List<ItemChange> changes = new ArrayList<>(operations.size());
         List<Reason> reasons = new ArrayList<>(operations.size());
@@ -178,8 +214,13 @@ final class Participant {
                 yes ? List.of() : reasons,
                 services.context.clock().getNanos());
         items.addMark(vote, yes ? changes : List.of());
+        vote.hotItem = hotItem;
+        double deferralMillis = hotItem == null ? 0 : measureDeferralMillis(prepare);
+        if (hotItem != null && deferralMillis > 0) {
+            hotItem.recordDeferral(deferralMillis);
+        }
         if (!yes) {
-            vote.slotDelayMillis = assignSlot(leader, prepare, reasons);
+            vote.slotDelayMillis = assignSlot(leader, prepare, reasons, deferralMillis);
         }
         votes.addEntry(vote);
         reporter.reportWhenDurable(vote);
@@ -187,7 +228,7 @@ final class Participant {
         return vote;
     }
 
-    private int assignSlot(ShardLeader leader, Message.Prepare prepare, List<Reason> reasons) {
+    private int assignSlot(ShardLeader leader, Message.Prepare prepare, List<Reason> reasons, double deferralMillis) {
         int delayMillis = 0;
         for (int index = 0; index < reasons.size(); index++) {
             if (reasons.get(index).code() == Reason.Code.CONFLICT) {
@@ -196,9 +237,10 @@ final class Participant {
                         delayMillis,
                         services.contention.assignSlot(
                                 new ItemKey(key),
-                                items.getMarkNanos(leader, key),
+                                Objects.requireNonNull(items.findMark(leader, key)).createdNanos,
                                 prepare.retryTravelMillis(),
-                                prepare.writerId()));
+                                prepare.writerId(),
+ deferralMillis));
             }
         }
         return delayMillis;
@@ -227,6 +269,19 @@ final class Participant {
         }
     }
 
+    private void handleConditionalCommit(ShardLeader leader, Message.ConditionalCommit commit) {
+        Vote vote = findVote(leader, commit.attempt());
+        // A vote under another id may replace one that a failover lost, and then the attempt can still commit with it.
+        if (vote != null && vote.getId().equals(commit.voteId())) {
+            leader.awaitCommit(vote.index, () -> installVote(vote));
+        }
+    }
+
+    private void installVote(Vote vote) {
+        resolveVote(vote, Resolution.INSTALLED, false);
+        services.reachFaultPoint("participant.afterConditionalInstall");
+    }
+
     private void resolveVote(Vote vote, Resolution resolution, boolean drop) {
         boolean wasPending = vote.isPending();
         if (!wasPending && !drop) {
@@ -239,7 +294,7 @@ final class Participant {
         }
         if (wasPending) {
             if (resolution == Resolution.INSTALLED && vote.term == vote.leader.term) {
-                services.contention.recordHold(vote.createdNanos);
+                services.contention.recordHold(vote.hotItem, vote.createdNanos);
             }
             items.resolveMark(vote, resolution, index);
         }

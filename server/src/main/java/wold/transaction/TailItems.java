@@ -87,9 +87,10 @@ final class TailItems {
         return table.prefetchAnnounced();
     }
 
-    /** Returns when the item's mark was created. The item must be marked. */
-    long getMarkNanos(ShardLeader leader, byte[] key) {
-        return Objects.requireNonNull(findItem(leader, key, hashKey(key))).mark.createdNanos;
+    @Nullable
+    Mark findMark(ShardLeader leader, byte[] key) {
+        Item item = findItem(leader, key, hashKey(key));
+        return item != null && item.mark.isPending() ? item.mark : null;
     }
 
     /** Returns the value without any pending write, null if there is none, or {@link ShardStore#NOT_CACHED}. */

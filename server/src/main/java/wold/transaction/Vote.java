@@ -18,6 +18,8 @@ final class Vote extends Mark {
     int coordinatorId = PeerStatus.NO_NODE;
 
     int slotDelayMillis;
+    /** The first hot item that it marks. */
+    ContentionTracker.@Nullable Contention hotItem;
     /** Whether the coordinator was told of it before it was durable. */
     boolean reportedTentative;
 

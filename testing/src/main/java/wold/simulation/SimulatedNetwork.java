@@ -52,6 +52,9 @@ final class SimulatedNetwork {
     final List<MessageFilter> filters = new ArrayList<>();
     Noise noise = Noise.NONE;
 
+    /** The mean extra delay of a frame between two nodes of a site. Each frame draws 0.5 to 1.5 times this. */
+    long inSiteDelayNanos;
+
     /** Whether a frame may ever be delivered twice. */
     boolean hasDuplicates;
 
@@ -201,7 +204,10 @@ final class SimulatedNetwork {
         long baseNanos = sender.site == receiver.site
                 ? IN_SITE_NANOS
                 : settings.siteDelayNanos().get(sender.site + receiver.site - 1);
-        return baseNanos + scheduler.random.nextLong(IN_SITE_NANOS + baseNanos / 16);
+        long extraNanos = sender.site == receiver.site && inSiteDelayNanos > 0
+                ? inSiteDelayNanos / 2 + scheduler.random.nextLong(inSiteDelayNanos)
+                : 0;
+        return baseNanos + extraNanos + scheduler.random.nextLong(IN_SITE_NANOS + baseNanos / 16);
     }
 
     private boolean isPartitioned(SimulatedMachine sender, SimulatedMachine receiver) {

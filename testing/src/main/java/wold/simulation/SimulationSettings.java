@@ -47,13 +47,18 @@ record SimulationSettings(
 
     /** Returns the production timeouts, and the round trips of 40, 60 and 80 ms. */
     static SimulationSettings createStandard(int nodesPerSite, int shardCount) {
+        return createStandard(nodesPerSite, shardCount, 1);
+    }
+
+    static SimulationSettings createStandard(int nodesPerSite, int shardCount, int siteDelayFactor) {
+        long unitNanos = siteDelayFactor * MILLISECOND;
         return new SimulationSettings(
                 List.of(nodesPerSite, nodesPerSite, nodesPerSite),
                 0,
                 shardCount,
                 3,
                 2,
-                List.of(20 * MILLISECOND, 30 * MILLISECOND, 40 * MILLISECOND),
+                List.of(20 * unitNanos, 30 * unitNanos, 40 * unitNanos),
                 NodeLoop.TICK_INTERVAL_NANOS,
                 200 * MICROSECOND,
                 0,

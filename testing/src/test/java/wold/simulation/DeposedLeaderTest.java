@@ -21,7 +21,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import wold.history.Condition;
 import wold.history.Mutation;
-import wold.raft.RaftHost;
 import wold.simulation.RecordingClient.Write;
 import wold.simulation.SimulatedNetwork.MessageFilter;
 import wold.transaction.Result;
@@ -50,11 +49,11 @@ class DeposedLeaderTest {
         scenario.waitUntil("the participant drops its vote", () -> getVoteCount() == 0);
         scenario.scheduler.runFor(SECOND);
 
-        dropReplication(oldLeader);
+        scenario.dropReplication(oldLeader, REMOTE_SHARD);
         passAcknowledgements.run();
         passRepeats.run();
-        AtomicInteger finalizeCount = countMessages(RESOLVE);
-        AtomicInteger acknowledgementCount = countMessages(FINALIZE_ACKNOWLEDGEMENT);
+        AtomicInteger finalizeCount = scenario.countMessages(RESOLVE);
+        AtomicInteger acknowledgementCount = scenario.countMessages(FINALIZE_ACKNOWLEDGEMENT);
         scenario.waitUntil("the coordinator repeats Finalize", () -> finalizeCount.get() > 0);
         scenario.scheduler.runFor(SECOND);
 
@@ -71,12 +70,12 @@ class DeposedLeaderTest {
         cluster.addPartition(
                 (sender, receiver) -> sender.equals(oldLeader) && receiver.site != SITE_A && !receiver.equals(gateway));
         cluster.network.addFilter((_, receiver, type, _) ->
-                receiver.equals(oldLeader) && isRaftMessage(type) ? MessageFilter.DROP : MessageFilter.PASS);
+                receiver.equals(oldLeader) && Scenario.isRaftMessage(type) ? MessageFilter.DROP : MessageFilter.PASS);
         scenario.waitUntil("site b elects a leader", () -> scenario.getLeader(REMOTE_SHARD).site == SITE_B);
         Write write = scenario.createPlainWrite(key);
         scenario.commitWrite(SITE_B, write);
 
-        AtomicInteger noticeCount = countMessages(NOTICE);
+        AtomicInteger noticeCount = scenario.countMessages(NOTICE);
         var results = new ArrayList<Result>();
         cluster.connectClient(
                 0, gateway::equals, loop -> scenario.client.readItems(loop, List.of(key), false, results::add));
@@ -92,14 +91,14 @@ class DeposedLeaderTest {
         Write transaction = scenario.createTransaction(List.of(
                 Scenario.createAppend(scenario.createKey(NEIGHBOR_SHARD)),
                 Mutation.createAppend(key, 1, new Condition.Absent())));
-        dropReplication(oldLeader);
+        scenario.dropReplication(oldLeader, REMOTE_SHARD);
         scenario.sendUntilFault(SITE_B, transaction, "coordinator.afterNotice", _ -> {});
         Runnable passPrepares = scenario.dropMessages(PREPARE);
         Scenario.killMachine(oldLeader);
         scenario.commitWrite(SITE_B, scenario.createPlainWrite(key));
 
-        Runnable passReplication = dropReplication(scenario.getLeader(REMOTE_SHARD));
-        AtomicInteger voteCount = countMessages(VOTE_REPORT);
+        Runnable passReplication = scenario.dropReplication(scenario.getLeader(REMOTE_SHARD), REMOTE_SHARD);
+        AtomicInteger voteCount = scenario.countMessages(VOTE_REPORT);
         passPrepares.run();
         scenario.waitUntil("the new leader reports a tentative no", () -> voteCount.get() > 0);
         scenario.scheduler.runFor(200 * MILLISECOND);
@@ -112,7 +111,7 @@ class DeposedLeaderTest {
     @Test
     void commitsTheSecondAttemptAlthoughItsVoteReplicatesSlowerThanEveryTimeout() {
         Write transaction = scenario.createTransaction(key);
-        Runnable passReplication = dropReplication(oldLeader);
+        Runnable passReplication = scenario.dropReplication(oldLeader, REMOTE_SHARD);
         scenario.startWrite(SITE_A, transaction, _ -> {});
         scenario.scheduler.runFor(3_900 * MILLISECOND);
         passReplication.run();
@@ -124,7 +123,7 @@ class DeposedLeaderTest {
 
     @Test
     void countsAPlainWriteTowardAdmissionUntilItCommits() {
-        Runnable passReplication = dropReplication(oldLeader);
+        Runnable passReplication = scenario.dropReplication(oldLeader, REMOTE_SHARD);
         scenario.startWrite(SITE_A, scenario.createPlainWrite(key), _ -> {});
         scenario.scheduler.runFor(300 * MILLISECOND);
         assertThat(scenario.simulation.inspector.sumStatistic(TransactionStatistics::undecidedCount))
@@ -135,28 +134,7 @@ class DeposedLeaderTest {
                 () -> scenario.simulation.inspector.sumStatistic(TransactionStatistics::undecidedCount) == 0);
     }
 
-    /** Drops what {@code leader} replicates for the remote shard, and returns the action that lets it pass again. */
-    private Runnable dropReplication(SimulatedMachine leader) {
-        return cluster.network.addFilter(
-                (sender, _, type, shard) -> sender.equals(leader) && shard == REMOTE_SHARD && isRaftMessage(type)
-                        ? MessageFilter.DROP
-                        : MessageFilter.PASS);
-    }
-
-    private AtomicInteger countMessages(int countedType) {
-        var count = new AtomicInteger();
-        cluster.network.addFilter((_, _, type, _) -> {
-            count.addAndGet(type == countedType ? 1 : 0);
-            return MessageFilter.PASS;
-        });
-        return count;
-    }
-
     private long getVoteCount() {
         return scenario.simulation.inspector.sumStatistic(TransactionStatistics::voteCount);
-    }
-
-    private static boolean isRaftMessage(int type) {
-        return type >= RaftHost.FIRST_MESSAGE_TYPE && type <= RaftHost.LAST_MESSAGE_TYPE;
     }
 }

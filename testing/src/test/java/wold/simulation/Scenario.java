@@ -6,6 +6,7 @@ import static wold.simulation.SimulatedCluster.ANY_MACHINE;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -41,6 +42,8 @@ final class Scenario {
     static final int NOTICE = findMessageType("NOTICE");
     static final int PREPARE = findMessageType("PREPARE");
     static final int RESOLVE = findMessageType("RESOLVE");
+    static final int DEFERRAL = findMessageType("DEFERRAL");
+    static final int CONDITIONAL_COMMIT = findMessageType("CONDITIONAL_COMMIT");
     static final int QUERY = findMessageType("QUERY");
     static final int VOTE_REPORT = findMessageType("VOTE_REPORT");
     static final int FINALIZE_ACKNOWLEDGEMENT = findMessageType("FINALIZE_ACKNOWLEDGEMENT");
@@ -166,6 +169,27 @@ final class Scenario {
     Runnable dropMessages(Integer... types) {
         return cluster.network.addFilter(
                 (_, _, type, _) -> List.of(types).contains(type) ? MessageFilter.DROP : MessageFilter.PASS);
+    }
+
+    /** Drops what {@code leader} replicates for {@code shard}, and returns the action that lets it pass again. */
+    Runnable dropReplication(SimulatedMachine leader, int shard) {
+        return cluster.network.addFilter(
+                (sender, _, type, address) -> sender.equals(leader) && address == shard && isRaftMessage(type)
+                        ? MessageFilter.DROP
+                        : MessageFilter.PASS);
+    }
+
+    AtomicInteger countMessages(int countedType) {
+        var count = new AtomicInteger();
+        cluster.network.addFilter((_, _, type, _) -> {
+            count.addAndGet(type == countedType ? 1 : 0);
+            return MessageFilter.PASS;
+        });
+        return count;
+    }
+
+    static boolean isRaftMessage(int type) {
+        return type >= RaftHost.FIRST_MESSAGE_TYPE && type <= RaftHost.LAST_MESSAGE_TYPE;
     }
 
     /** Sends the request, and runs until a node has reached {@code faultPoint} and suffered {@code fault}. */

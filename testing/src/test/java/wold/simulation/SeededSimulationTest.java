@@ -32,6 +32,7 @@ class SeededSimulationTest {
                         "ledger.emptied",
                         "node.removed",
                         "point.reached.coordinator.afterRecoveryAnswers",
+                        "point.reached.participant.afterConditionalInstall",
                         "point.reached.participant.beforeOrphanRelease",
                         "raft.installedSnapshot",
                         "result.revoke.Revoked",

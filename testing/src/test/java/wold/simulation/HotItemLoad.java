@@ -1,0 +1,125 @@
+package wold.simulation;
+
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import wold.history.Condition;
+import wold.history.Mutation;
+import wold.history.WriteRequest;
+import wold.item.TableDefinition;
+import wold.transaction.Result;
+
+/**
+ * Poisson transactions on hot items, at 10/s each, from clients that follow retry slots. Each also has an item of its
+ * own. The main method prints the figures of journal/retry-slots.md.
+ */
+final class HotItemLoad {
+    private static final int SHARD_COUNT = 48;
+    private static final long MEAN_GAP_NANOS = 100 * MILLISECOND;
+    private static final long WARM_UP_NANOS = 5 * SECOND;
+    private static final long CLIENT_DEADLINE_NANOS = 5 * SECOND;
+
+    /** {@code siteDelayFactor} is 1 for the standard round trips and 2 for the far ones. */
+    record Network(int nodesPerSite, long inSiteDelayNanos, int siteDelayFactor, boolean hasDeadLeader) {}
+
+    record Figures(double percentWithinSecond, long p50Millis, long p99Millis, double attemptsPerTransaction) {}
+
+    private final Scheduler scheduler;
+    private final Simulation simulation;
+    private final TableDefinition table;
+    private final List<Long> latenciesNanos = new ArrayList<>();
+    private long startNanos;
+    private long endNanos;
+    private long lastId;
+    private long attemptCount;
+
+    HotItemLoad(long seed, Network network) {
+        scheduler = new Scheduler(seed, null);
+        simulation = new Simulation(
+                scheduler,
+                SimulationSettings.createStandard(network.nodesPerSite, SHARD_COUNT, network.siteDelayFactor));
+        table = simulation.startCluster();
+        simulation.cluster.network.inSiteDelayNanos = network.inSiteDelayNanos;
+        scheduler.runFor(10 * SECOND);
+        if (network.hasDeadLeader) {
+            Scenario.killMachine(simulation.inspector.findLeader(0));
+            scheduler.runFor(10 * SECOND);
+        }
+    }
+
+    Figures measureLoad(int hotItemCount, long durationNanos) {
+        startNanos = scheduler.getNanos() + WARM_UP_NANOS;
+        endNanos = startNanos + durationNanos;
+        for (int index = 0; index < hotItemCount; index++) {
+            scheduleArrival(createKey());
+            // Most transactions are ordinary, so they decide the nodes' estimates.
+            Stream.generate(() -> (String) null).limit(3).forEach(this::scheduleArrival);
+        }
+        scheduler.runFor(endNanos + CLIENT_DEADLINE_NANOS + 2 * SECOND - scheduler.getNanos());
+        List<Long> sorted = latenciesNanos.stream().sorted().toList();
+        return new Figures(
+                100.0 * sorted.stream().filter(nanos -> nanos <= SECOND).count() / sorted.size(),
+                sorted.get(sorted.size() / 2) / MILLISECOND,
+                sorted.get(sorted.size() * 99 / 100) / MILLISECOND,
+                (double) attemptCount / sorted.size());
+    }
+
+    /** A null {@code hotKey} stands for ordinary transactions, which are not measured. */
+    private void scheduleArrival(String hotKey) {
+        long gapNanos = (long) (scheduler.random.nextExponential() * MEAN_GAP_NANOS);
+        simulation.cluster.connectClient(gapNanos, SimulatedCluster.ANY_MACHINE, loop -> {
+            if (scheduler.getNanos() < endNanos) {
+                // A check takes the same mark as a write, and its item does not grow.
+                List<Mutation> checks = Stream.of(createKey(), hotKey == null ? createKey() : hotKey)
+                        .map(key -> Mutation.createCheck(key, new Condition.Absent()))
+                        .toList();
+                sendAttempt(loop, checks, scheduler.getNanos(), hotKey != null && scheduler.getNanos() >= startNanos);
+                scheduleArrival(hotKey);
+            }
+        });
+    }
+
+    private void sendAttempt(SimulatedLoop loop, List<Mutation> checks, long arrivalNanos, boolean isMeasured) {
+        attemptCount += isMeasured ? 1 : 0;
+        var request = new WriteRequest(++lastId, "token-" + lastId, checks);
+        simulation.client.sendWrite(loop, simulation.client.compileWrite(request, false), result -> {
+            long elapsedNanos = scheduler.getNanos() - arrivalNanos;
+            long delayNanos = result instanceof Result.Cancelled cancelled
+                    ? Math.max(0, cancelled.retryAfterMillis()) * MILLISECOND
+                    : CLIENT_DEADLINE_NANOS;
+            if (elapsedNanos + delayNanos < CLIENT_DEADLINE_NANOS) {
+                scheduler.scheduleTask(delayNanos, () -> sendAttempt(loop, checks, arrivalNanos, isMeasured));
+            } else if (isMeasured) {
+                latenciesNanos.add(result instanceof Result.Committed ? elapsedNanos : CLIENT_DEADLINE_NANOS);
+            }
+        });
+    }
+
+    private String createKey() {
+        return simulation.client.model.addKey(table, "item-" + ++lastId, 0);
+    }
+
+    /** Takes the seed, the measured seconds and the indexes of the networks. */
+    public static void main(String[] arguments) {
+        List<Network> networks = List.of(
+                new Network(6, MILLISECOND / 2, 1, false),
+                new Network(6, 8 * MILLISECOND, 1, false),
+                new Network(6, 15 * MILLISECOND, 1, false),
+                new Network(6, 35 * MILLISECOND, 1, false),
+                new Network(6, MILLISECOND / 2, 2, false),
+                new Network(2, MILLISECOND / 2, 1, true),
+                new Network(6, MILLISECOND / 2, 1, true),
+                new Network(6, 8 * MILLISECOND, 1, true));
+        IntStream.range(2, arguments.length)
+                .parallel()
+                .mapToObj(index -> networks.get(Integer.parseInt(arguments[index])))
+                .map(network -> network + " "
+                        + new HotItemLoad(Long.parseLong(arguments[0]), network)
+                                .measureLoad(24, Long.parseLong(arguments[1]) * SECOND))
+                .forEachOrdered(System.out::println);
+    }
+}
