@@ -63,9 +63,8 @@ final class ContentionTracker {
     /** Returns the state of the item if its conflicts here make it hot. */
     @Nullable
     Contention findHotItem(byte[] key) {
-        Contention contention = prefixFilter.get(getFilterBit(KeyLayout.getPrefix(key)))
-                ? contentionByKey.get(new ItemKey(key))
-                : null;
+        Contention contention =
+                prefixFilter.get(getFilterBit(KeyLayout.getPrefix(key))) ? contentionByKey.get(new ItemKey(key)) : null;
         return contention != null && contention.conflictCount >= MIN_HOT_CONFLICT_COUNT ? contention : null;
     }
 

@@ -272,7 +272,8 @@ final class Coordinator {
             attempt.conditionalCommitSent = true;
             attempt.commitPromised = true;
             services.sendToShard(
-                    part.shard, new Message.ConditionalCommit(attempt.getId(), Objects.requireNonNull(part.getVoteId())));
+                    part.shard,
+                    new Message.ConditionalCommit(attempt.getId(), Objects.requireNonNull(part.getVoteId())));
             services.reachFaultPoint("coordinator.afterConditionalCommit");
         }
     }
@@ -383,7 +384,11 @@ final class Coordinator {
         if (attempt.outcome != null || !attempt.leader.isServing()) {
             return;
         }
-        if (attempt.phase == Phase.VOTING && !attempt.noticeSent && !attempt.conditionalCommitSent && !attempt.hasAllAnswers() && hasTimedOut(attempt)) {
+        if (attempt.phase == Phase.VOTING
+                && !attempt.noticeSent
+                && !attempt.conditionalCommitSent
+                && !attempt.hasAllAnswers()
+                && hasTimedOut(attempt)) {
             releaseAttempt(attempt);
             appendDecision(attempt, new Outcome.Voided(attempt.getId()), false);
             return;

@@ -178,7 +178,7 @@ final class Participant {
     }
 
     private int getClockMicros() {
-        return (int) (services.context.clock().getNanos() / 1_000) & CLOCK_MICROS_MASK | 1;
+        return ((int) (services.context.clock().getNanos() / 1_000) & CLOCK_MICROS_MASK) | 1;
     }
 
     /** Returns 0 if {@code prepare} answers no Deferral. */
@@ -240,7 +240,7 @@ final class Participant {
                                 Objects.requireNonNull(items.findMark(leader, key)).createdNanos,
                                 prepare.retryTravelMillis(),
                                 prepare.writerId(),
- deferralMillis));
+                                deferralMillis));
             }
         }
         return delayMillis;

@@ -91,24 +91,44 @@ class ContentionTrackerTest {
     void forgetsAnItemAfterTenSecondsWithoutConflicts() {
         tracker.recordReportedConflict(KEY);
         assignSlots(2, 42);
+        assertThat(tracker.findHotItem(KEY)).isNull();
+        assignSlots(1, 42);
+        assertThat(tracker.findHotItem(KEY)).isNotNull();
         assertThat(tracker.isHot(KeyLayout.getPrefix(KEY))).isTrue();
-        assertThat(tracker.listContendedKeys()).singleElement().matches(key -> key.conflictCount() == 2);
+        assertThat(tracker.listContendedKeys()).singleElement().matches(key -> key.conflictCount() == 3);
         for (int second = 0; second < 12; second++) {
             clock.nowNanos += 1_000 * MILLISECOND_NANOS;
             timers.tick();
         }
         assertThat(tracker.isHot(KeyLayout.getPrefix(KEY))).isFalse();
+        assertThat(tracker.findHotItem(KEY)).isNull();
         assertThat(tracker.listContendedKeys()).isEmpty();
+    }
+
+    @Test
+    void plansAHotItemByItsOwnHoldAndDeferral() {
+        recordHold(60);
+        assignSlots(3, 0);
+        var hotItem = tracker.findHotItem(KEY);
+        clock.nowNanos += 1_000 * MILLISECOND_NANOS;
+        tracker.recordHold(hotItem, clock.nowNanos - 42 * MILLISECOND_NANOS);
+        hotItem.recordDeferral(16);
+
+        assertThat(assignSlot(1, 0)).isEqualTo(45 - 16);
+        assertThat(tracker.outlastsDeferral(hotItem, clock.nowNanos - 20 * MILLISECOND_NANOS))
+                .isTrue();
+        assertThat(tracker.outlastsDeferral(hotItem, clock.nowNanos - 30 * MILLISECOND_NANOS))
+                .isFalse();
     }
 
     private void recordHold(int holdMillis) {
         clock.nowNanos += 100 * MILLISECOND_NANOS;
-        tracker.recordHold(clock.nowNanos - holdMillis * MILLISECOND_NANOS);
+        tracker.recordHold(null, clock.nowNanos - holdMillis * MILLISECOND_NANOS);
     }
 
     /** The conflict is with a mark that has just been created. */
     private int assignSlot(int writerId, int retryTravelMillis) {
-        return tracker.assignSlot(new ItemKey(KEY), clock.nowNanos, retryTravelMillis, writerId);
+        return tracker.assignSlot(new ItemKey(KEY), clock.nowNanos, retryTravelMillis, writerId, 0);
     }
 
     private int[] assignSlots(int count, int retryTravelMillis) {

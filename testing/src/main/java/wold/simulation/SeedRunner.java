@@ -40,6 +40,7 @@ final class SeedRunner {
         simulation = new Simulation(scheduler, settings);
         cluster = simulation.cluster;
         cluster.network.hasDuplicates = plan.hasDuplicates();
+        cluster.network.inSiteDelayNanos = scheduler.drawElement(List.of(0L, 0L, 0L, 2L, 8L)) * Scheduler.MILLISECOND;
     }
 
     static Report runSeed(long seed, @Nullable PrintStream traceOutput) {
