@@ -9,7 +9,7 @@ import sys
 THREAD_STAGES = [("wold-log", "log write and sync"), ("GC |G1 |VM Thread", "collector and compiler"),
                  ("Compiler", "collector and compiler"), ("wold-|^\\[tid=|rocksdb", "checkpoint and compaction")]
 PACKAGE_STAGES = [("gateway/http/Connection", "client sockets"), ("gateway/signature", "SigV4"),
-                  ("gateway/http", "HTTP/2 framing"), ("gateway/", "JSON and validation"),
+                  ("gateway/(http|header)", "HTTP/2 framing"), ("gateway/", "JSON and validation"),
                   ("expression/|item/", "items and expressions"), ("transport/netty", "peer sockets"),
                   ("transport/", "peer frames"), ("raft/", "Raft"), ("storage/", "row cache and write buffer"),
                   ("ledger/", "ledger"), ("transaction/|routing/", "commit protocol")]

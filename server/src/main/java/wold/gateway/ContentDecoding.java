@@ -1,6 +1,5 @@
 package wold.gateway;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,6 +9,7 @@ import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.api.ApiError;
 import wold.gateway.api.Failures;
+import wold.gateway.header.HeaderName;
 import wold.gateway.http.Exchange;
 import wold.gateway.http.HttpSettings;
 import wold.gateway.http.Response;
@@ -20,7 +20,7 @@ final class ContentDecoding {
 
     /** Replaces a compressed body with its content. Returns null on success, and otherwise the error. */
     static @Nullable Response decodeBody(Exchange exchange) {
-        CharSequence header = exchange.getHeader(HttpHeaderNames.CONTENT_ENCODING);
+        CharSequence header = exchange.getHeader(HeaderName.CONTENT_ENCODING);
         String encoding = header == null ? "identity" : header.toString().toLowerCase(Locale.ROOT);
         if (encoding.equals("identity")) {
             return null;

@@ -10,11 +10,11 @@ import wold.gateway.api.Api;
 import wold.gateway.api.ApiError;
 import wold.gateway.api.ApiRequest;
 import wold.gateway.api.Failures;
+import wold.gateway.header.HeaderName;
 import wold.gateway.http.Exchange;
 import wold.gateway.http.HttpServer;
 import wold.gateway.http.RequestHandler;
 import wold.gateway.http.Response;
-import wold.gateway.signature.SignatureHeaders;
 import wold.gateway.signature.SignatureVerifier;
 import wold.gateway.signature.Verification;
 import wold.placement.AccessKey;
@@ -24,8 +24,6 @@ import wold.runtime.LoopContext;
 /** Takes each HTTP request to a page, or through admission and authentication to the API, and counts the responses. */
 final class RequestDispatcher implements RequestHandler {
     private static final AsciiString API_PATH = AsciiString.cached("/");
-    private static final AsciiString INVOCATION_ID = AsciiString.cached("amz-sdk-invocation-id");
-    private static final AsciiString SDK_REQUEST = AsciiString.cached("amz-sdk-request");
 
     /** Bounds each kind of request that waits without a verified signature: for a page, and for an unknown key. */
     private static final int MAX_UNAUTHENTICATED_WAITERS = 256;
@@ -71,7 +69,7 @@ final class RequestDispatcher implements RequestHandler {
         }
         Response refusal = admission.findRefusal(() -> isRetry(exchange));
         // Operators need their few requests answered most when the node is overloaded.
-        if (refusal == null || api.isAdminExtension(exchange.getHeader(SignatureHeaders.TARGET))) {
+        if (refusal == null || api.isAdminExtension(exchange.getHeader(HeaderName.TARGET))) {
             admission.admitRequest();
             new AdmittedRequest(exchange).authenticateRequest(true);
         } else {
@@ -104,7 +102,7 @@ final class RequestDispatcher implements RequestHandler {
 
     /** SDKs send {@code attempt=1} among that header's members on the first attempt of a call. */
     private static boolean isRetry(Exchange exchange) {
-        CharSequence header = exchange.getHeader(SDK_REQUEST);
+        CharSequence header = exchange.getHeader(HeaderName.SDK_REQUEST);
         if (header == null) {
             return false;
         }
@@ -166,7 +164,7 @@ final class RequestDispatcher implements RequestHandler {
         private void execute(AccessKey accessKey) {
             Response failure = ContentDecoding.decodeBody(exchange);
             if (failure == null) {
-                api.execute(Objects.requireNonNull(exchange.getHeader(SignatureHeaders.TARGET)), accessKey, this);
+                api.execute(Objects.requireNonNull(exchange.getHeader(HeaderName.TARGET)), accessKey, this);
             } else {
                 sendResponse(failure);
             }
@@ -204,7 +202,7 @@ final class RequestDispatcher implements RequestHandler {
 
         @Override
         public @Nullable CharSequence getInvocationId() {
-            return exchange.getHeader(INVOCATION_ID);
+            return exchange.getHeader(HeaderName.INVOCATION_ID);
         }
 
         @Override

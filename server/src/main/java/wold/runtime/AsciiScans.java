@@ -4,7 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
-/** Searches text eight bytes at a time. */
+/** Searches and writes text eight bytes at a time. */
 public final class AsciiScans {
     private static final VarHandle LONG_VIEW =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -33,6 +33,32 @@ public final class AsciiScans {
             offset++;
         }
         return offset;
+    }
+
+    /** Returns the offset of the first space or tab, or {@code limit}. */
+    public static int findBlank(byte[] bytes, int start, int limit) {
+        int offset = start;
+        for (; offset + Long.BYTES <= limit; offset += Long.BYTES) {
+            long word = (long) LONG_VIEW.get(bytes, offset);
+            if (((word - ONES * '!') & ~word & HIGH_BITS) != 0) {
+                // Some byte is below '!'.
+                break;
+            }
+        }
+        while (offset < limit && bytes[offset] != ' ' && bytes[offset] != '\t') {
+            offset++;
+        }
+        return offset;
+    }
+
+    /** Writes two lowercase digits for each byte of {@code source}, whose length is a multiple of four. */
+    public static void encodeHex(byte[] source, byte[] target) {
+        for (int offset = 0; offset < source.length; offset += Integer.BYTES) {
+            long value = Integer.toUnsignedLong((int) ByteWriter.INT_VIEW.get(source, offset));
+            long digits = Long.expand(value, ONES * 0x0F);
+            long letterFlags = ((digits + ONES * 6) >>> 4) & ONES;
+            ByteWriter.LONG_VIEW.set(target, 2 * offset, digits + ONES * '0' + letterFlags * ('a' - '0' - 10));
+        }
     }
 
     private static boolean isPlain(byte character) {

@@ -1,12 +1,12 @@
 package wold.gateway.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import wold.gateway.header.HeaderName;
 import wold.gateway.http.RequestHandler.Failure;
 import wold.gateway.signature.SignatureVerifier;
 import wold.runtime.Invariants;
@@ -46,24 +46,22 @@ public abstract class Exchange implements SignatureVerifier.Headers {
     abstract void writeResponse(Response response);
 
     public final AsciiString getMethod() {
-        return Objects.requireNonNullElse(getHeader(HeaderList.METHOD), AsciiString.EMPTY_STRING);
+        return Objects.requireNonNullElse(getHeader(HeaderName.METHOD), AsciiString.EMPTY_STRING);
     }
 
     /** Returns the request target, with its query. */
     public final AsciiString getPath() {
-        return Objects.requireNonNullElse(getHeader(HeaderList.PATH), AsciiString.EMPTY_STRING);
+        return Objects.requireNonNullElse(getHeader(HeaderName.PATH), AsciiString.EMPTY_STRING);
     }
 
     /** The value is valid until {@link #releaseRequest} or the response. */
     @Override
-    public final @Nullable AsciiString getHeader(AsciiString lowercaseName) {
+    public final @Nullable AsciiString getHeader(HeaderName name) {
         if (headers == null) {
             return null;
         }
-        AsciiString value = headers.findValue(lowercaseName);
-        return value == null && lowercaseName.equals(HttpHeaderNames.HOST)
-                ? headers.findValue(HeaderList.AUTHORITY)
-                : value;
+        AsciiString value = headers.findValue(name);
+        return value == null && name.slot() == HeaderName.HOST.slot() ? headers.findValue(HeaderName.AUTHORITY) : value;
     }
 
     final boolean isHead() {

@@ -1,28 +1,30 @@
 package wold.gateway.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import wold.gateway.header.HeaderName;
 
 /**
  * The headers of one request in any HTTP version, with the method and path under their HTTP/2 names. A loop reuses its
  * instances, and a name or value may be a view of one's text: it is valid only until the list is released.
  */
 final class HeaderList {
-    static final AsciiString METHOD = PseudoHeaderName.METHOD.value();
-    static final AsciiString PATH = PseudoHeaderName.PATH.value();
-    static final AsciiString AUTHORITY = PseudoHeaderName.AUTHORITY.value();
-    private static final int INITIAL_CAPACITY = 16;
+    private static final int INITIAL_CAPACITY = HeaderName.SLOT_COUNT + 8;
 
-    private int[] nameHashes = new int[INITIAL_CAPACITY];
-    private AsciiString[] namesAndValues = new AsciiString[2 * INITIAL_CAPACITY];
+    /**
+     * The values by slot, and then the names and values of the other headers in turn. Each request gets a new array,
+     * because G1 executes a memory fence for each store into an old one.
+     */
+    private @Nullable AsciiString[] entries = new AsciiString[INITIAL_CAPACITY];
+
+    private int entryCount = HeaderName.SLOT_COUNT;
     private byte[] text = {};
-    private int count;
 
     void clear() {
-        count = 0;
+        entries = new AsciiString[INITIAL_CAPACITY];
+        entryCount = HeaderName.SLOT_COUNT;
     }
 
     /** Copies the first {@code length} readable bytes of {@code source} to the start of the text, and returns it. */
@@ -34,33 +36,35 @@ final class HeaderList {
         return text;
     }
 
-    void addHeader(AsciiString lowercaseName, AsciiString value) {
-        addHeader(lowercaseName, lowercaseName.hashCode(), value);
-    }
-
-    /** The caller's {@code nameHash} saves a cache miss on a name that nobody looks up. */
-    void addHeader(AsciiString lowercaseName, int nameHash, AsciiString value) {
-        if (count == nameHashes.length) {
-            nameHashes = Arrays.copyOf(nameHashes, 2 * count);
-            namesAndValues = Arrays.copyOf(namesAndValues, 4 * count);
+    void addHeader(HeaderName name, AsciiString value) {
+        if (name.hasSlot()) {
+            entries[name.slot()] = joinValues(entries[name.slot()], value);
+            return;
         }
-        nameHashes[count] = nameHash;
-        namesAndValues[2 * count] = lowercaseName;
-        namesAndValues[2 * count + 1] = value;
-        count++;
+        if (entryCount + 2 > entries.length) {
+            entries = Arrays.copyOf(entries, 2 * entryCount);
+        }
+        entries[entryCount++] = name.text();
+        entries[entryCount++] = value;
     }
 
     /** Returns the header's value, or its values joined by commas. */
     @Nullable
-    AsciiString findValue(AsciiString lowercaseName) {
-        int hash = lowercaseName.hashCode();
+    AsciiString findValue(HeaderName name) {
+        return name.hasSlot() ? entries[name.slot()] : searchValue(name.text());
+    }
+
+    private @Nullable AsciiString searchValue(AsciiString name) {
         AsciiString result = null;
-        for (int index = 0; index < count; index++) {
-            if (nameHashes[index] == hash && namesAndValues[2 * index].equals(lowercaseName)) {
-                AsciiString value = namesAndValues[2 * index + 1];
-                result = result == null ? value : result.concat(",").concat(value);
+        for (int index = HeaderName.SLOT_COUNT; index < entryCount; index += 2) {
+            if (name.equals(entries[index])) {
+                result = joinValues(result, entries[index + 1]);
             }
         }
         return result;
+    }
+
+    private static @Nullable AsciiString joinValues(@Nullable AsciiString first, @Nullable AsciiString second) {
+        return first == null ? second : first.concat(",").concat(second);
     }
 }

@@ -54,11 +54,11 @@ final class HpackDecoder {
                 if (field.kind() == NameKind.REGULAR) {
                     hasRegularHeader = true;
                 } else if (hasRegularHeader || field.kind() == NameKind.INVALID) {
-                    invalidName = field.name();
+                    invalidName = field.name().text();
                 }
                 listBytes += field.sizeBytes();
                 if (listBytes <= HttpSettings.MAX_HEADER_BYTES) {
-                    headers.addHeader(field.name(), field.nameHash(), field.value());
+                    headers.addHeader(field.name(), field.value());
                 }
             }
         } catch (DecodingException e) {

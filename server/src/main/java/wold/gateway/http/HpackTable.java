@@ -10,12 +10,16 @@ import io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName;
 import io.netty.util.AsciiString;
 import java.util.Map;
 import java.util.stream.IntStream;
+import wold.gateway.header.HeaderName;
 
 /** The static and dynamic header tables of one connection's requests (RFC 7541, section 2.3). */
 final class HpackTable {
     private static final int ENTRY_OVERHEAD_BYTES = 32;
     private static final int MAX_CAPACITY_BYTES = Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE;
     private static final int MAX_ENTRY_COUNT = MAX_CAPACITY_BYTES / ENTRY_OVERHEAD_BYTES;
+    private static final NameKind[] KIND_BY_SLOT = HeaderName.listSlottedNames().stream()
+            .map(name -> classifyName(name.text()))
+            .toArray(NameKind[]::new);
     private static final Field[] STATIC_FIELDS =
             IntStream.rangeClosed(1, 61).mapToObj(HpackTable::readStaticField).toArray(Field[]::new);
 
@@ -33,18 +37,18 @@ final class HpackTable {
     }
 
     /** A header, with what is known about it, so that an indexed header is validated once. */
-    record Field(AsciiString name, int nameHash, NameKind kind, AsciiString value, int sizeBytes) {
-        static Field create(AsciiString name, AsciiString value) {
+    record Field(HeaderName name, NameKind kind, AsciiString value, int sizeBytes) {
+        static Field create(AsciiString nameText, AsciiString value) {
+            HeaderName name = HeaderName.resolveName(nameText);
             return new Field(
                     name,
-                    name.hashCode(),
-                    classifyName(name),
+                    name.hasSlot() ? KIND_BY_SLOT[name.slot()] : classifyName(nameText),
                     value,
-                    name.length() + value.length() + ENTRY_OVERHEAD_BYTES);
+                    nameText.length() + value.length() + ENTRY_OVERHEAD_BYTES);
         }
 
         Field replaceValue(AsciiString newValue) {
-            return new Field(name, nameHash, kind, newValue, name.length() + newValue.length() + ENTRY_OVERHEAD_BYTES);
+            return new Field(name, kind, newValue, sizeBytes - value.length() + newValue.length());
         }
     }
 

@@ -1,11 +1,11 @@
 package wold.gateway.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
+import wold.gateway.header.HeaderName;
 import wold.runtime.AsciiScans;
 
 /**
@@ -33,8 +33,8 @@ final class Http1HeadParser {
         if (!Arrays.equals(text, 0, Math.min(position, limit), REQUEST_LINE, 0, position)) {
             return UNUSUAL;
         }
-        headers.addHeader(HeaderList.METHOD, HttpMethod.POST.asciiName());
-        headers.addHeader(HeaderList.PATH, ROOT_PATH);
+        headers.addHeader(HeaderName.METHOD, HttpMethod.POST.asciiName());
+        headers.addHeader(HeaderName.PATH, ROOT_PATH);
         while (true) {
             int lineEnd = AsciiScans.findSpecialByte(text, position, limit);
             if (lineEnd + 1 >= limit || text[lineEnd] != '\r' || text[lineEnd + 1] != '\n') {
@@ -71,20 +71,20 @@ final class Http1HeadParser {
             valueStart++;
         }
         headers.addHeader(
-                new AsciiString(text, start, colon - start, false),
+                HeaderName.resolveName(new AsciiString(text, start, colon - start, false)),
                 new AsciiString(text, valueStart, end - valueStart, false));
         return colon > start && text[end - 1] != ' ';
     }
 
     private static int findBodyLength(HeaderList headers) {
-        AsciiString digits = headers.findValue(HttpHeaderNames.CONTENT_LENGTH);
-        AsciiString connection = headers.findValue(HttpHeaderNames.CONNECTION);
+        AsciiString digits = headers.findValue(HeaderName.CONTENT_LENGTH);
+        AsciiString connection = headers.findValue(HeaderName.CONNECTION);
         if (digits == null
                 || digits.isEmpty()
                 || digits.length() > MAX_LENGTH_DIGITS
                 || (connection != null && !connection.contentEqualsIgnoreCase(HttpHeaderValues.KEEP_ALIVE))
-                || headers.findValue(HttpHeaderNames.TRANSFER_ENCODING) != null
-                || headers.findValue(HttpHeaderNames.EXPECT) != null) {
+                || headers.findValue(HeaderName.TRANSFER_ENCODING) != null
+                || headers.findValue(HeaderName.EXPECT) != null) {
             return UNUSUAL;
         }
         int length = 0;

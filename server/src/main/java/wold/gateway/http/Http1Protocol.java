@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import wold.gateway.header.HeaderName;
 import wold.gateway.http.RequestHandler.Failure;
 
 /** HTTP/1.1. Pipelined requests run concurrently, and their responses leave in request order. */
@@ -93,12 +94,13 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
 
     private HeaderList copyHeaders(HttpRequest request) {
         HeaderList headers = server.acquireHeaders();
-        headers.addHeader(HeaderList.METHOD, request.method().asciiName());
-        headers.addHeader(HeaderList.PATH, AsciiString.of(request.uri()));
+        headers.addHeader(HeaderName.METHOD, request.method().asciiName());
+        headers.addHeader(HeaderName.PATH, AsciiString.of(request.uri()));
         request.headers()
                 .iteratorCharSequence()
                 .forEachRemaining(header -> headers.addHeader(
-                        AsciiString.of(header.getKey()).toLowerCase(), AsciiString.of(header.getValue())));
+                        HeaderName.resolveName(AsciiString.of(header.getKey()).toLowerCase()),
+                        AsciiString.of(header.getValue())));
         return headers;
     }
 

@@ -1,17 +1,17 @@
 package wold.gateway.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.util.AsciiString;
+import io.netty.util.collection.IntObjectHashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.SequencedSet;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
+import wold.gateway.header.HeaderName;
 import wold.gateway.http.RequestHandler.Failure;
 
 /** The open streams of one HTTP/2 connection, and the flow control of their responses. */
@@ -19,7 +19,8 @@ final class Http2Streams {
     private final Connection connection;
     private final HttpServer server;
     private final Http2Output output;
-    private final Int2ObjectHashMap<Stream> streams = new Int2ObjectHashMap<>();
+    /** This map does not scramble its keys, so consecutive streams share cache lines. */
+    private final IntObjectHashMap<Stream> streams = new IntObjectHashMap<>();
 
     /** The streams whose response body waits for a larger window, oldest first. */
     private final SequencedSet<Stream> blockedStreams = new LinkedHashSet<>();
@@ -66,7 +67,7 @@ final class Http2Streams {
         if (endOfStream) {
             stream.endRequest();
         } else {
-            stream.checkContentLength(parseLength(headers.findValue(HttpHeaderNames.CONTENT_LENGTH)));
+            stream.checkContentLength(parseLength(headers.findValue(HeaderName.CONTENT_LENGTH)));
         }
     }
 

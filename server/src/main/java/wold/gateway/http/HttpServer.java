@@ -160,12 +160,15 @@ public final class HttpServer {
 
     HeaderList acquireHeaders() {
         HeaderList headers = freeHeaderLists.pollLast();
-        return headers == null ? new HeaderList() : headers;
+        if (headers == null) {
+            return new HeaderList();
+        }
+        headers.clear();
+        return headers;
     }
 
     void releaseHeaders(HeaderList headers) {
         if (freeHeaderLists.size() < MAX_FREE_HEADER_LISTS) {
-            headers.clear();
             freeHeaderLists.addLast(headers);
         }
     }

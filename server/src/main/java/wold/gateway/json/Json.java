@@ -2,21 +2,35 @@ package wold.gateway.json;
 
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.Base64Variants;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.util.JsonRecyclerPools;
 import wold.item.Value;
 
 /** Writes response bodies, and encoded items in DynamoDB's JSON form. */
 public final class Json {
-    /** A pool, because a nested document needs a second set of buffers: one set per thread cost 16 KB per conflict. */
-    static final JsonFactory FACTORY = JsonFactory.builder()
-            .recyclerPool(JsonRecyclerPools.newConcurrentDequePool())
-            .build();
+    static final JsonFactory FACTORY =
+            JsonFactory.builder().rootValueSeparator((String) null).build();
+
+    /**
+     * Creating a generator costs more than writing a small document, so a thread reuses its own. It needs several because
+     * a document can quote another.
+     */
+    private static final ThreadLocal<ArrayDeque<DocumentWriter>> IDLE_WRITERS =
+            ThreadLocal.withInitial(ArrayDeque::new);
+
+    private static final int MAX_RETAINED_BYTES = 1 << 20;
+
+    private record DocumentWriter(JsonGenerator generator, ByteArrayOutputStream output) {
+        static DocumentWriter create() {
+            var output = new ByteArrayOutputStream();
+            return new DocumentWriter(FACTORY.createGenerator(ObjectWriteContext.empty(), output), output);
+        }
+    }
 
     private Json() {}
 
@@ -34,11 +48,17 @@ public final class Json {
     }
 
     private static byte[] writeDocument(Consumer<JsonGenerator> content) {
-        var output = new ByteArrayOutputStream(0);
-        try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
-            content.accept(json);
+        ArrayDeque<DocumentWriter> idleWriters = IDLE_WRITERS.get();
+        // After an exception the generator is inside a document, so it is not returned.
+        DocumentWriter writer = idleWriters.isEmpty() ? DocumentWriter.create() : idleWriters.pop();
+        content.accept(writer.generator());
+        writer.generator().flush();
+        byte[] document = writer.output().toByteArray();
+        if (document.length <= MAX_RETAINED_BYTES) {
+            writer.output().reset();
+            idleWriters.push(writer);
         }
-        return output.toByteArray();
+        return document;
     }
 
     /** Writes a member whose value is an item, or nothing if {@code item} is null. */

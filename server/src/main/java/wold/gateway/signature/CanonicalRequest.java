@@ -4,6 +4,7 @@ import io.netty.util.AsciiString;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import wold.item.Digest;
+import wold.runtime.AsciiScans;
 import wold.runtime.ByteWriter;
 
 /** Builds the SigV4 canonical form of a {@code POST /} request and signs it. One thread reuses an instance. */
@@ -12,7 +13,6 @@ final class CanonicalRequest {
     static final int SIGNATURE_CHARS = 64;
 
     private static final AsciiString METHOD_PATH_AND_QUERY = AsciiString.of("POST\n/\n\n");
-    private static final byte[] HEX_DIGITS = AsciiString.of("0123456789abcdef").toByteArray();
 
     private final MessageDigest sha256 = Digest.createSha256();
     private final ByteWriter text = new ByteWriter(1024);
@@ -25,17 +25,13 @@ final class CanonicalRequest {
     }
 
     /** Adds a header in the order of {@code SignedHeaders}. The value is trimmed and its inner spaces collapsed. */
-    void addHeader(AsciiString lowercaseName, CharSequence value) {
+    void addHeader(AsciiString lowercaseName, AsciiString value) {
         append(lowercaseName).writeByte(':');
-        AsciiString bytes = AsciiString.of(value);
-        byte[] array = bytes.array();
-        int end = bytes.arrayOffset() + bytes.length();
+        byte[] array = value.array();
+        int end = value.arrayOffset() + value.length();
         boolean firstWord = true;
-        for (int start = bytes.arrayOffset(); start < end; ) {
-            int wordEnd = start;
-            while (wordEnd < end && array[wordEnd] != ' ' && array[wordEnd] != '\t') {
-                wordEnd++;
-            }
+        for (int start = value.arrayOffset(); start < end; ) {
+            int wordEnd = AsciiScans.findBlank(array, start, end);
             if (wordEnd > start) {
                 if (!firstWord) {
                     text.writeByte(' ');
@@ -78,10 +74,7 @@ final class CanonicalRequest {
     }
 
     private byte[] encodeHex(byte[] hash) {
-        for (int index = 0; index < hash.length; index++) {
-            hex[2 * index] = HEX_DIGITS[(hash[index] >> 4) & 0xF];
-            hex[2 * index + 1] = HEX_DIGITS[hash[index] & 0xF];
-        }
+        AsciiScans.encodeHex(hash, hex);
         return hex;
     }
 }

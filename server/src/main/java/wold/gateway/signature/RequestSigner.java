@@ -42,9 +42,9 @@ public final class RequestSigner {
         }
         request.reset();
         request.addHeader(HttpHeaderNames.CONTENT_TYPE, CONTENT_TYPE);
-        request.addHeader(HttpHeaderNames.HOST, host);
+        request.addHeader(HttpHeaderNames.HOST, AsciiString.of(host));
         request.addHeader(SignatureHeaders.DATE, epoch.timestamp());
-        request.addHeader(SignatureHeaders.TARGET, target);
+        request.addHeader(SignatureHeaders.TARGET, AsciiString.of(target));
         byte[] signature = request.sign(SIGNED_HEADERS, body, offset, length, epoch.timestamp(), epoch.key());
         byte[] prefix = epoch.authorizationPrefix();
         byte[] authorization = Arrays.copyOf(prefix, prefix.length + signature.length);

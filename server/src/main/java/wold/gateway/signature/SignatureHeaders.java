@@ -4,11 +4,12 @@ import io.netty.util.AsciiString;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.ResolverStyle;
+import wold.gateway.header.HeaderName;
 
 /** The names and fixed values of the headers of a signed request. */
 public final class SignatureHeaders {
-    public static final AsciiString DATE = AsciiString.cached("x-amz-date");
-    public static final AsciiString TARGET = AsciiString.cached("x-amz-target");
+    public static final AsciiString DATE = HeaderName.DATE.text();
+    public static final AsciiString TARGET = HeaderName.TARGET.text();
 
     /** What precedes the operation's name in {@link #TARGET}. */
     public static final String TARGET_PREFIX = "DynamoDB_20120810.";

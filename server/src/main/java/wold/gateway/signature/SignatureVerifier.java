@@ -1,6 +1,5 @@
 package wold.gateway.signature;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
 import java.security.MessageDigest;
 import java.time.DateTimeException;
@@ -9,10 +8,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import wold.gateway.header.HeaderName;
 import wold.placement.AccessKey;
 
 /** Checks the SigV4 signature of {@code POST /} requests. One thread may use an instance. */
@@ -22,7 +23,7 @@ public final class SignatureVerifier {
 
     private static final int MAX_CACHE_ENTRIES = 1024;
     private static final List<AsciiString> REQUIRED_HEADERS =
-            List.of(HttpHeaderNames.HOST, SignatureHeaders.DATE, SignatureHeaders.TARGET);
+            List.of(HeaderName.HOST.text(), SignatureHeaders.DATE, SignatureHeaders.TARGET);
     private static final Pattern AUTHORIZATION = Pattern.compile(CanonicalRequest.ALGORITHM
             + " +Credential=([^/, ]+)/([^, ]+) *, *SignedHeaders=([^, ]+) *, *Signature=[^, ]{64}");
 
@@ -46,7 +47,7 @@ public final class SignatureVerifier {
     public interface Headers {
         /** Returns the header's value, or its values joined by commas. */
         @Nullable
-        CharSequence getHeader(AsciiString lowercaseName);
+        AsciiString getHeader(HeaderName name);
     }
 
     private record Credential(
@@ -55,7 +56,7 @@ public final class SignatureVerifier {
             AsciiString day,
             SigningKey signingKey,
             AsciiString signedHeaders,
-            List<AsciiString> headerNames) {}
+            HeaderName[] headerNames) {}
 
     public SignatureVerifier(String region, Function<String, @Nullable AccessKey> accessKeys) {
         this.region = region;
@@ -63,11 +64,11 @@ public final class SignatureVerifier {
     }
 
     public Verification verify(Headers headers, byte[] body, int length, long wallMillis) {
-        CharSequence header = headers.getHeader(HttpHeaderNames.AUTHORIZATION);
-        if (header == null) {
+        AsciiString authorization = headers.getHeader(HeaderName.AUTHORIZATION);
+        if (authorization == null) {
             return new Verification.Unsigned();
         }
-        AsciiString authorization = AsciiString.of(header);
+
         int prefixLength = Math.max(0, authorization.length() - CanonicalRequest.SIGNATURE_CHARS);
         AsciiString prefix = authorization.subSequence(0, prefixLength, false);
         if (lastCredential == null || !lastCredential.prefix().equals(prefix)) {
@@ -112,7 +113,7 @@ public final class SignatureVerifier {
                 AsciiString.of(day),
                 new SigningKey(accessKey.secret(), day, region),
                 AsciiString.of(parts.group(3)),
-                headerNames);
+                headerNames.stream().map(HeaderName::resolveName).toArray(HeaderName[]::new));
         Verification result = verifyRequest(credential, authorization, headers, body, length, wallMillis);
         if (result instanceof Verification.Verified) {
             putBounded(credentials, prefix, credential);
@@ -128,18 +129,15 @@ public final class SignatureVerifier {
             byte[] body,
             int length,
             long wallMillis) {
-        AsciiString timestamp = AsciiString.EMPTY_STRING;
         request.reset();
-        for (AsciiString name : credential.headerNames()) {
-            CharSequence value = headers.getHeader(name);
+        for (HeaderName name : credential.headerNames()) {
+            AsciiString value = headers.getHeader(name);
             if (value == null) {
-                return new Verification.Incomplete("the signed header " + name + " is absent");
+                return new Verification.Incomplete("the signed header " + name.text() + " is absent");
             }
-            request.addHeader(name, value);
-            if (name.equals(SignatureHeaders.DATE)) {
-                timestamp = AsciiString.of(value);
-            }
+            request.addHeader(name.text(), value);
         }
+        AsciiString timestamp = Objects.requireNonNull(headers.getHeader(HeaderName.DATE));
         Verification timeFailure = checkTimestamp(timestamp, credential.day(), wallMillis / 1000);
         if (timeFailure != null) {
             return timeFailure;

@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wold.gateway.header.HeaderName;
 
 class HpackDecoderTest {
     private static final List<String> NAMES =
@@ -43,7 +44,7 @@ class HpackDecoderTest {
             encoder.encodeHeaders(1, headers, block);
             decodeBlock(block);
             for (CharSequence name : headers.names()) {
-                assertThat(String.valueOf(decoded.findValue(AsciiString.of(name))))
+                assertThat(String.valueOf(decoded.findValue(HeaderName.resolveName(AsciiString.of(name)))))
                         .isEqualTo(String.join(",", headers.getAll(name)));
             }
         }
@@ -65,7 +66,8 @@ class HpackDecoderTest {
     void refusesOnlyTheRequestAfterAnInvalidName(String hex) throws Http2Exception {
         assertThatThrownBy(() -> decodeHex(hex + "4001610162")).isInstanceOf(Http2Exception.StreamException.class);
         decodeHex("be");
-        assertThat(String.valueOf(decoded.findValue(AsciiString.of("a")))).isEqualTo("b");
+        assertThat(String.valueOf(decoded.findValue(HeaderName.resolveName(AsciiString.of("a")))))
+                .isEqualTo("b");
     }
 
     @Test

@@ -1,0 +1,57 @@
+package wold.gateway.header;
+
+import io.netty.util.AsciiString;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The lowercase name of a request header. Each name that the gateway reads has a slot, so that finding its value is an
+ * array access.
+ *
+ * @param slot below {@link #SLOT_COUNT}, or {@link #NO_SLOT}
+ */
+public record HeaderName(AsciiString text, int slot) {
+    public static final int NO_SLOT = -1;
+
+    private static final Map<AsciiString, HeaderName> SLOTTED_NAMES = new LinkedHashMap<>();
+
+    public static final HeaderName METHOD = assignSlot(":method");
+    public static final HeaderName PATH = assignSlot(":path");
+    public static final HeaderName AUTHORITY = assignSlot(":authority");
+    public static final HeaderName HOST = assignSlot("host");
+    public static final HeaderName AUTHORIZATION = assignSlot("authorization");
+    public static final HeaderName CONTENT_TYPE = assignSlot("content-type");
+    public static final HeaderName CONTENT_LENGTH = assignSlot("content-length");
+    public static final HeaderName CONTENT_ENCODING = assignSlot("content-encoding");
+    public static final HeaderName DATE = assignSlot("x-amz-date");
+    public static final HeaderName TARGET = assignSlot("x-amz-target");
+    public static final HeaderName INVOCATION_ID = assignSlot("amz-sdk-invocation-id");
+    public static final HeaderName SDK_REQUEST = assignSlot("amz-sdk-request");
+    public static final HeaderName CONNECTION = assignSlot("connection");
+    public static final HeaderName TRANSFER_ENCODING = assignSlot("transfer-encoding");
+    public static final HeaderName EXPECT = assignSlot("expect");
+
+    public static final int SLOT_COUNT = SLOTTED_NAMES.size();
+
+    private static HeaderName assignSlot(String text) {
+        var name = new HeaderName(AsciiString.cached(text), SLOTTED_NAMES.size());
+        SLOTTED_NAMES.put(name.text(), name);
+        return name;
+    }
+
+    /** Returns the constant for {@code text}, or else a name that refers to {@code text} without copying it. */
+    public static HeaderName resolveName(AsciiString text) {
+        HeaderName name = SLOTTED_NAMES.get(text);
+        return name == null ? new HeaderName(text, NO_SLOT) : name;
+    }
+
+    /** Returns the constants in the order of their slots. */
+    public static List<HeaderName> listSlottedNames() {
+        return List.copyOf(SLOTTED_NAMES.values());
+    }
+
+    public boolean hasSlot() {
+        return slot != NO_SLOT;
+    }
+}
