@@ -111,12 +111,21 @@ final class Reconciler {
     private boolean promoteLearner() {
         for (int nodeId : learners) {
             List<Integer> newVoters = addNode(voters, nodeId);
-            if (isCaughtUp(nodeId) && isAllowed(newVoters) && canCommit(newVoters)) {
+            if (isCaughtUp(nodeId) && !awaitsWarmUp(nodeId) && isAllowed(newVoters) && canCommit(newVoters)) {
                 leader.appendConfiguration(newVoters, removeNode(learners, nodeId), findExchangedVoters(nodeId));
                 return true;
             }
         }
         return false;
+    }
+
+    /** A promotion can force a transfer to the learner. It does not wait if it restores redundancy. */
+    private boolean awaitsWarmUp(int learnerId) {
+        Progress learner = leader.findMember(learnerId);
+        return learner != null
+                && learner.isWarmingUp()
+                && !leader.isIdle()
+                && voters.stream().allMatch(this::isCaughtUp);
     }
 
     /** Returns the voter that {@code learnerId} replaces, and the learner; or nothing if it is an addition. */

@@ -20,8 +20,16 @@ public final class ConcurrencyLimit {
     /** What a tick adds to the duration of congestion is bounded, so that a single pause is not overload. */
     private static final long MAX_TICK_NANOS = 70_000_000;
 
-    /** The share of the bound that a tick removes for each millisecond of lag above {@link #CONGESTED_LAG_NANOS}. */
-    private static final double DECREASE_PER_LAG_MILLI = 0.004;
+    /**
+     * Until the loop is overloaded, a shorter lag counts toward {@link #OVERLOAD_NANOS} only in proportion. A failover
+     * causes such lags for a second, and a refused request misses its deadline where a delayed one does not.
+     */
+    private static final long SEVERE_LAG_NANOS = 60_000_000;
+
+    /** The share of the bound that a tick removes or adds for each millisecond from {@link #CONGESTED_LAG_NANOS}. */
+    private static final double CHANGE_PER_LAG_MILLI = 0.004;
+
+    private static final double MIN_INCREASE = 0.005;
 
     private static final double DOWNSTREAM_DECREASE_PER_TICK = 0.006;
     private static final double MAX_DECREASE = 0.4;
@@ -37,6 +45,10 @@ public final class ConcurrencyLimit {
     private int peakActiveCount;
 
     private long congestionNanos;
+    private boolean isOverloaded;
+
+    /** Remains after congestion downstream, of which this loop's own lag says nothing. */
+    private long slowGrowthNanos;
 
     public ConcurrencyLimit(int maxLimit) {
         this.maxLimit = maxLimit;
@@ -73,20 +85,34 @@ public final class ConcurrencyLimit {
      * @param isCongestedDownstream whether this loop's work is refused or delayed elsewhere
      */
     public void recordTick(long lagNanos, boolean isCongestedDownstream) {
+        long elapsedNanos = Math.min(TICK_NANOS + lagNanos, MAX_TICK_NANOS);
+        slowGrowthNanos = isCongestedDownstream ? OVERLOAD_NANOS : Math.max(0, slowGrowthNanos - elapsedNanos);
+        double lagChange = CHANGE_PER_LAG_MILLI * (lagNanos - CONGESTED_LAG_NANOS) / 1e6;
         if (lagNanos > CONGESTED_LAG_NANOS || isCongestedDownstream) {
-            long elapsedNanos = Math.min(TICK_NANOS + lagNanos, MAX_TICK_NANOS);
-            congestionNanos = Math.min(congestionNanos + elapsedNanos, 2 * OVERLOAD_NANOS);
+            long weightedNanos = isOverloaded || isCongestedDownstream
+                    ? elapsedNanos
+                    : elapsedNanos * Math.min(lagNanos, SEVERE_LAG_NANOS) / SEVERE_LAG_NANOS;
+            congestionNanos = Math.min(congestionNanos + weightedNanos, 2 * OVERLOAD_NANOS);
             if (congestionNanos > OVERLOAD_NANOS) {
-                double decrease = Math.max(
-                        DECREASE_PER_LAG_MILLI * (lagNanos - CONGESTED_LAG_NANOS) / 1e6,
-                        isCongestedDownstream ? DOWNSTREAM_DECREASE_PER_TICK * elapsedNanos / TICK_NANOS : 0);
-                double newLimit = Math.min(limit, peakActiveCount) * (1 - Math.min(decrease, MAX_DECREASE));
-                limit = Math.min(maxLimit, Math.max(minLimit, newLimit));
+                decreaseLimit(Math.max(
+                        lagChange,
+                        isCongestedDownstream ? DOWNSTREAM_DECREASE_PER_TICK * elapsedNanos / TICK_NANOS : 0));
             }
         } else {
             congestionNanos = Math.max(0, congestionNanos - TICK_NANOS / 2);
-            limit = Math.min(maxLimit, limit * 1.005 + minLimit / 128.0);
+            double increase = slowGrowthNanos > 0 ? MIN_INCREASE : Math.max(MIN_INCREASE, -lagChange);
+            limit = Math.min(maxLimit, limit * (1 + increase) + minLimit / 128.0);
+            if (congestionNanos == 0 || (congestionNanos < OVERLOAD_NANOS && limit > 2 * peakActiveCount)) {
+                isOverloaded = false;
+            }
         }
         peakActiveCount = activeCount;
+    }
+
+    /** Only the first decrease starts from the work in progress, or the bound would follow a backlog as it drains. */
+    private void decreaseLimit(double decrease) {
+        double startLimit = isOverloaded ? limit : Math.min(limit, peakActiveCount);
+        limit = Math.min(maxLimit, Math.max(minLimit, startLimit * (1 - Math.min(decrease, MAX_DECREASE))));
+        isOverloaded = true;
     }
 }

@@ -80,16 +80,26 @@ final class CachedShardStore implements ShardStore {
         if (value != NOT_CACHED) {
             return value;
         }
-        if (activeBuffer != null) {
-            value = activeBuffer.findValue(lookupKey);
-        }
-        if (value == NOT_CACHED && frozenBuffer != null) {
-            value = frozenBuffer.findValue(lookupKey);
-        }
+        value = findInBuffers(lookupKey);
         if (value != NOT_CACHED && !lookupKey.isInternal()) {
             rows.cache.admitValue(lookupKey, value);
         }
         return value;
+    }
+
+    private byte @Nullable [] findInBuffers(LookupKey key) {
+        byte[] value = activeBuffer == null ? NOT_CACHED : activeBuffer.findValue(key);
+        return value == NOT_CACHED && frozenBuffer != null ? frozenBuffer.findValue(key) : value;
+    }
+
+    /** Called from the callback of the scan that read {@code row}, so a later write is still in a write buffer. */
+    void preloadRow(Row row) {
+        rows.updateCache();
+        LookupKey key = rows.lookupKey.setKey(packedPrefix, row.key(), 0, row.key().length);
+        if (!rows.cache.containsKey(key)) {
+            byte[] value = findInBuffers(key);
+            rows.cache.admitValue(key, value == NOT_CACHED ? row.value() : value);
+        }
     }
 
     @Override
@@ -220,6 +230,7 @@ final class CachedShardStore implements ShardStore {
         packedPrefix = EngineLayout.packPrefix(prefix);
         activeBuffer = null;
         frozenBuffer = null;
+        rows.preloader.addStore(this);
     }
 
     void discardGeneration(int obsoleteGeneration) {

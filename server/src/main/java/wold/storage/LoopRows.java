@@ -24,6 +24,7 @@ final class LoopRows {
     final RowCache cache;
     final LookupKey lookupKey;
     final TaskBarrier barrier = new TaskBarrier();
+    final CachePreloader preloader = new CachePreloader(this);
     private final PagePool pool;
     private WriteBuffer activeBuffer;
 

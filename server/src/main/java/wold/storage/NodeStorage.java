@@ -70,6 +70,7 @@ public final class NodeStorage implements AutoCloseable {
     /** Each loop calls it every few milliseconds. */
     public void tick(int loopIndex) {
         checkpointer.tick(!loops.get(loopIndex).getRows().getActiveBuffer().isEmpty());
+        loops.get(loopIndex).getRows().preloader.tick();
         if (loopIndex != 0) {
             return;
         }

@@ -99,6 +99,20 @@ final class RowCache {
         return existed;
     }
 
+    /** Unlike {@link #findValue}, this does not count as a use. */
+    boolean containsKey(LookupKey key) {
+        return findEntry(key) >= 0;
+    }
+
+    /** Returns whether a quarter of the cache has never been filled, which is left for rows that are in use. */
+    boolean hasSpareCapacity() {
+        return !hasWrapped && writeOffset < ring.byteSize() / 4 * 3 && entryCount < maxEntryCount / 4 * 3;
+    }
+
+    boolean isInsertOnly(int tableId) {
+        return admission.isInsertOnly(tableId);
+    }
+
     /** Admits the current value of a row that is not cached. */
     void admitValue(LookupKey key, byte @Nullable [] value) {
         insertEntry(

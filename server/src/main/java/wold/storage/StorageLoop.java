@@ -111,10 +111,12 @@ final class StorageLoop implements LoopStorage {
         if (shard < 0 || shard > EngineLayout.MAX_SHARD || shard % loop.loopCount() != loop.loopIndex()) {
             throw Invariants.createViolation("loopIndex=%d does not own shard=%d", loop.loopIndex(), shard);
         }
-        return stores.computeIfAbsent(
-                shard,
-                _ -> new CachedShardStore(
-                        rows, loader, committer, shard, disk.liveGenerations().getOrDefault(shard, 0)));
+        return stores.computeIfAbsent(shard, _ -> {
+            var store = new CachedShardStore(
+                    rows, loader, committer, shard, disk.liveGenerations().getOrDefault(shard, 0));
+            rows.preloader.addStore(store);
+            return store;
+        });
     }
 
     @Override

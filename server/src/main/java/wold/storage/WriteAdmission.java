@@ -22,6 +22,11 @@ final class WriteAdmission {
         hasUseSinceInsert = true;
     }
 
+    /** Answers long before {@link #admitInsert} refuses, so that a table is recognized soon after a start. */
+    boolean isInsertOnly(int tableId) {
+        return debts[tableId & (debts.length - 1)] >= MAX_DEBT / 16;
+    }
+
     boolean admitInsert(int tableId) {
         int index = tableId & (debts.length - 1);
         if (debts[index] >= MAX_DEBT) {

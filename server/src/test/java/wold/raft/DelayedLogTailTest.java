@@ -34,7 +34,7 @@ class DelayedLogTailTest {
         // Nodes 1 and 2 continue in the same term, and node 2 takes checkpoints.
         cluster.isLost = envelope -> envelope.senderId() == 3 || envelope.targetId() == 3;
         cluster.appendCommands(5, 20_000);
-        runUnderLoad(2_500);
+        cluster.runUnderLoad(2_500);
         for (int count = 0; count < 6; count++) {
             candidate.runIteration(candidate.storage::startCheckpoint);
             cluster.runFor(10);
@@ -58,12 +58,5 @@ class DelayedLogTailTest {
                 .isEqualTo(committedIndex);
         cluster.runUntil(5_000, () -> cluster.isEveryShardServedBy(2));
         assertThat(candidate.stateMachines.get(0).commandCount).isEqualTo(138);
-    }
-
-    private void runUnderLoad(int millis) {
-        for (int elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 20) {
-            cluster.appendCommands(1);
-            cluster.runFor(20);
-        }
     }
 }

@@ -25,6 +25,18 @@ class MembershipTest {
     }
 
     @Test
+    void promotesALearnerThatWarmsUpOnlyToRestoreRedundancy() {
+        cluster.getNode(6).host.setWarmingUp(true);
+        cluster.desiredVoters = new int[] {1, 2, 6};
+        cluster.runUnderLoad(10_000);
+        assertThat(cluster.getNode(1).getStatus(0).configuration().voters()).containsExactly(1, 2, 3);
+
+        cluster.getNode(3).crash();
+        cluster.runUnderLoad(3_000);
+        assertThat(cluster.getNode(1).getStatus(0).configuration().voters()).containsExactly(1, 2, 6);
+    }
+
+    @Test
     void doesNotUndoAMoveForAnOlderPlacement() {
         cluster.placementVersion = 2;
         moveVoters(1, 2, 6);

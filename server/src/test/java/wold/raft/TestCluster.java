@@ -146,6 +146,13 @@ final class TestCluster implements ShardPlacement {
                 .allMatch(leader -> leader != null && List.of(nodeIds).contains(leader.nodeId));
     }
 
+    void runUnderLoad(int millis) {
+        for (int elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 20) {
+            appendCommands(1);
+            runFor(20);
+        }
+    }
+
     void appendCommands(int commandCount) {
         appendCommands(commandCount, 0);
     }

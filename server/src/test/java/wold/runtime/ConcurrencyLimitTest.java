@@ -28,7 +28,32 @@ class ConcurrencyLimitTest {
     @Test
     void fallsBelowTheWorkInProgressUnderSustainedLagAndRecoversAfterIt() {
         limit.addActive(5_000);
-        recordTicks(20, 15, false);
+        recordTicks(50, 15, false);
+        assertThat(limit.isReached(100)).isTrue();
+        recordTicks(100, 0, false);
+        assertThat(limit.isReached(100)).isFalse();
+    }
+
+    @Test
+    void toleratesHalfASecondOfModerateLag() {
+        limit.addActive(5_000);
+        recordTicks(20, 20, false);
+        assertThat(limit.isReached(100)).isFalse();
+    }
+
+    @Test
+    void doesNotFollowABacklogThatDrains() {
+        limit.addActive(5_000);
+        recordTicks(45, 0, true);
+        limit.addActive(-4_000);
+        recordTicks(10, 0, true);
+        assertThat(limit.isReached(70)).isFalse();
+    }
+
+    @Test
+    void risesTenfoldWithinHalfASecondWithoutLag() {
+        recordTicks(10, 150, false);
+        limit.addActive(10 * ConcurrencyLimit.MIN_LIMIT);
         assertThat(limit.isReached(100)).isTrue();
         recordTicks(100, 0, false);
         assertThat(limit.isReached(100)).isFalse();
@@ -45,7 +70,7 @@ class ConcurrencyLimitTest {
     @Test
     void doesNotFollowTheWorkThatEachIterationFinishes() {
         limit.addActive(4_000);
-        for (int tick = 0; tick < 30; tick++) {
+        for (int tick = 0; tick < 85; tick++) {
             while (!limit.isReached(100) && limit.getActiveCount() < 5_000) {
                 limit.addActive(1);
             }

@@ -29,6 +29,7 @@ final class Startup {
     private final List<ServerLoop> loops;
     private volatile boolean isAdmittingClients;
     private volatile boolean isWarmingUp;
+    private volatile boolean isInLastWarmUpPhase;
 
     Startup(Node node, List<ServerLoop> loops) {
         this.node = node;
@@ -48,7 +49,7 @@ final class Startup {
         isWarmingUp = true;
         loops.forEach(
                 loop -> loop.thread.execute(() -> loop.components.getRaft().setWarmingUp(true)));
-        WarmUp.startWarmUp(replicaCount, () -> {
+        WarmUp.startWarmUp(replicaCount, () -> isInLastWarmUpPhase = true, () -> {
             loops.forEach(loop -> loop.thread.execute(() -> {
                 loop.components.getRaft().setWarmingUp(false);
                 loop.components.getTransactions().recordWarmUp();
@@ -57,7 +58,10 @@ final class Startup {
         });
     }
 
-    /** Blocks while the node has a backlog, and in a busy cluster also while it warms up: it would throttle clients. */
+    /**
+     * Blocks while the node has a backlog, and in a busy cluster also until the last phase of its warm-up. Clients come
+     * before leaders, so that the HTTP layer, which the warm-up does not run, is not compiled while the leaders arrive.
+     */
     void admitClients() {
         long startNanos = System.nanoTime();
         long laggingNanos = startNanos;
@@ -69,7 +73,7 @@ final class Startup {
                 laggingNanos = System.nanoTime();
             }
         }
-        while (isWarmingUp && System.nanoTime() - startNanos < WARM_UP_TIMEOUT_NANOS) {
+        while (isWarmingUp && !isInLastWarmUpPhase && System.nanoTime() - startNanos < WARM_UP_TIMEOUT_NANOS) {
             long previousEntryCount = entryCount;
             entryCount = countEntries();
             if (entryCount - previousEntryCount < BUSY_ENTRY_COUNT) {

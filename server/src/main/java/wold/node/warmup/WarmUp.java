@@ -3,11 +3,15 @@ package wold.node.warmup;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import java.io.File;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.util.List;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.storage.file.Libc;
@@ -21,12 +25,14 @@ public final class WarmUp {
     public static final List<String> JVM_OPTIONS = List.of(
             // Keeps compiled code that is unused, as the leader's is on a follower.
             "-XX:NmethodSweepActivity=0",
+            // A compiler thread that started later would keep the priority of the event loops.
+            "-XX:-UseDynamicNumberOfCompilerThreads",
             // Copies of the server's code inside this package's methods would cost compilation time for nothing.
             "-XX:CompileCommand=quiet",
             "-XX:CompileCommand=MaxNodeLimit," + WarmUp.class.getPackageName() + ".*::*,2000");
 
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-    private static final int NICENESS = 4;
+    private static final int NICENESS = 10;
     /** Fixed, so that every node runs the schedule that the test runs. */
     static final long SEED = 1;
 
@@ -49,17 +55,39 @@ public final class WarmUp {
                 .equals("4");
     }
 
-    /** Starts a thread that warms up and then calls {@code onFinished}, after a failure too. */
-    public static void startWarmUp(int replicaCount, Runnable onFinished) {
+    /**
+     * Starts a thread that warms up and then calls {@code onFinished}, after a failure too.
+     *
+     * @param onLastPhase called when only the wait for the compiler remains, which then covers the code that real
+     *     clients start to run
+     */
+    public static void startWarmUp(int replicaCount, Runnable onLastPhase, Runnable onFinished) {
         Thread thread = Thread.ofPlatform().name("warm-up").daemon().unstarted(() -> {
             Libc.lowerThreadPriority(NICENESS);
-            runWarmUp(replicaCount);
+            lowerCompilerPriority();
+            runWarmUp(replicaCount, onLastPhase);
             onFinished.run();
         });
         thread.start();
     }
 
-    private static void runWarmUp(int replicaCount) {
+    /**
+     * Gives the optimizing compiler this thread's low priority, permanently. A failover makes it busy for seconds, and
+     * at equal priority the loops then wait so long for a core that they refuse requests.
+     */
+    private static void lowerCompilerPriority() {
+        for (File task : Objects.requireNonNull(new File("/proc/self/task").listFiles())) {
+            try {
+                if (Files.readString(task.toPath().resolve("comm")).startsWith("C2 Compiler")) {
+                    Libc.copyThreadPriority(Integer.parseInt(task.getName()));
+                }
+            } catch (IOException _) {
+                // The thread has ended, which no compiler thread does.
+            }
+        }
+    }
+
+    private static void runWarmUp(int replicaCount, Runnable onLastPhase) {
         long startNanos = System.nanoTime();
         PrintStream log = System.err;
         System.setErr(muteCurrentThread(log));
@@ -71,6 +99,7 @@ public final class WarmUp {
                     scenario.runRound(fault);
                 }
             }
+            onLastPhase.run();
             runUntilCompiled(scenario);
             commitCount = scenario.getCommitCount();
         } catch (RuntimeException | AssertionError error) {

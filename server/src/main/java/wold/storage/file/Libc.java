@@ -13,6 +13,9 @@ import java.lang.invoke.MethodHandle;
 public final class Libc {
     private static final MethodHandle NICE = linkFunction("nice", JAVA_INT, JAVA_INT);
 
+    private static final MethodHandle SET_PRIORITY =
+            linkFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT);
+    private static final int PRIO_PROCESS = 0;
     private static final MethodHandle FREE = Linker.nativeLinker()
             .downcallHandle(
                     Linker.nativeLinker().defaultLookup().findOrThrow("free"),
@@ -27,6 +30,11 @@ public final class Libc {
     /** Lowers the scheduling priority of the calling thread. On Linux the other threads keep theirs. */
     public static void lowerThreadPriority(int increment) {
         invokeFunction(NICE, increment);
+    }
+
+    /** Gives another thread of this process the calling thread's priority. */
+    public static void copyThreadPriority(int threadId) {
+        invokeFunction(SET_PRIORITY, PRIO_PROCESS, threadId, invokeFunction(NICE, 0));
     }
 
     static MethodHandle linkFunction(String name, MemoryLayout result, MemoryLayout... parameters) {
