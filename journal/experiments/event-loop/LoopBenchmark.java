@@ -36,7 +36,7 @@ public final class LoopBenchmark {
         final String address;
 
         Peer(int nodeId, long periodMicros, long delayMillis) {
-            loop = new LoopThread("loop-" + nodeId, new LoopTiming(periodMicros * 1000, 0, 0, 0, 0), () -> periodMicros * 1000);
+            loop = new LoopThread("loop-" + nodeId, new LoopTiming(periodMicros * 1000, 0, 0, 0, 0, 0), () -> periodMicros * 1000);
             int port = FreePorts.findRange(1);
             address = "127.0.0.1:" + port;
             var conditions = new InjectedConditions(delayMillis == 0 ? Map.of() : Map.of("site", delayMillis * 1_000_000));

@@ -20,13 +20,4 @@ public record TransportSettings(
         int sharedFramesPerSecond) {
     public static final TransportSettings DEFAULT = new TransportSettings(
             MILLISECONDS.toNanos(50), MILLISECONDS.toNanos(300), SECONDS.toNanos(5), 128L << 20, 6000);
-
-    public TransportSettings withLimits(long newMaxInboxBytes, int newSharedFramesPerSecond) {
-        return new TransportSettings(
-                pingIntervalNanos,
-                suspicionTimeoutNanos,
-                monitorDurationNanos,
-                newMaxInboxBytes,
-                newSharedFramesPerSecond);
-    }
 }

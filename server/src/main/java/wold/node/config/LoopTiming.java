@@ -8,6 +8,12 @@ package wold.node.config;
  * @param maxPeriodNanos the limit of the period's growth with the wait for a core
  * @param periodPerWait the period over the wait for a core in one iteration
  * @param tickSlackNanos how long the loop may sleep beyond a tick, whether it is idle or short of a core
+ * @param toleratedLagNanos the part of a tick's lag that is no sign of overload
  */
 public record LoopTiming(
-        long minPeriodNanos, long busyPeriodNanos, long maxPeriodNanos, int periodPerWait, long tickSlackNanos) {}
+        long minPeriodNanos,
+        long busyPeriodNanos,
+        long maxPeriodNanos,
+        int periodPerWait,
+        long tickSlackNanos,
+        long toleratedLagNanos) {}

@@ -79,19 +79,23 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
         return getHeapBytes() / (sharesCore ? 16 : 8);
     }
 
-    /** Returns the bound on one loop's undelivered peer frames, which are on the heap. */
-    public long getInboxBytes() {
-        return Math.min(TransportSettings.DEFAULT.maxInboxBytes(), getHeapBytes() / 8);
-    }
-
-    /** A frame sent and one received cost a one-core machine about 0.2 ms (journal/forwarding.md). */
-    public int getSharedFramesPerSecond() {
-        return TransportSettings.DEFAULT.sharedFramesPerSecond() / (sharesCore ? 3 : 1);
+    /**
+     * A frame sent and one received cost a one-core machine about 0.2 ms (journal/forwarding.md), and its nodes stall for
+     * 200 ms at times, so they send and suspect less. Undelivered frames are on the heap.
+     */
+    public TransportSettings createTransportSettings() {
+        TransportSettings defaults = TransportSettings.DEFAULT;
+        return new TransportSettings(
+                defaults.pingIntervalNanos() * (sharesCore ? 2 : 1),
+                sharesCore ? TimeUnit.MILLISECONDS.toNanos(500) : defaults.suspicionTimeoutNanos(),
+                defaults.monitorDurationNanos(),
+                Math.min(defaults.maxInboxBytes(), getHeapBytes() / 8),
+                defaults.sharedFramesPerSecond() / (sharesCore ? 3 : 1));
     }
 
     /**
      * On a shared core every wake-up finds the caches filled by another process and costs up to a millisecond, so the
-     * period grows further, and an idle loop ticks less often.
+     * period grows further, and an idle loop ticks less often. Late iterations only batch more there.
      */
     public LoopTiming createLoopTiming(long minPeriodNanos) {
         return sharesCore
@@ -100,9 +104,10 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
                         minPeriodNanos,
                         TimeUnit.MILLISECONDS.toNanos(15),
                         8,
-                        TimeUnit.MILLISECONDS.toNanos(15))
+                        TimeUnit.MILLISECONDS.toNanos(15),
+                        TimeUnit.MILLISECONDS.toNanos(50))
                 : new LoopTiming(
-                        minPeriodNanos, TimeUnit.MILLISECONDS.toNanos(3), TimeUnit.MILLISECONDS.toNanos(2), 2, 0);
+                        minPeriodNanos, TimeUnit.MILLISECONDS.toNanos(3), TimeUnit.MILLISECONDS.toNanos(2), 2, 0, 0);
     }
 
     /** Returns the options of the node's JVM. journal/event-loop.md has the reasons. */

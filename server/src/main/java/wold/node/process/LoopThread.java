@@ -146,8 +146,12 @@ public final class LoopThread implements Executor {
             workCount += runTasks();
             nowNanos = System.nanoTime();
             if (nowNanos - nextTickNanos >= 0) {
-                long tickLagNanos =
-                        Math.max(0, nowNanos - nextTickNanos - (pacing ? pacer.getPeriodNanos() : tickSlackNanos));
+                long tickLagNanos = Math.max(
+                        0,
+                        nowNanos
+                                - nextTickNanos
+                                - timing.toleratedLagNanos()
+                                - (pacing ? pacer.getPeriodNanos() : tickSlackNanos));
                 lagNanos += (tickLagNanos - lagNanos) / 64;
                 if (nowNanos - nextTickNanos > STALL_NANOS) {
                     LOG.warn("the event loop stalled for {} ms", (nowNanos - nextTickNanos) / 1_000_000);

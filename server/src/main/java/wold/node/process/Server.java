@@ -243,7 +243,7 @@ public final class Server {
         Resources resources = config.resources();
         NodeSettings defaults = NodeSettings.DEFAULT;
         NodeSettings settings = new NodeSettings(
-                defaults.transport().withLimits(resources.getInboxBytes(), resources.getSharedFramesPerSecond()),
+                resources.createTransportSettings(),
                 defaults.forwarding(),
                 defaults.storage()
                         .withMemoryBytes(resources.getStorageBytes())

@@ -12,7 +12,7 @@ import wold.node.config.LoopTiming;
 class BasePeriodTest {
     @Test
     void growsWhileCoresAreBusyAndIgnoresItsOwnSaving() {
-        BasePeriod period = new BasePeriod(new LoopTiming(400_000, 3_000_000, 0, 0, 0));
+        BasePeriod period = new BasePeriod(new LoopTiming(400_000, 3_000_000, 0, 0, 0, 0));
         assertThat(settlePeriod(period, 0.5)).isEqualTo(400_000);
         assertThat(settlePeriod(period, 0.95)).isEqualTo(3_000_000);
         assertThat(settlePeriod(period, 0.5)).isEqualTo(3_000_000);
@@ -21,9 +21,9 @@ class BasePeriodTest {
 
     @Test
     void keepsAConfiguredPeriodOfZeroOrAboveTheBusyPeriod() {
-        assertThat(settlePeriod(new BasePeriod(new LoopTiming(0, 3_000_000, 0, 0, 0)), 1))
+        assertThat(settlePeriod(new BasePeriod(new LoopTiming(0, 3_000_000, 0, 0, 0, 0)), 1))
                 .isZero();
-        assertThat(settlePeriod(new BasePeriod(new LoopTiming(5_000_000, 3_000_000, 0, 0, 0)), 1))
+        assertThat(settlePeriod(new BasePeriod(new LoopTiming(5_000_000, 3_000_000, 0, 0, 0, 0)), 1))
                 .isEqualTo(5_000_000);
     }
 

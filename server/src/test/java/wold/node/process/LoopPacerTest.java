@@ -8,7 +8,7 @@ import wold.node.config.LoopTiming;
 class LoopPacerTest {
     private static final long PERIOD_NANOS = 400_000;
 
-    private static final LoopTiming TIMING = new LoopTiming(PERIOD_NANOS, 0, 4_000_000, 4, 0);
+    private static final LoopTiming TIMING = new LoopTiming(PERIOD_NANOS, 0, 4_000_000, 4, 0, 0);
 
     private long basePeriodNanos = PERIOD_NANOS;
     private long nowNanos;
@@ -29,7 +29,7 @@ class LoopPacerTest {
 
     @Test
     void neverPacesWithZeroPeriod() {
-        LoopPacer pacer = new LoopPacer(new LoopTiming(0, 0, 4_000_000, 4, 0), () -> 0, () -> 0, nowNanos);
+        LoopPacer pacer = new LoopPacer(new LoopTiming(0, 0, 4_000_000, 4, 0, 0), () -> 0, () -> 0, nowNanos);
         runIterations(pacer, 1000, 1);
         assertThat(pacer.isPacing()).isFalse();
     }

@@ -14,7 +14,7 @@ class LoopThreadTest {
 
     @Test
     void runsAwaitedTasksBetweenThePollsOfALongPeriod() throws Exception {
-        var loop = new LoopThread("loop-0", new LoopTiming(PERIOD_NANOS, 0, 0, 0, 0), () -> PERIOD_NANOS);
+        var loop = new LoopThread("loop-0", new LoopTiming(PERIOD_NANOS, 0, 0, 0, 0, 0), () -> PERIOD_NANOS);
         loop.start(new AwaitingWork());
         try {
             // Back-to-back tasks make the loop pace itself after 32 periods.
