@@ -65,23 +65,19 @@ final class CachedShardStore implements ShardStore {
 
     @Override
     public void announceRead(byte[] key) {
-        rows.announceRead(rows.filter.hashKey(packedPrefix, key, 0, key.length));
+        rows.cache.announceRead(
+                rows.filter.hashKey(packedPrefix, key, 0, key.length), LookupKey.readTableId(key, 0, key.length));
     }
 
     /** Like {@link #get} without the engine. Leaves {@code key} in the loop's lookup key. */
     byte @Nullable [] findInMemory(byte[] key) {
-        rows.updateCache();
-        rows.prefetchAnnouncedReads();
         LookupKey lookupKey = rows.lookupKey.setKey(packedPrefix, key, 0, key.length);
-        if (rows.filter.excludesKey(lookupKey.getLongHash())) {
-            return null;
-        }
         byte[] value = rows.cache.findValue(lookupKey);
         if (value != NOT_CACHED) {
             return value;
         }
         value = findInBuffers(lookupKey);
-        if (value != NOT_CACHED && !lookupKey.isInternal()) {
+        if (value != NOT_CACHED) {
             rows.cache.admitValue(lookupKey, value);
         }
         return value;
@@ -94,7 +90,6 @@ final class CachedShardStore implements ShardStore {
 
     /** Called from the callback of the scan that read {@code row}, so a later write is still in a write buffer. */
     void preloadRow(Row row) {
-        rows.updateCache();
         LookupKey key = rows.lookupKey.setKey(packedPrefix, row.key(), 0, row.key().length);
         if (!rows.cache.containsKey(key)) {
             byte[] value = findInBuffers(key);
@@ -117,7 +112,7 @@ final class CachedShardStore implements ShardStore {
         }
         for (LoadedRow row : load.rows()) {
             // A write since the read is still in a write buffer, because the load holds up the next checkpoint.
-            if (findInMemory(row.key) == NOT_CACHED && !rows.lookupKey.isInternal()) {
+            if (findInMemory(row.key) == NOT_CACHED) {
                 rows.cache.admitValue(rows.lookupKey, row.value);
             }
         }
@@ -142,7 +137,7 @@ final class CachedShardStore implements ShardStore {
             activeBuffer = rows.getActiveBuffer().addShardBuffer(prefix);
         }
         long reference = activeBuffer.appendRow(key, valueSource, valueOffset, valueLength);
-        rows.deferCacheWrite(reference, key.getLongHash());
+        rows.cache.deferWrite(key, rows.getActiveBuffer().getRows(), reference);
     }
 
     @Override

@@ -27,7 +27,9 @@ final class EngineLayout {
         INSTALL_COUNT,
         LIVE_GENERATION,
         /** Marks a generation that may hold rows, so that startup can delete those that are not live. */
-        ALLOCATED_GENERATION
+        ALLOCATED_GENERATION,
+        /** The {@link StorageSettings#maxReplayBytes} of the last start. */
+        REPLAY_LIMIT
     }
 
     /**
@@ -100,6 +102,16 @@ final class EngineLayout {
 
     static long readInstallCount(KeyValueEngine engine) {
         return readAttribute(engine, Attribute.INSTALL_COUNT).readLong();
+    }
+
+    static void writeReplayLimit(KeyValueEngine engine, long maxReplayBytes) {
+        engine.put(createKey(Attribute.REPLAY_LIMIT), encodeNumbers(maxReplayBytes));
+    }
+
+    /** Returns 0 at the first start. */
+    static long readReplayLimit(KeyValueEngine engine) {
+        byte[] value = engine.get(createKey(Attribute.REPLAY_LIMIT));
+        return value == null ? 0 : decodeNumbers(value).readLong();
     }
 
     static void allocateGeneration(KeyValueEngine engine, int shard, int generation) {

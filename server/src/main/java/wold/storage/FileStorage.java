@@ -40,6 +40,7 @@ public final class FileStorage {
             StorageSettings settings,
             LongSupplier syncIntervalNanos,
             Thread.UncaughtExceptionHandler onFailure) {
+        Libc.limitFreeMemory();
         FileDisk disk = FileDisk.open(dataDirectory, settings.getEngineBytes());
         Arena arena = Arena.ofShared();
         MappedMarker marker;

@@ -55,8 +55,19 @@ final class KeyFilter {
 
     /** Returns true only if no layer holds the key. */
     boolean excludesKey(long hash) {
+        return isComplete && lacksKey(hash);
+    }
+
+    /** Adds one key, without the lock if the filter has it already. */
+    void includeKey(long hash) {
+        if (lacksKey(hash)) {
+            addKeys(new long[] {hash}, 1);
+        }
+    }
+
+    private boolean lacksKey(long hash) {
         long mask = createMask(hash);
-        return isComplete && (words.getAtIndex(JAVA_LONG_UNALIGNED, getWordIndex(hash)) & mask) != mask;
+        return (words.getAtIndex(JAVA_LONG_UNALIGNED, getWordIndex(hash)) & mask) != mask;
     }
 
     /** Like {@link RowCache#prefetchEntries}, for the filter's words. */
@@ -73,19 +84,27 @@ final class KeyFilter {
         return isComplete && !isSaturated;
     }
 
-    /** Called before a loop can look for the keys. Adding many at once overlaps their cache misses. */
-    synchronized void addKeys(long[] hashes, int count) {
+    /**
+     * Called before a loop can look for the keys. Adding many at once overlaps their cache misses. For a {@code count}
+     * of up to 64, bit i of the result is set if key i had not been added before.
+     */
+    synchronized long addKeys(long[] hashes, int count) {
         long newBitCount = 0;
+        long newKeyBits = 0;
         for (int i = 0; i < count; i++) {
             long index = getWordIndex(hashes[i]);
             long word = words.getAtIndex(JAVA_LONG_UNALIGNED, index);
             long mask = createMask(hashes[i]);
             words.setAtIndex(JAVA_LONG_UNALIGNED, index, word | mask);
             newBitCount += Long.bitCount(mask & ~word);
+            newKeyBits |= (mask & ~word) == 0 ? 0 : 1L << i;
         }
         setBitCount += newBitCount;
         // With 13/16 of the bits set, almost every second absent key would cost a load.
-        isSaturated = setBitCount > wordCount * Long.SIZE * 13 / 16;
+        if (setBitCount > wordCount * Long.SIZE * 13 / 16) {
+            isSaturated = true;
+        }
+        return newKeyBits;
     }
 
     /** Adds the engine's keys from {@code startKey} on, in steps between which other maintenance runs. */

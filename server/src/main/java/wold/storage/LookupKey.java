@@ -10,6 +10,8 @@ import java.util.Arrays;
 
 /** The engine key of a loop's current get or put, and its hash. */
 final class LookupKey {
+    static final int INTERNAL_TABLE_ID = 0;
+
     private static final int TABLE_ID_END = EngineLayout.PREFIX_BYTES + Integer.BYTES;
 
     private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
@@ -20,9 +22,14 @@ final class LookupKey {
     private byte[] comparisonArray = new byte[TABLE_ID_END];
     private int length;
     private long hash;
+    private int tableId;
 
     LookupKey(KeyFilter filter) {
         this.filter = filter;
+    }
+
+    static int readTableId(byte[] source, int keyOffset, int keyLength) {
+        return keyLength < Integer.BYTES ? INTERNAL_TABLE_ID : (int) INT_VIEW.get(source, keyOffset);
     }
 
     LookupKey setKey(long packedPrefix, byte[] source, int offset, int keyLength) {
@@ -30,13 +37,15 @@ final class LookupKey {
         LONG_VIEW.set(array, 0, packedPrefix << (Long.SIZE - EngineLayout.PREFIX_BYTES * Byte.SIZE));
         System.arraycopy(source, offset, array, EngineLayout.PREFIX_BYTES, keyLength);
         hash = filter.hashKey(packedPrefix, source, offset, keyLength);
+        tableId = readTableId(source, offset, keyLength);
         return this;
     }
 
-    LookupKey setKey(BufferedRows rows, long reference, long rowHash) {
+    LookupKey setKey(BufferedRows rows, long reference, long rowHash, int rowTableId) {
         setLength(rows.getKeyLength(reference));
         MemorySegment.copy(rows.getPage(reference), JAVA_BYTE, BufferedRows.getKeyOffset(reference), array, 0, length);
         hash = rowHash;
+        tableId = rowTableId;
         return this;
     }
 
@@ -65,11 +74,11 @@ final class LookupKey {
     }
 
     int getTableId() {
-        return length < TABLE_ID_END ? 0 : (int) INT_VIEW.get(array, EngineLayout.PREFIX_BYTES);
+        return tableId;
     }
 
     boolean isInternal() {
-        return getTableId() == 0;
+        return tableId == INTERNAL_TABLE_ID;
     }
 
     boolean matches(MemorySegment segment, long offset, int otherLength) {

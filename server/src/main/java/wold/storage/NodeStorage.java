@@ -1,6 +1,7 @@
 package wold.storage;
 
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import wold.runtime.LoopContext;
@@ -19,6 +20,7 @@ public final class NodeStorage implements AutoCloseable {
     private final List<StorageLoop> loops;
     private final AtomicBoolean isPolling = new AtomicBoolean();
     private final AtomicBoolean isCreatingSpare = new AtomicBoolean();
+    private final AtomicBoolean isFillingReserve = new AtomicBoolean();
     private long nextPollNanos;
 
     private NodeStorage(StorageContext context, RecoveredDisk disk, List<LoopContext> loopContexts) {
@@ -42,7 +44,8 @@ public final class NodeStorage implements AutoCloseable {
      * Verifies the disk and settles its identity. Blocks, and is called before the loops run. The result owns
      * {@code environment}.
      *
-     * @throws IllegalStateException if the disk belongs to another node or cluster, or has another format version
+     * @throws IllegalStateException if the disk belongs to another node or cluster, has another format version, or
+     *     holds more log than a lowered memory setting can replay
      */
     public static NodeStorage open(
             StorageEnvironment environment, StorageSettings settings, String clusterId, List<LoopContext> loops) {
@@ -75,12 +78,15 @@ public final class NodeStorage implements AutoCloseable {
             return;
         }
         if (!disk.segments().hasSpare() && checkpointer.getPressure() != LoopStorage.Pressure.DISK_FULL) {
-            submitExclusiveTask(isCreatingSpare, this::createSpare);
+            submitExclusiveTask(isCreatingSpare, context.environment().maintenanceExecutor(), this::createSpare);
+        }
+        if (pool.lacksReserve()) {
+            submitExclusiveTask(isFillingReserve, context.environment().readExecutor(), pool::fillReserve);
         }
         long nowNanos = context.clock().getNanos();
         if (nowNanos >= nextPollNanos) {
             nextPollNanos = nowNanos + DISK_POLL_INTERVAL_NANOS;
-            submitExclusiveTask(isPolling, context.monitor()::pollDisk);
+            submitExclusiveTask(isPolling, context.environment().maintenanceExecutor(), context.monitor()::pollDisk);
         }
     }
 
@@ -91,9 +97,9 @@ public final class NodeStorage implements AutoCloseable {
         }
     }
 
-    private void submitExclusiveTask(AtomicBoolean isSubmitted, Runnable task) {
+    private void submitExclusiveTask(AtomicBoolean isSubmitted, Executor executor, Runnable task) {
         if (isSubmitted.compareAndSet(false, true)) {
-            context.monitor().submitTask(context.environment().maintenanceExecutor(), () -> {
+            context.monitor().submitTask(executor, () -> {
                 task.run();
                 isSubmitted.set(false);
             });

@@ -10,14 +10,19 @@ final class PagePool {
     static final int MAX_PAGE_BYTES = 2 << 20;
     private static final int MIN_PAGE_BYTES = 64;
     private static final int MIN_PAGE_COUNT = 128;
+    /** The part of the budget that is kept free and resident while the pool grows. */
+    private static final int RESERVE_DIVISOR = 32;
 
     private final LongFunction<MemorySegment> allocator;
     private final int pageBytes;
+    private final long budgetBytes;
     private final ArrayDeque<MemorySegment> freePages = new ArrayDeque<>();
     private final AtomicLong usedBytes = new AtomicLong();
+    private long allocatedBytes;
 
     PagePool(LongFunction<MemorySegment> allocator, long budgetBytes) {
         this.allocator = allocator;
+        this.budgetBytes = budgetBytes;
         this.pageBytes = Math.clamp(Long.highestOneBit(budgetBytes / MIN_PAGE_COUNT), MIN_PAGE_BYTES, MAX_PAGE_BYTES);
     }
 
@@ -35,7 +40,24 @@ final class PagePool {
         if (minBytes > pageBytes) {
             return MemorySegment.ofArray(new byte[minBytes]);
         }
-        return freePages.isEmpty() ? allocator.apply(pageBytes) : freePages.pop();
+        return freePages.isEmpty() ? allocatePage() : freePages.pop();
+    }
+
+    synchronized boolean lacksReserve() {
+        return allocatedBytes + pageBytes <= budgetBytes
+                && (long) freePages.size() * pageBytes < Math.min(budgetBytes / RESERVE_DIVISOR, allocatedBytes);
+    }
+
+    /** Adds resident pages. The first touch of a page can take milliseconds, which a loop must not spend. Blocks. */
+    void fillReserve() {
+        while (lacksReserve()) {
+            releasePage(allocatePage().fill((byte) 0));
+        }
+    }
+
+    private synchronized MemorySegment allocatePage() {
+        allocatedBytes += pageBytes;
+        return allocator.apply(pageBytes);
     }
 
     synchronized void releasePage(MemorySegment page) {

@@ -81,6 +81,7 @@ record RecoveredDisk(
                         "the log ends at sequence=%d with installCount=%d, but the store has %s and installCount=%d"
                                 .formatted(last.sequence(), last.installCount(), checkpoint, installCount));
             }
+            updateReplayLimit(engine, context.settings(), recoveredLog.totalBytes());
             Map<Integer, Integer> liveGenerations = EngineLayout.recoverGenerations(engine);
 
             long diskIdentity = chooseIdentity(context, last, random);
@@ -102,6 +103,21 @@ record RecoveredDisk(
             segments.close();
             engine.close();
             throw e;
+        }
+    }
+
+    /** The log is replayed into the heap, so a log that a larger heap has written may not fit. */
+    private static void updateReplayLimit(KeyValueEngine engine, StorageSettings settings, long logBytes) {
+        long previousLimitBytes = EngineLayout.readReplayLimit(engine);
+        if (settings.maxReplayBytes() < previousLimitBytes && logBytes > settings.maxReplayBytes()) {
+            throw new IllegalStateException(
+                    ("memory_mib was lowered, and the heap can now replay maxReplayBytes=%d, but "
+                                    + "the log has logBytes=%d. Start with the previous memory_mib, stop writes for two "
+                                    + "minutes, and then lower it.")
+                            .formatted(settings.maxReplayBytes(), logBytes));
+        }
+        if (settings.maxReplayBytes() != previousLimitBytes) {
+            EngineLayout.writeReplayLimit(engine, settings.maxReplayBytes());
         }
     }
 

@@ -59,7 +59,6 @@ final class RowCache {
 
     /** Returns the value, null if the row is known to be absent, or {@link ShardStore#NOT_CACHED}. */
     byte @Nullable [] findValue(LookupKey key) {
-        admission.recordUse(key.getTableId());
         long entry = findEntry(key);
         if (entry < 0) {
             return ShardStore.NOT_CACHED;
@@ -74,9 +73,19 @@ final class RowCache {
         return value;
     }
 
+    /** Records a read of a row that may exist. */
+    void recordUse(int tableId) {
+        admission.recordUse(tableId);
+    }
+
+    /** Returns false if {@link #writeValue} would ignore an uncached row of the table. */
+    boolean mayAdmitInsert(int tableId) {
+        return !hasWrapped && admission.hasCredit(tableId);
+    }
+
     /**
      * Applies a write. An uncached row is admitted only while that evicts nothing, so that a stream of inserts that
-     * nobody reads cannot displace the rows in use. Returns whether the row was known to exist.
+     * nobody reads cannot displace the rows in use. Returns whether the row was cached.
      */
     boolean writeValue(LookupKey key, MemorySegment source, long valueOffset, int valueLength) {
         long entry = findEntry(key);
@@ -88,7 +97,6 @@ final class RowCache {
             return false;
         }
         admission.recordUse(key.getTableId());
-        boolean existed = ring.get(JAVA_INT_UNALIGNED, entry + VALUE_LENGTH_OFFSET) >= 0;
         if (getEntryBytes(key, valueLength) <= ring.get(JAVA_INT_UNALIGNED, entry + SIZE_OFFSET)) {
             ring.set(JAVA_INT_UNALIGNED, entry + STATE_OFFSET, key.getLength() | USED_FLAG);
             copyValue(entry, key, source, valueOffset, valueLength);
@@ -96,7 +104,7 @@ final class RowCache {
             removeEntry(entry);
             insertEntry(key, source, valueOffset, valueLength);
         }
-        return existed;
+        return true;
     }
 
     /** Unlike {@link #findValue}, this does not count as a use. */

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
  * @param trustDisk keeps the identity of an undamaged disk whose marker is missing. That spares the wait for every
  *     other replica after a reboot, but loses acknowledged writes if the disk is an old copy, so it is off unless the
  *     operator knows better (journal/write-ahead-log.md)
+ * @param maxReplayBytes how much log the heap can replay; a start that lowers it below the size of the log is refused
  */
 public record StorageSettings(
         long memoryBytes,
@@ -22,7 +23,8 @@ public record StorageSettings(
         int maxSegmentBytes,
         int logBlockBytes,
         long reserveBytes,
-        boolean trustDisk) {
+        boolean trustDisk,
+        long maxReplayBytes) {
     public static final StorageSettings DEFAULT =
             new StorageSettings(1L << 30, 768L << 20, TimeUnit.SECONDS.toNanos(60), 64 << 20, 4096, 512L << 20, false);
 
@@ -37,6 +39,26 @@ public record StorageSettings(
         }
     }
 
+    /** Creates settings without a limit on the replay. */
+    public StorageSettings(
+            long memoryBytes,
+            long checkpointLogBytes,
+            long checkpointIntervalNanos,
+            int maxSegmentBytes,
+            int logBlockBytes,
+            long reserveBytes,
+            boolean trustDisk) {
+        this(
+                memoryBytes,
+                checkpointLogBytes,
+                checkpointIntervalNanos,
+                maxSegmentBytes,
+                logBlockBytes,
+                reserveBytes,
+                trustDisk,
+                Long.MAX_VALUE);
+    }
+
     public StorageSettings withMemoryBytes(long newMemoryBytes) {
         return new StorageSettings(
                 newMemoryBytes,
@@ -45,19 +67,21 @@ public record StorageSettings(
                 maxSegmentBytes,
                 logBlockBytes,
                 reserveBytes,
-                trustDisk);
+                trustDisk,
+                maxReplayBytes);
     }
 
-    /** Lowers {@code checkpointLogBytes} to {@code maxBytes}. */
-    public StorageSettings withMaxCheckpointLogBytes(long maxBytes) {
+    /** Also lowers {@code checkpointLogBytes}, since the log can reach twice that size. */
+    public StorageSettings withMaxReplayBytes(long newMaxReplayBytes) {
         return new StorageSettings(
                 memoryBytes,
-                Math.min(checkpointLogBytes, maxBytes),
+                Math.min(checkpointLogBytes, newMaxReplayBytes / 2),
                 checkpointIntervalNanos,
                 maxSegmentBytes,
                 logBlockBytes,
                 reserveBytes,
-                trustDisk);
+                trustDisk,
+                newMaxReplayBytes);
     }
 
     public StorageSettings withTrustDisk(boolean newTrustDisk) {
@@ -68,7 +92,8 @@ public record StorageSettings(
                 maxSegmentBytes,
                 logBlockBytes,
                 reserveBytes,
-                newTrustDisk);
+                newTrustDisk,
+                maxReplayBytes);
     }
 
     long getRowCacheBytes() {

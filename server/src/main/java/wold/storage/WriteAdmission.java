@@ -27,12 +27,15 @@ final class WriteAdmission {
         return debts[tableId & (debts.length - 1)] >= MAX_DEBT / 16;
     }
 
+    boolean hasCredit(int tableId) {
+        return debts[tableId & (debts.length - 1)] < MAX_DEBT;
+    }
+
     boolean admitInsert(int tableId) {
-        int index = tableId & (debts.length - 1);
-        if (debts[index] >= MAX_DEBT) {
+        if (!hasCredit(tableId)) {
             return false;
         }
-        debts[index] += hasUseSinceInsert ? 1 : 0;
+        debts[tableId & (debts.length - 1)] += hasUseSinceInsert ? 1 : 0;
         hasUseSinceInsert = false;
         return true;
     }

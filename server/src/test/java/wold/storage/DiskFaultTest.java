@@ -1,6 +1,7 @@
 package wold.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -365,6 +366,28 @@ class DiskFaultTest {
         assertThatThrownBy(() -> new TestNode(root, TestNode.SETTINGS, "other", 1, 0))
                 .hasMessageContaining("belongs to nodeId=1 of cluster=cluster");
         assertIdentityKept();
+    }
+
+    @Test
+    void refusesLoweredMemoryUntilTheLogIsShort() {
+        StorageSettings lowered = TestNode.SETTINGS.withMaxReplayBytes(8192);
+        String record = "a".repeat(10_000);
+        runNode(node -> node.commitRecords(record));
+        assertThatThrownBy(() -> new TestNode(root, lowered, "cluster", 1, 0))
+                .isInstanceOf(IllegalStateException.class)
+                .hasMessageContainingAll("memory_mib was lowered", "maxReplayBytes=8192");
+        assertIdentityKept(record);
+        runNode(TestNode::completeCheckpoint);
+        try (TestNode node = new TestNode(root, lowered, "cluster", 1, 0)) {
+            assertThat(node.getDiskIdentity()).isEqualTo(diskIdentity);
+            node.writeRecord(0, record.getBytes(UTF_8));
+            node.crashPoint = "storage.checkpointFrozen";
+            assertThatThrownBy(node::completeCheckpoint).isInstanceOf(TestNode.Crash.class);
+        }
+        // A long log under an unchanged setting is never refused.
+        try (TestNode node = new TestNode(root, lowered, "cluster", 1, 0)) {
+            assertThat(node.getReplayedTexts()).containsExactly(record);
+        }
     }
 
     private void runNode(Consumer<TestNode> action) {

@@ -65,9 +65,9 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
         return ((long) memoryMib << 20) * 4 / 10;
     }
 
-    /** A restart replays up to twice this much log into the heap. */
-    public long getMaxCheckpointLogBytes() {
-        return getHeapBytes() / 4;
+    /** A restart replays up to this much log into the heap. */
+    public long getMaxReplayBytes() {
+        return getHeapBytes() / 2;
     }
 
     public long getLedgerBytes() {
@@ -130,6 +130,8 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
                 "-XX:+AlwaysPreTouch",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+UseTransparentHugePages",
+                // RocksDB's cache frees blocks in one thread's malloc arena and allocates them in another's.
+                "-XX:TrimNativeHeapInterval=10000",
                 "-XX:+ExitOnOutOfMemoryError",
                 // A memory-mapped statistics file can block a safepoint behind the disk.
                 "-XX:+PerfDisableSharedMem",

@@ -247,7 +247,7 @@ public final class Server {
                 defaults.forwarding(),
                 defaults.storage()
                         .withMemoryBytes(resources.getStorageBytes())
-                        .withMaxCheckpointLogBytes(resources.getMaxCheckpointLogBytes())
+                        .withMaxReplayBytes(resources.getMaxReplayBytes())
                         .withTrustDisk(trustDisk),
                 defaults.raft().withMaxLogBytes(resources.getRaftLogBytes() / resources.loopCount()),
                 defaults.transaction().withMaxLedgerBytes(resources.getLedgerBytes() / resources.loopCount()),
@@ -268,6 +268,9 @@ public final class Server {
                     basePeriod::getNanos,
                     Server::haltProcess);
             return new Node(config.identity(), settings, new NodeEnvironment(contexts, network, storage));
+        } catch (IllegalStateException exception) {
+            throw new StartupException(
+                    "cannot open data_directory=" + config.dataDirectory() + ": " + exception.getMessage(), exception);
         } catch (IOException | StorageException exception) {
             throw new StartupException(
                     "cannot open data_directory=" + config.dataDirectory() + ": " + exception, exception);

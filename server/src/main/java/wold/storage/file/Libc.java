@@ -11,11 +11,17 @@ import java.lang.invoke.MethodHandle;
 
 /** Calls into the C library, for what the JDK does not offer. */
 public final class Libc {
+    private static final int M_TRIM_THRESHOLD = -1;
+    private static final int M_MMAP_THRESHOLD = -3;
+    private static final int MALLOC_THRESHOLD_BYTES = 2 << 20;
+
     private static final MethodHandle NICE = linkFunction("nice", JAVA_INT, JAVA_INT);
 
     private static final MethodHandle SET_PRIORITY =
             linkFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT);
     private static final int PRIO_PROCESS = 0;
+
+    private static final MethodHandle MALLOPT = linkFunction("mallopt", JAVA_INT, JAVA_INT, JAVA_INT);
     private static final MethodHandle FREE = Linker.nativeLinker()
             .downcallHandle(
                     Linker.nativeLinker().defaultLookup().findOrThrow("free"),
@@ -35,6 +41,15 @@ public final class Libc {
     /** Gives another thread of this process the calling thread's priority. */
     public static void copyThreadPriority(int threadId) {
         invokeFunction(SET_PRIORITY, PRIO_PROCESS, threadId, invokeFunction(NICE, 0));
+    }
+
+    /**
+     * Makes {@code free} return large blocks and the free end of an arena to the kernel. By default the thresholds rise
+     * until each thread's arena can keep 64 MiB, which not even {@code malloc_trim} releases.
+     */
+    public static void limitFreeMemory() {
+        invokeFunction(MALLOPT, M_TRIM_THRESHOLD, 2 * MALLOC_THRESHOLD_BYTES);
+        invokeFunction(MALLOPT, M_MMAP_THRESHOLD, MALLOC_THRESHOLD_BYTES);
     }
 
     static MethodHandle linkFunction(String name, MemoryLayout result, MemoryLayout... parameters) {

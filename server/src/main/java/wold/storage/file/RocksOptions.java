@@ -30,6 +30,9 @@ final class RocksOptions implements AutoCloseable {
     private static final long TARGET_FILE_BYTES = 256 << 20;
     private static final int BLOCK_BYTES = 8192;
     private static final int FILTER_BITS_PER_KEY = 12;
+    /** Checkpoints wait at this many runs, where the rate limit is over 100 times the rate of writes. */
+    private static final int MAX_RUN_COUNT = 72;
+
     private static final long RATE_REFILL_MICROS = 10_000;
     private static final long MIN_MEMTABLE_BYTES = 1 << 20;
     private static final long MAX_MEMTABLE_BYTES = 64 << 20;
@@ -52,7 +55,7 @@ final class RocksOptions implements AutoCloseable {
 
     /** Only compaction reads are charged, so that flushes never wait. */
     private final RateLimiter rateLimiter = new RateLimiter(
-            CompactionTuner.MIN_BYTES_PER_SECOND,
+            CompactionPolicy.MIN_BYTES_PER_SECOND,
             RATE_REFILL_MICROS,
             RateLimiter.DEFAULT_FAIRNESS,
             RateLimiterMode.READS_ONLY);
@@ -73,7 +76,7 @@ final class RocksOptions implements AutoCloseable {
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinTopLevelIndexAndFilter(true);
         compaction
-                .setMaxSizeAmplificationPercent(200)
+                .setMaxSizeAmplificationPercent(CompactionPolicy.INITIAL.maxAmplificationPercent())
                 .setStopStyle(CompactionStopStyle.CompactionStopStyleSimilarSize)
                 .setMinMergeWidth(4)
                 .setSizeRatio(100);
@@ -82,9 +85,9 @@ final class RocksOptions implements AutoCloseable {
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
                 .setCompactionOptionsUniversal(compaction)
-                .setLevel0FileNumCompactionTrigger(CompactionTuner.WRITE_HEAVY_RUN_COUNT)
-                .setLevel0SlowdownWritesTrigger(2 * CompactionTuner.WRITE_HEAVY_RUN_COUNT)
-                .setLevel0StopWritesTrigger(3 * CompactionTuner.WRITE_HEAVY_RUN_COUNT)
+                .setLevel0FileNumCompactionTrigger(CompactionPolicy.INITIAL.triggerRunCount())
+                .setLevel0SlowdownWritesTrigger(MAX_RUN_COUNT)
+                .setLevel0StopWritesTrigger(MAX_RUN_COUNT)
                 .setSoftPendingCompactionBytesLimit(0)
                 .setHardPendingCompactionBytesLimit(0)
                 .setTargetFileSizeBase(TARGET_FILE_BYTES)
@@ -116,13 +119,17 @@ final class RocksOptions implements AutoCloseable {
 
     /**
      * Compaction reads past the page cache, because a log sync waits behind the kernel's read-ahead, which can be many
-     * megabytes. The Java API has no setter for that option.
+     * megabytes. The Java API has no setters for these options.
      */
     private static Options createOptions(boolean hasDirectIo) {
         Properties properties = new Properties();
         properties.setProperty("use_direct_io_for_compaction_reads", Boolean.toString(hasDirectIo));
+        Properties familyProperties = new Properties();
+        // Otherwise the filter and index blocks of compacted files stay until the cache is full.
+        familyProperties.setProperty("uncache_aggressiveness", "300");
         try (DBOptions databaseOptions = Objects.requireNonNull(DBOptions.getDBOptionsFromProps(properties));
-                ColumnFamilyOptions familyOptions = new ColumnFamilyOptions()) {
+                ColumnFamilyOptions familyOptions =
+                        Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(familyProperties))) {
             return new Options(databaseOptions, familyOptions);
         }
     }
