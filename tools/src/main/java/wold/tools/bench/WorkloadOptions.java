@@ -41,7 +41,10 @@ final class WorkloadOptions {
     @Option(names = "--burst-seconds", paramLabel = "N", description = "burst: its length.")
     int burstSeconds = 30;
 
-    @Option(names = "--clients", paramLabel = "N", description = "single-counter, operations: closed-loop clients.")
+    @Option(
+            names = "--clients",
+            paramLabel = "N",
+            description = "single-counter: closed-loop clients; operations: their initial number.")
     int clientCount = 1000;
 
     @Option(names = "--operation-seconds", paramLabel = "N", description = "operations: measured time for each.")

@@ -1,19 +1,19 @@
 package wold.tools.bench.operations;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.function.ToIntFunction;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import wold.tools.bench.BenchException;
-import wold.tools.bench.Parallel;
 import wold.tools.bench.http.BlockingClient;
 import wold.tools.bench.http.Reply;
+import wold.tools.bench.operations.ClientCountController.Step;
 import wold.tools.bench.report.Report;
 
 /** Clients that repeat one operation, each sending its next request when the previous one has been answered. */
@@ -21,8 +21,13 @@ final class ClosedLoop {
     private static final int BACKOFF_MILLIS = 50;
 
     private final AtomicLong sequence = new AtomicLong();
-    private final CompletableFuture<Void> clients;
-    private volatile boolean stopped;
+    private final BlockingClient client;
+    private final Operation operation;
+    private final ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor();
+    private volatile @Nullable RuntimeException failure;
+    private int runningClientCount;
+    private int expectedClientCount;
+    private Step step = new Step(0, 0, 0);
     private long startNanos = System.nanoTime();
     private final Histogram latencyMicros = new Histogram(3);
     private long itemCount;
@@ -37,24 +42,46 @@ final class ClosedLoop {
     record Operation(String name, String size, LongFunction<Object> requests, ToIntFunction<JsonNode> itemCounter) {}
 
     ClosedLoop(BlockingClient client, Operation operation, int clientCount) {
-        clients = CompletableFuture.runAsync(
-                () -> Parallel.runTasks(clientCount, clientCount, _ -> runClient(client, operation)),
-                Thread::startVirtualThread);
+        this.client = client;
+        this.operation = operation;
+        setClientCount(clientCount);
     }
 
-    private void runClient(BlockingClient client, Operation operation) {
-        while (!stopped) {
-            byte[] body = BlockingClient.encodeRequest(operation.requests().apply(sequence.getAndIncrement()));
-            long sentNanos = System.nanoTime();
-            Reply reply = client.send(operation.name(), body, true);
-            long elapsedNanos = System.nanoTime() - sentNanos;
-            if (isRetryable(reply)) {
-                recordRetryable();
-                BlockingClient.sleepMillis(BACKOFF_MILLIS);
-            } else {
-                JsonNode response = BlockingClient.parseBody(BlockingClient.requireSuccess(operation.name(), reply));
-                recordSuccess(elapsedNanos, operation.itemCounter().applyAsInt(response));
+    /** Surplus clients stop after their current request. */
+    synchronized void setClientCount(int clientCount) {
+        expectedClientCount = clientCount;
+        for (; runningClientCount < clientCount; runningClientCount++) {
+            clients.execute(this::runClient);
+        }
+    }
+
+    private synchronized boolean removeSurplusClient() {
+        boolean isSurplus = runningClientCount > expectedClientCount;
+        runningClientCount -= isSurplus ? 1 : 0;
+        return isSurplus;
+    }
+
+    private void runClient() {
+        try {
+            while (failure == null && !removeSurplusClient()) {
+                sendRequest();
             }
+        } catch (RuntimeException e) {
+            failure = e;
+        }
+    }
+
+    private void sendRequest() {
+        byte[] body = BlockingClient.encodeRequest(operation.requests().apply(sequence.getAndIncrement()));
+        long sentNanos = System.nanoTime();
+        Reply reply = client.send(operation.name(), body, true);
+        long elapsedMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - sentNanos);
+        if (isRetryable(reply)) {
+            recordRetryable();
+            BlockingClient.sleepMillis(BACKOFF_MILLIS);
+        } else {
+            JsonNode response = BlockingClient.parseBody(BlockingClient.requireSuccess(operation.name(), reply));
+            recordSuccess(elapsedMicros, operation.itemCounter().applyAsInt(response));
         }
     }
 
@@ -68,11 +95,20 @@ final class ClosedLoop {
 
     private synchronized void recordRetryable() {
         retryableCount++;
+        step = new Step(step.successCount(), step.latencySumMicros(), step.retryableCount() + 1);
     }
 
-    private synchronized void recordSuccess(long elapsedNanos, int items) {
-        latencyMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(elapsedNanos));
+    private synchronized void recordSuccess(long elapsedMicros, int items) {
+        latencyMicros.recordValue(elapsedMicros);
         itemCount += items;
+        step = new Step(step.successCount() + 1, step.latencySumMicros() + elapsedMicros, step.retryableCount());
+    }
+
+    /** Returns the responses since the previous call. */
+    synchronized Step endStep() {
+        Step endedStep = step;
+        step = new Step(0, 0, 0);
+        return endedStep;
     }
 
     /** Discards what has been recorded so far. */
@@ -87,7 +123,8 @@ final class ClosedLoop {
     @CanIgnoreReturnValue
     synchronized long addFigures(Report.Line line) {
         long successCount = latencyMicros.getTotalCount();
-        line.addDecimal("requests_per_s", 1e9 * successCount / (System.nanoTime() - startNanos), 1)
+        line.add("clients", expectedClientCount)
+                .addDecimal("requests_per_s", 1e9 * successCount / (System.nanoTime() - startNanos), 1)
                 .addDecimal("items_per_request", (double) itemCount / successCount, 1)
                 .addLatencies(latencyMicros)
                 .add("unsuccessful", retryableCount);
@@ -96,11 +133,11 @@ final class ClosedLoop {
 
     /** Waits for the requests in flight. Throws if a client received a wrong response. */
     void stopClients() {
-        stopped = true;
-        try {
-            clients.join();
-        } catch (CompletionException e) {
-            throw new BenchException("an operation failed", Objects.requireNonNullElse(e.getCause(), e));
+        setClientCount(0);
+        clients.close();
+        RuntimeException cause = failure;
+        if (cause != null) {
+            throw new BenchException("the operation " + operation.name() + " failed", cause);
         }
     }
 }

@@ -14,10 +14,13 @@ import wold.tools.bench.report.Report;
 
 /** Measures each API operation alone, on temporary tables of small and of large items. */
 public final class OperationsRun implements AutoCloseable {
-    private static final int WARMUP_MILLIS = 1500;
-    private static final int TABLE_CHANGE_COUNT = 10;
+    private static final int WARMUP_MILLIS = 2000;
+    private static final int TABLE_READ_MILLIS = 500;
+    private static final int TABLE_READ_CLIENT_COUNT = 16;
+    private static final int FILL_CONCURRENCY = 256;
+    private static final int TABLE_CHANGE_COUNT = 5;
 
-    /** Fewer clients send large requests, which keeps the bytes in flight below what the nodes admit. */
+    /** Large items saturate the nodes with fewer clients. */
     private static final int LARGE_CLIENT_DIVISOR = 16;
 
     private final Target target;
@@ -36,17 +39,28 @@ public final class OperationsRun implements AutoCloseable {
         largeTable = new SampleTable(namePrefix + "_large", "large", 10_000, 16_384, 25);
     }
 
+    /** Each operation starts with a share of {@code clientCount}, which a {@link ClientCountController} then adjusts. */
     public void measureOperations(Report report, int clientCount, int seconds) {
         int largeClientCount = Math.ceilDiv(clientCount, LARGE_CLIENT_DIVISOR);
         progress.printLine("operations: filling the tables " + namePrefix + "_*");
-        smallTable.fillTable(client, clientCount);
-        largeTable.fillTable(client, largeClientCount);
+        smallTable.fillTable(client, FILL_CONCURRENCY);
+        largeTable.fillTable(client, FILL_CONCURRENCY / LARGE_CLIENT_DIVISOR);
         ResourceMonitor monitor = target.createMonitor();
         for (Operation operation : smallTable.listOperations()) {
-            measureOperation(report, monitor, operation, clientCount, seconds);
+            measureOperation(
+                    report,
+                    monitor,
+                    operation,
+                    Math.ceilDiv(clientCount, smallTable.getRequestWeight(operation)),
+                    seconds);
         }
         for (Operation operation : largeTable.listOperations()) {
-            measureOperation(report, monitor, operation, largeClientCount, seconds);
+            measureOperation(
+                    report,
+                    monitor,
+                    operation,
+                    Math.ceilDiv(largeClientCount, largeTable.getRequestWeight(operation)),
+                    seconds);
         }
         for (String name : List.of("DescribeTransaction", "CancelTransaction")) {
             var operation = new Operation(
@@ -58,28 +72,47 @@ public final class OperationsRun implements AutoCloseable {
         }
         for (String name : List.of("DescribeTable", "DescribeTimeToLive", "ListTables")) {
             Object request = name.equals("ListTables") ? Map.of() : Map.of("TableName", smallTable.name());
-            measureOperation(
-                    report, monitor, new Operation(name, "table", _ -> request, _ -> 0), largeClientCount, seconds);
+            measureTableRead(report, new Operation(name, "table", _ -> request, _ -> 0));
         }
         measureTableChanges(report);
         monitor.startPeriod();
-        BlockingClient.sleepMillis(1000L * seconds);
+        BlockingClient.sleepMillis(1000);
         monitor.takeSample();
-        report.addLine("op_idle").addDecimal("cores", monitor.getUsage().sumCpuSeconds() / seconds, 2);
+        report.addLine("op_idle").addDecimal("cores", monitor.getUsage().sumCpuSeconds(), 2);
     }
 
     private void measureOperation(
             Report report, ResourceMonitor monitor, Operation operation, int clientCount, int seconds) {
         progress.printLine("operations: " + operation.name() + ", " + operation.size());
         var loop = new ClosedLoop(client, operation, clientCount);
-        BlockingClient.sleepMillis(WARMUP_MILLIS);
+        var controller = new ClientCountController(clientCount);
+        controlClients(loop, controller, WARMUP_MILLIS);
         monitor.startPeriod();
         loop.endWarmup();
-        BlockingClient.sleepMillis(1000L * seconds);
+        long startNanos = System.nanoTime();
+        controlClients(loop, controller, 1000 * seconds);
         monitor.takeSample();
+        double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
         Report.Line line = report.addLine("op_" + operation.name() + "_" + operation.size());
         long successCount = loop.addFigures(line);
-        line.addDecimal("cpu_us_per_request", 1e6 * monitor.getUsage().sumCpuSeconds() / successCount, 1);
+        double cpuSeconds = monitor.getUsage().sumCpuSeconds();
+        line.addDecimal("cores", cpuSeconds / elapsedSeconds, 2)
+                .addDecimal("cpu_us_per_request", 1e6 * cpuSeconds / successCount, 1);
+        loop.stopClients();
+    }
+
+    private static void controlClients(ClosedLoop loop, ClientCountController controller, int durationMillis) {
+        for (int millis = 0; millis < durationMillis; millis += ClientCountController.STEP_MILLIS) {
+            BlockingClient.sleepMillis(ClientCountController.STEP_MILLIS);
+            loop.setClientCount(controller.adjustClientCount(loop.endStep()));
+        }
+    }
+
+    /** Applications seldom read table definitions, so only the latency is measured. */
+    private void measureTableRead(Report report, Operation operation) {
+        var loop = new ClosedLoop(client, operation, TABLE_READ_CLIENT_COUNT);
+        BlockingClient.sleepMillis(TABLE_READ_MILLIS);
+        loop.addFigures(report.addLine("op_" + operation.name() + "_" + operation.size()));
         loop.stopClients();
     }
 

@@ -96,6 +96,11 @@ record SampleTable(String name, String size, int itemCount, int itemBytes, int b
                 new Operation("DeleteItem", size, this::createKeyRequest, _ -> 1));
     }
 
+    /** Returns the number of items that a request of {@code operation} covers. */
+    int getRequestWeight(Operation operation) {
+        return operation.name().endsWith("Item") && !operation.name().startsWith("Batch") ? 1 : batchSize;
+    }
+
     /** Consecutive requests use different items, so that they do not conflict. */
     private List<Object> createBatch(long number, LongFunction<Object> element) {
         return LongStream.range(number * batchSize, (number + 1) * batchSize)
