@@ -1,5 +1,7 @@
 package wold.raft;
 
+import java.util.Collection;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class GroupPrefetcher {
     /** Few enough that the first group is still in the cache when the last is visited. */
     private static final int CAPACITY = 128;
+    /** A flush also reads entries, so it loads more lines for each group. */
+    private static final int FLUSH_CAPACITY = 32;
 
     private final @Nullable RaftGroup[] groupsByShard;
     private final int[] shards = new int[CAPACITY];
@@ -54,6 +58,27 @@ final class GroupPrefetcher {
 
     void prefetchSpan(RaftLog log, long previousIndex, long endIndex) {
         prefetchSum += log.prefetchSpan(previousIndex, endIndex);
+    }
+
+    /** Reads what the flushes of the first leaders of {@code queue} need, and returns the number of those leaders. */
+    int prefetchFlushes(Collection<Leader> queue) {
+        int count = Math.min(queue.size(), FLUSH_CAPACITY);
+        Iterator<Leader> iterator = queue.iterator();
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += iterator.next().prefetchFields();
+        }
+        iterator = queue.iterator();
+        for (int index = 0; index < count; index++) {
+            Leader leader = iterator.next();
+            sum += leader.prefetchWrittenOffset() + leader.prefetchMembers();
+        }
+        iterator = queue.iterator();
+        for (int index = 0; index < count; index++) {
+            sum += iterator.next().prefetchUnwrittenEntries();
+        }
+        prefetchSum += sum;
+        return count;
     }
 
     private long readGroups() {

@@ -147,6 +147,14 @@ final class Leader {
         return sum;
     }
 
+    long prefetchWrittenOffset() {
+        return isClosed ? 0 : log.prefetchOffset(writtenIndex) + group.storage.getLastBatch();
+    }
+
+    long prefetchUnwrittenEntries() {
+        return isClosed ? 0 : log.prefetchSpan(writtenIndex, log.getLastIndex());
+    }
+
     boolean isServingCatchUp() {
         for (Progress member : members) {
             if (member.isReadingBacklog()) {

@@ -9,6 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
+import wold.runtime.CacheLines;
 import wold.runtime.DecodingException;
 import wold.runtime.Invariants;
 
@@ -34,8 +35,6 @@ final class RaftLog {
     private static final int MAX_IDLE_CAPACITY_BYTES = 64 << 10;
     private static final int MAX_BUSY_CAPACITY_BYTES = 4 << 20;
     private static final int RETAINED_TERM_RUNS = 16;
-    private static final int CACHE_LINE_BYTES = 64;
-    private static final int MAX_PREFETCHED_SPAN_BYTES = 64 << 10;
 
     private record TermRun(long firstIndex, long term) {}
 
@@ -155,15 +154,13 @@ final class RaftLog {
         return (long) bytes.length + endOffsets.length;
     }
 
+    long prefetchOffset(long index) {
+        return getEndOffset(index);
+    }
+
     /** Reads the entries after {@code previousIndex} through {@code endIndex}, or their first part if they are large. */
     long prefetchSpan(long previousIndex, long endIndex) {
-        int startOffset = getEndOffset(previousIndex);
-        int endOffset = Math.min(getEndOffset(endIndex), startOffset + MAX_PREFETCHED_SPAN_BYTES);
-        long sum = 0;
-        for (int offset = startOffset; offset < endOffset; offset += CACHE_LINE_BYTES) {
-            sum += bytes[offset];
-        }
-        return sum;
+        return CacheLines.prefetchBytes(bytes, getEndOffset(previousIndex), getEndOffset(endIndex));
     }
 
     /** Points {@code reader} at the body of the entry at {@code index}, and returns its kind. */

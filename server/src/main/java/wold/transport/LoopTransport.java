@@ -9,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
+import wold.runtime.CacheLines;
 import wold.runtime.DecodingException;
 import wold.runtime.Invariants;
 import wold.runtime.LoopContext;
@@ -53,6 +54,10 @@ public final class LoopTransport implements Outbox {
     private @Nullable Forwarder forwarder;
     private long lastFlushNanos;
     private long drainEndNanos;
+
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
+
     private FrameOutbox openOutbox;
     private MessageHandler handler = (_, _, type, _) -> {
         throw Invariants.createViolation("message type=%d arrived before setHandler", type);
@@ -198,6 +203,8 @@ public final class LoopTransport implements Outbox {
 
     private void deliverFrame(int senderId, byte[] frame) {
         boolean isStale = isDrainingStall();
+        // Another core may have written the frame, and each header is found only through the one before it.
+        prefetchSum += CacheLines.prefetchBytes(frame, 0, frame.length);
         FrameCursor cursor = new FrameCursor(frame);
         FrameCursor prefetchCursor = new FrameCursor(frame);
         for (int messageIndex = 0; cursor.advanceMessage(); messageIndex++) {

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
+import wold.runtime.CacheLines;
 import wold.runtime.DecodingException;
 import wold.runtime.Network;
 import wold.runtime.PeerStatus;
@@ -35,6 +36,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private long delayNanos;
     private boolean compressesFrames;
     private boolean closedQuietly;
+
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
 
     private Connection(Lane lane, Channel channel, int peerId) {
         this.lane = lane;
@@ -187,9 +191,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                 lane.eventLoop.schedule(this::deliverDueFrames, next.dueNanos() - nowNanos, NANOSECONDS);
                 return;
             }
-            lane.network
-                    .getReceiver()
-                    .receiveFrame(peerId, delayedFrames.remove().frame());
+            byte[] frame = delayedFrames.remove().frame();
+            // Without the injected delay, the frame would still be in the cache.
+            prefetchSum += CacheLines.prefetchBytes(frame, 0, frame.length);
+            lane.network.getReceiver().receiveFrame(peerId, frame);
         }
     }
 

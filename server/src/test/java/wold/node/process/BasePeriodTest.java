@@ -13,7 +13,7 @@ class BasePeriodTest {
     @Test
     void growsWhileCoresAreBusyAndIgnoresItsOwnSaving() {
         BasePeriod period = new BasePeriod(new LoopTiming(400_000, 3_000_000, 0, 0, 0, 0));
-        assertThat(settlePeriod(period, 0.5)).isEqualTo(400_000);
+        assertThat(settlePeriod(period, 0.75)).isEqualTo(400_000);
         assertThat(settlePeriod(period, 0.95)).isEqualTo(3_000_000);
         assertThat(settlePeriod(period, 0.5)).isEqualTo(3_000_000);
         assertThat(settlePeriod(period, 0.4)).isEqualTo(400_000);
