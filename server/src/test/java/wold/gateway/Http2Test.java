@@ -17,6 +17,8 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
+import io.netty.handler.codec.http2.DefaultHttp2SettingsFrame;
+import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2DataFrame;
 import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
@@ -170,6 +172,30 @@ class Http2Test {
         byte[] padded = (" ".repeat(9 << 20) + "{}").getBytes(UTF_8);
         assertThat(call("ListTables", padded)).contains("accounts");
         assertThat(call("ListTables", padded)).contains("accounts");
+    }
+
+    @Test
+    void sendsSeveralLargeResponsesOfOneIterationIntact() throws Exception {
+        Http2Connection state = connection.pipeline().get(Http2FrameCodec.class).connection();
+        server.loop
+                .submit(() -> {
+                    state.local().flowController().incrementWindowSize(state.connectionStream(), 1 << 24);
+                    return connection.writeAndFlush(
+                            new DefaultHttp2SettingsFrame(new Http2Settings().initialWindowSize(1 << 20)));
+                })
+                .get();
+        String item = "{'member_id':{'S':'m'},'text':{'S':'" + "0123456789".repeat(10_000) + "'}}";
+        assertThat(call("PutItem", encodeJson("{'TableName':'accounts','Item':" + item + "}")))
+                .isEqualTo("{}");
+        server.runOnLoop(() -> server.fixture.database.holding = true);
+        byte[] request = encodeJson("{'TableName':'accounts','Key':{'member_id':{'S':'m'}}}");
+        List<Stream> streams = IntStream.range(0, 5)
+                .mapToObj(_ -> send(createHeaders("GetItem", request), request, true, true))
+                .toList();
+        server.releaseAnswers(streams.size());
+        for (Stream stream : streams) {
+            assertThat(stream.body().get().getBytes(UTF_8)).isEqualTo(encodeJson("{'Item':" + item + "}"));
+        }
     }
 
     @Test

@@ -15,6 +15,8 @@ final class Http2Output {
     /** A write of this size costs more for its bytes than for the system call. */
     private static final int MAX_DELAYED_BYTES = 16 << 10;
 
+    private static final int MAX_COLLECTED_BYTES = 64 << 10;
+
     private final Connection connection;
     private @Nullable ByteBuf buffer;
     private boolean tableSizeUpdateDue;
@@ -72,6 +74,9 @@ final class Http2Output {
 
     /** Writes the body from {@code offset} to {@code end}, and ends the stream if that is the end of the body. */
     void writeData(int streamId, byte[] body, int offset, int end) {
+        if (end - offset > MAX_DELAYED_BYTES) {
+            reserveLargeBuffer(end - offset);
+        }
         bodyBytes += end - offset;
         connection.getServer().addBufferedBytes(end - offset);
         for (int position = offset; position < end; ) {
@@ -80,6 +85,15 @@ final class Http2Output {
             beginFrame(length, Http2FrameTypes.DATA, flags, streamId).writeBytes(body, position, length);
             position += length;
         }
+    }
+
+    /** Growing by doubling would copy a large body several times, and a buffer for many bodies would not be pooled. */
+    private void reserveLargeBuffer(int byteCount) {
+        if (bodyBytes > MAX_COLLECTED_BYTES) {
+            flush();
+        }
+        int frameCount = Math.ceilDiv(byteCount, Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE);
+        getBuffer().ensureWritable(byteCount + frameCount * Http2CodecUtil.FRAME_HEADER_LENGTH);
     }
 
     /** A delayed retry hint would make its client miss the time at which the item is free. */
@@ -100,12 +114,17 @@ final class Http2Output {
     }
 
     private ByteBuf beginFrame(int payloadLength, byte type, int flags, int streamId) {
+        return getBuffer()
+                .writeInt(payloadLength << Byte.SIZE | type)
+                .writeByte(flags)
+                .writeInt(streamId);
+    }
+
+    private ByteBuf getBuffer() {
         if (buffer == null) {
             buffer = connection.allocateOutput();
             connection.scheduleFlush();
         }
-        return buffer.writeInt(payloadLength << Byte.SIZE | type)
-                .writeByte(flags)
-                .writeInt(streamId);
+        return buffer;
     }
 }

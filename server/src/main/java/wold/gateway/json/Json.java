@@ -1,15 +1,17 @@
 package wold.gateway.json;
 
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.Base64;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.Base64Variants;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
 import wold.item.Value;
+import wold.runtime.AsciiScans;
 
 /** Writes response bodies, and encoded items in DynamoDB's JSON form. */
 public final class Json {
@@ -89,20 +91,32 @@ public final class Json {
 
     private static void writePayload(JsonGenerator json, Value value) {
         switch (value.getType()) {
-            case S -> json.writeUTF8String(value.getArray(), value.getPayloadOffset(), value.getPayloadLength());
+            case S -> writeString(json, value.getArray(), value.getPayloadOffset(), value.getEnd());
             case N -> json.writeString(value.getNumberText());
             case B ->
-                json.writeBinary(
-                        Base64Variants.MIME_NO_LINEFEEDS,
-                        value.getArray(),
-                        value.getPayloadOffset(),
-                        value.getPayloadLength());
+                writeBinary(
+                        json, ByteBuffer.wrap(value.getArray(), value.getPayloadOffset(), value.getPayloadLength()));
             case BOOL -> json.writeBoolean(value.getBoolean());
             case NULL -> json.writeBoolean(true);
             case SS, NS, BS -> writeArray(json, value, false);
             case L -> writeArray(json, value, true);
             case M -> writeMap(json, value, true);
         }
+    }
+
+    /** Jackson looks for characters to escape one byte at a time, and most strings have none. */
+    private static void writeString(JsonGenerator json, byte[] source, int offset, int end) {
+        if (AsciiScans.findSpecialByte(source, offset, end) >= end) {
+            json.writeRawUTF8String(source, offset, end - offset);
+        } else {
+            json.writeUTF8String(source, offset, end - offset);
+        }
+    }
+
+    /** The JDK's encoder uses vector instructions, and Jackson's does not. */
+    private static void writeBinary(JsonGenerator json, ByteBuffer content) {
+        ByteBuffer encoded = Base64.getEncoder().encode(content);
+        json.writeRawUTF8String(encoded.array(), encoded.arrayOffset(), encoded.remaining());
     }
 
     private static void writeArray(JsonGenerator json, Value container, boolean tagged) {

@@ -46,6 +46,8 @@ public final class OperationsRun implements AutoCloseable {
         smallTable.fillTable(client, FILL_CONCURRENCY);
         largeTable.fillTable(client, FILL_CONCURRENCY / LARGE_CLIENT_DIVISOR);
         ResourceMonitor monitor = target.createMonitor();
+        // Discarded, so that the first operation does not pay for the fill's checkpoints and for compiling shared code.
+        measureOperation(new Report(), monitor, smallTable.listOperations().getFirst(), clientCount, 1);
         for (Operation operation : smallTable.listOperations()) {
             measureOperation(
                     report,
