@@ -10,6 +10,7 @@ import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import wold.item.KeyLayout;
 import wold.runtime.Clock;
+import wold.transaction.HoldEstimate.Hold;
 
 /** One loop's memory of recent conflicts: retry slots for its participants, and hot items for its coordinators. */
 final class ContentionTracker {
@@ -70,14 +71,14 @@ final class ContentionTracker {
 
     /** A committing attempt has held its marks, {@code hotItem} among them, from {@code markNanos} until now. */
     void recordHold(@Nullable Contention hotItem, long markNanos) {
-        (hotItem == null ? ordinaryHold : hotItem.hold).recordHold(markNanos, clock.getNanos());
+        (hotItem == null ? ordinaryHold : hotItem.hold).recordHold(clock.getNanos() - markNanos);
     }
 
     /** Returns whether a Prepare that is deferred now would find the mark of {@code markNanos} again. */
     boolean outlastsDeferral(Contention hotItem, long markNanos) {
-        HoldEstimate hold = getHold(hotItem);
+        Hold hold = computeHold(hotItem);
         return (clock.getNanos() - markNanos) / 1e6 + hotItem.meanDeferralMillis
-                < hold.getMeanMillis() - 2 * hold.getJitterMillis();
+                < hold.medianMillis() - 2 * hold.jitterMillis();
     }
 
     /**
@@ -98,19 +99,17 @@ final class ContentionTracker {
         double nowMillis = clock.getNanos() / 1e6;
         // A slot is the time of an evaluation, which follows the retry's arrival by a deferral.
         double travelMillis = retryTravelMillis + contention.meanDeferralMillis;
-        HoldEstimate hold = getHold(contention);
+        Hold hold = computeHold(contention);
         double slotMillis = contention.schedule.assignSlot(
-                new RetrySchedule.Conflict(writerId, nowMillis, markNanos / 1e6, travelMillis),
-                hold.getMeanMillis(),
-                hold.getJitterMillis());
+                new RetrySchedule.Conflict(writerId, nowMillis, markNanos / 1e6, travelMillis), hold, contention.meanDeferralMillis);
         return Double.isNaN(slotMillis)
                 ? OVERFLOW_MILLIS + random.nextInt(OVERFLOW_MILLIS)
                 : (int) Math.max(
                         1, Math.round(slotMillis - contention.meanDeferralMillis - (nowMillis - deferralMillis)));
     }
 
-    private HoldEstimate getHold(Contention contention) {
-        return contention.hold.getMeanMillis() == 0 ? ordinaryHold : contention.hold;
+    private Hold computeHold(Contention contention) {
+        return (contention.hold.isEmpty() ? ordinaryHold : contention.hold).computeHold();
     }
 
     /** A participant reported a conflict on {@code key} to a coordinator of this loop. */

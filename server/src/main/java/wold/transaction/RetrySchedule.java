@@ -13,9 +13,9 @@ final class RetrySchedule {
     /** A writer that cannot finish within this time of its first request yields to those that can. */
     private static final double CLIENT_TIMEOUT_MILLIS = 1_000;
     /** A retry that is early loses a whole hold, and one that is late only its delay. */
-    private static final double MARGIN_PER_JITTER = 2.5;
-
-    private static final double MAX_MARGIN_MILLIS = 3;
+    private static final double MARGIN_MILLIS = 2;
+    /** A deferral is an in-site round trip, and the jitter of a retry's arrival grows with that. */
+    private static final double MARGIN_PER_DEFERRAL = 0.35;
 
     /** {@code deadlineMillis} is the last time at which the writer can take the item and finish within its timeout. */
     private record Slot(double timeMillis, int writerId, double deadlineMillis) {
@@ -31,9 +31,11 @@ final class RetrySchedule {
     private final List<Slot> slots = new ArrayList<>();
 
     /** Returns the time of the writer's slot, or NaN if the schedule is full. */
-    double assignSlot(Conflict conflict, double holdMillis, double jitterMillis) {
-        double deadlineMillis = removeDueSlots(conflict, holdMillis);
-        double marginMillis = Math.min(MARGIN_PER_JITTER * jitterMillis, MAX_MARGIN_MILLIS);
+    double assignSlot(Conflict conflict, HoldEstimate.Hold hold, double deferralMillis) {
+        double holdMillis = hold.medianMillis();
+        double jitterMillis = hold.jitterMillis();
+        double deadlineMillis = removeDueSlots(conflict, holdMillis + 2 * deferralMillis);
+        double marginMillis = MARGIN_MILLIS + MARGIN_PER_DEFERRAL * deferralMillis;
         // The travel time is a median, so a retry can be a little faster.
         double earliestMillis = conflict.nowMillis + conflict.travelMillis - jitterMillis;
         double freeMillis = Math.max(conflict.markMillis + holdMillis, conflict.nowMillis);
@@ -71,11 +73,11 @@ final class RetrySchedule {
      * Removes the slot that this writer has just lost, and old ones, and returns the writer's
      * deadline. Only a slot near the present matches, because different clients can send equal payloads.
      */
-    private double removeDueSlots(Conflict conflict, double holdMillis) {
-        slots.removeIf(slot -> slot.timeMillis < conflict.nowMillis - 2 * holdMillis);
+    private double removeDueSlots(Conflict conflict, double windowMillis) {
+        slots.removeIf(slot -> slot.timeMillis < conflict.nowMillis - 2 * windowMillis);
         for (int index = 0; index < slots.size(); index++) {
             Slot slot = slots.get(index);
-            if (slot.writerId == conflict.writerId && slot.timeMillis < conflict.nowMillis + holdMillis / 2) {
+            if (slot.writerId == conflict.writerId && slot.timeMillis < conflict.nowMillis + windowMillis / 2) {
                 return slots.remove(index).deadlineMillis;
             }
         }
