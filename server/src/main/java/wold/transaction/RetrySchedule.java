@@ -13,9 +13,11 @@ final class RetrySchedule {
     /** A writer that cannot finish within this time of its first request yields to those that can. */
     private static final double CLIENT_TIMEOUT_MILLIS = 1_000;
     /** A retry that is early loses a whole hold, and one that is late only its delay. */
-    private static final double MARGIN_MILLIS = 2;
+    private static final double MARGIN_PER_JITTER = 2.5;
+
+    private static final double MAX_JITTER_MARGIN_MILLIS = 3;
     /** A deferral is an in-site round trip, and the jitter of a retry's arrival grows with that. */
-    private static final double MARGIN_PER_DEFERRAL = 0.35;
+    private static final double MARGIN_PER_DEFERRAL = 0.45;
 
     /** {@code deadlineMillis} is the last time at which the writer can take the item and finish within its timeout. */
     private record Slot(double timeMillis, int writerId, double deadlineMillis) {
@@ -35,7 +37,7 @@ final class RetrySchedule {
         double holdMillis = hold.medianMillis();
         double jitterMillis = hold.jitterMillis();
         double deadlineMillis = removeDueSlots(conflict, holdMillis + 2 * deferralMillis);
-        double marginMillis = MARGIN_MILLIS + MARGIN_PER_DEFERRAL * deferralMillis;
+        double marginMillis = Math.max(Math.min(MARGIN_PER_JITTER * jitterMillis, MAX_JITTER_MARGIN_MILLIS), MARGIN_PER_DEFERRAL * deferralMillis);
         // The travel time is a median, so a retry can be a little faster.
         double earliestMillis = conflict.nowMillis + conflict.travelMillis - jitterMillis;
         double freeMillis = Math.max(conflict.markMillis + holdMillis, conflict.nowMillis);

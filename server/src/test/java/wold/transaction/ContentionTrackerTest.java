@@ -72,6 +72,15 @@ class ContentionTrackerTest {
     }
 
     @Test
+    void keepsTheUsualHoldAfterOneOfHalfItsLength() {
+        for (int holdCount = 0; holdCount < 16; holdCount++) {
+            recordHold(84);
+        }
+        recordHold(41);
+        assertThat(assignSlot(1, 0)).isEqualTo(87);
+    }
+
+    @Test
     void discardsAnEstimateFromAStall() {
         recordHold(900);
         recordHold(42);
@@ -114,7 +123,7 @@ class ContentionTrackerTest {
         tracker.recordHold(hotItem, clock.nowNanos - 42 * MILLISECOND_NANOS);
         hotItem.recordDeferral(16);
 
-        assertThat(assignSlot(1, 0)).isEqualTo(45 - 16);
+        assertThat(assignSlot(1, 0)).isEqualTo(42 + 7 - 16);
         assertThat(tracker.outlastsDeferral(hotItem, clock.nowNanos - 20 * MILLISECOND_NANOS))
                 .isTrue();
         assertThat(tracker.outlastsDeferral(hotItem, clock.nowNanos - 30 * MILLISECOND_NANOS))
