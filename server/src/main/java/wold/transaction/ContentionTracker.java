@@ -101,7 +101,9 @@ final class ContentionTracker {
         double travelMillis = retryTravelMillis + contention.meanDeferralMillis;
         Hold hold = computeHold(contention);
         double slotMillis = contention.schedule.assignSlot(
-                new RetrySchedule.Conflict(writerId, nowMillis, markNanos / 1e6, travelMillis), hold, contention.meanDeferralMillis);
+                new RetrySchedule.Conflict(writerId, nowMillis, markNanos / 1e6, travelMillis),
+                hold,
+                contention.meanDeferralMillis);
         return Double.isNaN(slotMillis)
                 ? OVERFLOW_MILLIS + random.nextInt(OVERFLOW_MILLIS)
                 : (int) Math.max(

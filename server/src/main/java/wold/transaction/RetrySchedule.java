@@ -37,7 +37,9 @@ final class RetrySchedule {
         double holdMillis = hold.medianMillis();
         double jitterMillis = hold.jitterMillis();
         double deadlineMillis = removeDueSlots(conflict, holdMillis + 2 * deferralMillis);
-        double marginMillis = Math.max(Math.min(MARGIN_PER_JITTER * jitterMillis, MAX_JITTER_MARGIN_MILLIS), MARGIN_PER_DEFERRAL * deferralMillis);
+        double marginMillis = Math.max(
+                Math.min(MARGIN_PER_JITTER * jitterMillis, MAX_JITTER_MARGIN_MILLIS),
+                MARGIN_PER_DEFERRAL * deferralMillis);
         // The travel time is a median, so a retry can be a little faster.
         double earliestMillis = conflict.nowMillis + conflict.travelMillis - jitterMillis;
         double freeMillis = Math.max(conflict.markMillis + holdMillis, conflict.nowMillis);
