@@ -1,7 +1,7 @@
 package wold.storage.file;
 
-import java.nio.file.Path;
 import java.util.concurrent.atomic.LongAdder;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -15,18 +15,16 @@ final class CompactionTuner {
 
     private final RocksDB database;
     private final RateLimiter limiter;
-    private final Path storeDirectory;
     private final LongAdder readCount = new LongAdder();
     private long unreportedBytes;
     private long updateNanos = System.nanoTime();
     private double bytesPerSecond;
     private double readsPerSecond;
-    private CompactionPolicy policy = CompactionPolicy.INITIAL;
+    private CompactionPolicy policy = CompactionPolicy.WRITE_HEAVY;
 
-    CompactionTuner(RocksDB database, RateLimiter limiter, Path storeDirectory) {
+    CompactionTuner(RocksDB database, RateLimiter limiter) {
         this.database = database;
         this.limiter = limiter;
-        this.storeDirectory = storeDirectory;
     }
 
     void recordRead() {
@@ -47,23 +45,14 @@ final class CompactionTuner {
         readsPerSecond = readsPerSecond * decay + readCount.sumThenReset() / WINDOW_SECONDS;
         unreportedBytes = 0;
         updateNanos = nowNanos;
-        CompactionPolicy newPolicy = policy.adaptToLoad(
-                bytesPerSecond,
-                readsPerSecond,
-                database.getLongProperty("rocksdb.live-sst-files-size"),
-                storeDirectory.toFile().getUsableSpace());
-        limiter.setBytesPerSecond(newPolicy.computeRateLimit(
-                bytesPerSecond, Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0"))));
-        if (newPolicy.triggerRunCount() != policy.triggerRunCount()) {
-            RocksCApi.setOption(
-                    database, "level0_file_num_compaction_trigger", Integer.toString(newPolicy.triggerRunCount()));
+        CompactionPolicy newPolicy = policy.adaptToLoad(bytesPerSecond, readsPerSecond);
+        int runCount = Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0"));
+        limiter.setBytesPerSecond(newPolicy.computeRateLimit(bytesPerSecond, runCount));
+        if (newPolicy != policy) {
+            database.setOptions(MutableColumnFamilyOptions.builder()
+                    .setLevel0FileNumCompactionTrigger(newPolicy.triggerRunCount)
+                    .build());
+            policy = newPolicy;
         }
-        if (newPolicy.maxAmplificationPercent() != policy.maxAmplificationPercent()) {
-            RocksCApi.setOption(
-                    database,
-                    "compaction_options_universal.max_size_amplification_percent",
-                    Integer.toString(newPolicy.maxAmplificationPercent()));
-        }
-        policy = newPolicy;
     }
 }

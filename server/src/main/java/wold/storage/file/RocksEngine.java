@@ -41,7 +41,7 @@ final class RocksEngine implements KeyValueEngine {
             options.close();
             throw translateFailure(e);
         }
-        this.tuner = new CompactionTuner(database, options.getRateLimiter(), storeDirectory);
+        this.tuner = new CompactionTuner(database, options.getRateLimiter());
     }
 
     @Override

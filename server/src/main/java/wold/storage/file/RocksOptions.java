@@ -30,7 +30,7 @@ final class RocksOptions implements AutoCloseable {
     private static final long TARGET_FILE_BYTES = 256 << 20;
     private static final int BLOCK_BYTES = 8192;
     private static final int FILTER_BITS_PER_KEY = 12;
-    /** Checkpoints wait at this many runs, where the rate limit is over 100 times the rate of writes. */
+    /** Checkpoints wait at this many runs, where the rate limit is 60 times the rate of writes. */
     private static final int MAX_RUN_COUNT = 72;
 
     private static final long RATE_REFILL_MICROS = 10_000;
@@ -76,7 +76,7 @@ final class RocksOptions implements AutoCloseable {
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinTopLevelIndexAndFilter(true);
         compaction
-                .setMaxSizeAmplificationPercent(CompactionPolicy.INITIAL.maxAmplificationPercent())
+                .setMaxSizeAmplificationPercent(200)
                 .setStopStyle(CompactionStopStyle.CompactionStopStyleSimilarSize)
                 .setMinMergeWidth(4)
                 .setSizeRatio(100);
@@ -85,7 +85,7 @@ final class RocksOptions implements AutoCloseable {
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
                 .setCompactionOptionsUniversal(compaction)
-                .setLevel0FileNumCompactionTrigger(CompactionPolicy.INITIAL.triggerRunCount())
+                .setLevel0FileNumCompactionTrigger(CompactionPolicy.WRITE_HEAVY.triggerRunCount)
                 .setLevel0SlowdownWritesTrigger(MAX_RUN_COUNT)
                 .setLevel0StopWritesTrigger(MAX_RUN_COUNT)
                 .setSoftPendingCompactionBytesLimit(0)
