@@ -14,6 +14,11 @@ import wold.runtime.ByteWriter;
 final class FieldCodec {
     private static final Reason.Code[] REASON_CODES = Reason.Code.values();
 
+    private static final int SHARD_BITS = 14;
+    private static final int TERM_BITS = 14;
+    private static final int INDEX_BITS = 35;
+    private static final long UNPACKED_POSITION = -1;
+
     private FieldCodec() {}
 
     static void writeDigest(ByteWriter writer, Digest digest) {
@@ -24,12 +29,23 @@ final class FieldCodec {
         return new Digest(reader.readLong(), reader.readLong());
     }
 
+    /** A transaction has about 40 positions, so one that fits is a single word, and any other follows a word of ones. */
     static void writePosition(ByteWriter writer, Position position) {
-        writer.writeVarint(position.shard()).writeVarint(position.term()).writeVarint(position.index());
+        if ((position.shard() >>> SHARD_BITS | position.term() >>> TERM_BITS | position.index() >>> INDEX_BITS) == 0) {
+            writer.writeLong(((long) position.shard() << TERM_BITS | position.term()) << INDEX_BITS | position.index());
+        } else {
+            writer.writeLong(UNPACKED_POSITION).writeVarint(position.shard()).writeVarint(position.term()).writeVarint(position.index());
+        }
     }
 
     static Position readPosition(ByteReader reader) {
-        return new Position(reader.readVarint(), reader.readVarlong(), reader.readVarlong());
+        long word = reader.readLong();
+        boolean isPacked = word >= 0;
+        // One allocation site, which the compiler can remove.
+        return new Position(
+                isPacked ? (int) (word >>> (TERM_BITS + INDEX_BITS)) : reader.readVarint(),
+                isPacked ? (word >>> INDEX_BITS) & ((1 << TERM_BITS) - 1) : reader.readVarlong(),
+                isPacked ? word & ((1L << INDEX_BITS) - 1) : reader.readVarlong());
     }
 
     static void writeNullablePosition(ByteWriter writer, @Nullable Position position) {

@@ -37,7 +37,9 @@ final class RetainedEntries {
             words = new long[2 * capacity];
         }
 
-        int getSlot(long index) {
+        boolean coversIndex(long index) { return index >= firstIndex && index - firstIndex < slotCount; }
+
+ int getSlot(long index) {
             return (int) (index - firstIndex);
         }
 
@@ -72,7 +74,10 @@ final class RetainedEntries {
     /** Whether the last segment refers to the caller's array. */
     private boolean isBatchOpen;
 
-    private int lastFoundPosition;
+    /** The position in {@code segments} and the slot of the entry that {@link #seekEntry} found last. */
+    private int position;
+
+    private int slot;
 
     /**
      * Retains the remaining bytes of {@code body}, whose array must not change before {@link #endBatch}.
@@ -93,10 +98,10 @@ final class RetainedEntries {
             segments.add(segment);
             isBatchOpen = true;
         }
-        int slot = segment.getSlot(index);
-        segment.setTag(slot, tag);
-        segment.setBounds(slot, body.getPosition(), body.getRemaining());
-        segment.slotCount = slot + 1;
+        int newSlot = segment.getSlot(index);
+        segment.setTag(newSlot, tag);
+        segment.setBounds(newSlot, body.getPosition(), body.getRemaining());
+        segment.slotCount = newSlot + 1;
         segment.entryCount++;
     }
 
@@ -108,65 +113,65 @@ final class RetainedEntries {
         isBatchOpen = false;
         Segment segment = segments.getLast();
         int byteCount = 0;
-        for (int slot = 0; slot < segment.slotCount; slot++) {
-            byteCount += segment.getLength(slot);
+        for (int newSlot = 0; newSlot < segment.slotCount; newSlot++) {
+            byteCount += segment.getLength(newSlot);
         }
         byte[] copy = new byte[byteCount];
-        for (int slot = 0, offset = 0; slot < segment.slotCount; slot++) {
-            int length = segment.getLength(slot);
-            System.arraycopy(segment.bytes, segment.getOffset(slot), copy, offset, length);
-            segment.setBounds(slot, offset, length);
-            offset += length;
+        for (int newSlot = 0, offset = 0; newSlot < segment.slotCount; newSlot++) {
+            int length = segment.getLength(newSlot);
+            if (length > 0) { System.arraycopy(segment.bytes, segment.getOffset(newSlot), copy, offset, length); segment.setBounds(newSlot, offset, length); offset += length; }
         }
         segment.bytes = copy;
     }
 
-    long getTag(long index) {
-        int position = findPosition(index);
-        if (position < 0) {
-            return ABSENT;
+    /** Returns the tag at {@code index}. Unless it is {@link #ABSENT}, the entry becomes the current one. */
+    long seekEntry(long index) {
+        if (position >= segments.size() || !segments.get(position).coversIndex(index)) {
+            position = findPosition(index);
+            if (segments.isEmpty() || !segments.get(position).coversIndex(index)) {
+                return ABSENT;
+            }
         }
         Segment segment = segments.get(position);
-        return index - segment.firstIndex < segment.slotCount ? segment.getTag(segment.getSlot(index)) : ABSENT;
+        slot = segment.getSlot(index);
+        return segment.getTag(slot);
     }
 
-    void setTag(long index, long tag) {
-        Segment segment = getSegment(index);
-        segment.setTag(segment.getSlot(index), tag);
+    /** Changes the current entry's tag, and discards the last {@code discardedByteCount} bytes of its body. */
+    void updateEntry(long tag, int discardedByteCount) {
+        Segment segment = segments.get(position);
+        segment.setTag(slot, tag);
+        segment.setBounds(slot, segment.getOffset(slot), segment.getLength(slot) - discardedByteCount);
     }
 
-    ByteReader openBody(long index) {
-        Segment segment = getSegment(index);
-        return segment.openBody(segment.getSlot(index));
+    /** Returns the current entry's body. */
+    ByteReader openBody() {
+        return segments.get(position).openBody(slot);
     }
 
-    /** Discards the last {@code byteCount} bytes of the body. */
-    void shortenBody(long index, int byteCount) {
-        Segment segment = getSegment(index);
-        int slot = segment.getSlot(index);
-        segment.setBounds(slot, segment.getOffset(slot), segment.getLength(slot) - byteCount);
-    }
-
-    void removeEntry(long index) {
-        Segment segment = getSegment(index);
-        int slot = segment.getSlot(index);
+    /** Removes the entry at {@code index}, which must exist, and returns its tag. */
+    long removeEntry(long index) {
+        long tag = seekEntry(index);
+        if (tag == ABSENT) {
+            throw Invariants.createViolation("no entry is retained at index=%d", index);
+        }
+        Segment segment = segments.get(position);
         segment.setTag(slot, ABSENT);
         segment.setBounds(slot, 0, 0);
         if (--segment.entryCount == 0) {
-            isBatchOpen &= lastFoundPosition < segments.size() - 1;
-            segments.remove(lastFoundPosition);
+            isBatchOpen &= position < segments.size() - 1;
+            segments.remove(position);
         }
+        return tag;
     }
 
     /** Returns the lowest index from {@code minIndex} on that has {@code tag}, or {@code defaultIndex}. */
     long findFirstIndex(long minIndex, long tag, long defaultIndex) {
-        for (int position = Math.max(0, findPosition(minIndex)); position < segments.size(); position++) {
-            Segment segment = segments.get(position);
-            for (int slot = Math.clamp(minIndex - segment.firstIndex, 0, segment.slotCount);
-                    slot < segment.slotCount;
-                    slot++) {
-                if (segment.getTag(slot) == tag) {
-                    return segment.firstIndex + slot;
+        for (int next = findPosition(minIndex); next < segments.size(); next++) {
+            Segment segment = segments.get(next);
+            for (long index = Math.max(minIndex, segment.firstIndex); segment.coversIndex(index); index++) {
+                if (segment.getTag(segment.getSlot(index)) == tag) {
+                    return index;
                 }
             }
         }
@@ -177,32 +182,19 @@ final class RetainedEntries {
     List<Entry> listEntries() {
         List<Entry> entries = new ArrayList<>();
         for (Segment segment : segments) {
-            for (int slot = 0; slot < segment.slotCount; slot++) {
-                if (segment.getTag(slot) != ABSENT) {
+            for (int next = 0; next < segment.slotCount; next++) {
+                if (segment.getTag(next) != ABSENT) {
                     entries.add(new Entry(
-                            segment.term, segment.firstIndex + slot, segment.getTag(slot), segment.openBody(slot)));
+                            segment.term, segment.firstIndex + next, segment.getTag(next), segment.openBody(next)));
                 }
             }
         }
         return entries;
     }
 
-    private Segment getSegment(long index) {
-        if (getTag(index) == ABSENT) {
-            throw Invariants.createViolation("no entry is retained at index=%d", index);
-        }
-        return segments.get(lastFoundPosition);
-    }
-
-    /** Returns the position of the last segment that starts at or before {@code index}, or -1. */
+    /** Returns the position of the last segment that starts at or before {@code index}, or 0. */
     private int findPosition(long index) {
-        if (lastFoundPosition < segments.size()) {
-            Segment segment = segments.get(lastFoundPosition);
-            if (index >= segment.firstIndex && index - segment.firstIndex < segment.slotCount) {
-                return lastFoundPosition;
-            }
-        }
-        int low = -1;
+        int low = 0;
         for (int high = segments.size() - 1; low < high; ) {
             int middle = (low + high + 1) >>> 1;
             if (segments.get(middle).firstIndex <= index) {
@@ -211,7 +203,6 @@ final class RetainedEntries {
                 high = middle - 1;
             }
         }
-        lastFoundPosition = Math.max(0, low);
         return low;
     }
 }

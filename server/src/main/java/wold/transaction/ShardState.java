@@ -70,9 +70,7 @@ final class ShardState {
                         entry.term(),
                         entry.index(),
                         CommandCodec.readBegin(entry.body()),
-                        entry.tag() == UNDECIDED_BEGIN
-                                ? null
-                                : CommandCodec.readDecision(entries.openBody(entry.tag()))))
+                        entries.seekEntry(entry.tag()) == DECISION ? CommandCodec.readDecision(entries.openBody()) : null))
                 .toList();
     }
 
@@ -118,8 +116,7 @@ final class ShardState {
             }
             case END -> {
                 for (long beginIndex : CommandCodec.readIndexes(command)) {
-                    entries.removeEntry(entries.getTag(beginIndex));
-                    entries.removeEntry(beginIndex);
+                    long decisionIndex = entries.removeEntry(beginIndex); entries.removeEntry(decisionIndex);
                     attemptCount--;
                 }
             }
@@ -218,30 +215,26 @@ final class ShardState {
     }
 
     private void applyDecision(long index, Command.Decision decision) {
-        long tag = entries.getTag(decision.beginIndex());
+        long tag = entries.seekEntry(decision.beginIndex());
         if (tag != UNDECIDED_BEGIN) {
             throw Invariants.createViolation(
                     "the Decision at index=%d refers to beginIndex=%d with tag=%d", index, decision.beginIndex(), tag);
         }
-        entries.setTag(decision.beginIndex(), index);
-        ByteReader begin = entries.openBody(decision.beginIndex());
+        entries.updateEntry(index, 0); ByteReader begin = entries.openBody();
         ledger.advanceClock(decision.clockMillis());
         ledger.addRecord(FieldCodec.readDigest(begin), FieldCodec.readDigest(begin), decision.outcome());
     }
 
     private void applyResolve(Command.Resolve resolve) {
-        long voteIndex = resolve.voteIndex();
-        if (getResolution(entries.getTag(voteIndex)) == Resolution.PENDING) {
+        if (getResolution(entries.seekEntry(resolve.voteIndex())) == Resolution.PENDING) {
             boolean isInstalled = resolve.resolution() == Resolution.INSTALLED;
-            entries.setTag(voteIndex, isInstalled ? INSTALLED_VOTE : RELEASED_VOTE);
-            ByteReader changes = CommandCodec.skipToChanges(entries.openBody(voteIndex));
-            entries.shortenBody(voteIndex, changes.getRemaining());
+            ByteReader changes = CommandCodec.skipToChanges(entries.openBody());
+            entries.updateEntry(isInstalled ? INSTALLED_VOTE : RELEASED_VOTE, changes.getRemaining());
             if (isInstalled) {
                 ItemChange.installAll(changes, store, droppedTableIds);
             }
         }
-        if (resolve.drop()) {
-            dropVote(voteIndex);
+        if (resolve.drop()) { dropVote(resolve.voteIndex());
         }
     }
 

@@ -35,19 +35,18 @@ class InFlightCollectionsTest {
             for (int count = 0; count < 6; count++) {
                 long index = lastIndex - random.nextInt(100);
                 Expected entry = expected.get(index);
-                assertThat(entries.getTag(index)).isEqualTo(entry == null ? RetainedEntries.ABSENT : entry.tag());
+                assertThat(entries.seekEntry(index)).isEqualTo(entry == null ? RetainedEntries.ABSENT : entry.tag());
                 assertThat(entries.findFirstIndex(index, 2, -1))
                         .isEqualTo(expected.tailMap(index).keySet().stream()
                                 .filter(key -> expected.get(key).tag() == 2)
                                 .findFirst()
                                 .orElse(-1L));
                 if (entry != null && entry.length() == 4) {
-                    entries.shortenBody(index, 3);
-                    entries.setTag(index, 2);
+                    entries.updateEntry(2, 3);
                     expected.put(index, new Expected(entry.term(), 2, entry.firstByte(), 1));
                 } else if (entry != null) {
-                    assertThat(entries.openBody(index).readByte()).isEqualTo(entry.firstByte());
-                    entries.removeEntry(index);
+                    assertThat(entries.openBody().readByte()).isEqualTo(entry.firstByte());
+                    assertThat(entries.removeEntry(index)).isEqualTo(entry.tag());
                     expected.remove(index);
                 }
             }
