@@ -182,9 +182,17 @@ final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
         return outcome != null && leader.isCommitted(decisionIndex);
     }
 
-    /** Reads most cache lines of this object and its parts. */
+    /** Reads fields from every cache line of this object. */
     long prefetchFields() {
-        return decisionIndex + (outcome == null ? 0 : 1) + parts[0].shard + parts[parts.length - 1].shard;
+        return hash + decisionIndex + slotDelayMillis + (outcome == null ? 0 : 1);
+    }
+
+    long prefetchParts() {
+        long sum = tokenEntry.hash;
+        for (Part part : parts) {
+            sum += part.voteIndex + part.lastTargetId;
+        }
+        return sum;
     }
 
     /** Returns whether the token is free for another attempt. */

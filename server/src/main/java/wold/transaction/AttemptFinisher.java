@@ -14,9 +14,6 @@ final class AttemptFinisher {
     private final AttemptTable attempts;
     private final LongArrayList endedIndexes = new LongArrayList();
 
-    /** Keeps the compiler from removing the prefetching reads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSum;
 
     AttemptFinisher(LoopServices services, AttemptTable attempts) {
         this.services = services;
@@ -54,19 +51,7 @@ final class AttemptFinisher {
 
     /** Ends the leader's finished attempts, with one entry. */
     void sweepAttempts(ShardLeader leader) {
-        SweepList<Attempt> list = leader.attempts;
-        long sum = 0;
-        for (int index = 0; index < list.getAgedCount(); index++) {
-            sum += list.getElement(index).prefetchFields();
-        }
-        for (int index = 0; index < list.getAgedCount(); index++) {
-            attempts.announceRemoval(list.getElement(index));
-            for (Part part : list.getElement(index).parts) {
-                sum += services.watermarks.getResolvedIndex(part.shard);
-            }
-        }
-        prefetchSum += sum + attempts.prefetchAnnounced();
-        list.sweepElements(this::endIfFinished);
+        leader.attempts.sweepElements(this::endIfFinished);
         if (!endedIndexes.isEmpty()) {
             leader.appendCommand(new Command.End(endedIndexes.toLongArray()), false);
             endedIndexes.clear();

@@ -37,23 +37,32 @@ final class AttemptTable {
         byToken.announceLookup(hashToken(token));
     }
 
-    void announceId(Position id) {
-        byId.announceLookup(Attempt.hashId(id));
-    }
+    
 
-    void announceRemoval(Attempt attempt) {
-        byId.announceLookup(attempt.hash);
-        byToken.announceLookup(attempt.tokenEntry.hash);
-    }
+    /** Reads the first {@code count} of {@code attempts}, and their slots. */
+long prefetchRemoval(Attempt[] attempts, int count) {
+ long sum = 0;
+ for (int index = 0; index < count; index++) { sum += attempts[index].prefetchFields(); }
+ for (int index = 0; index < count; index++) { sum += attempts[index].prefetchParts() + byId.prefetchSlot(attempts[index].hash); }
+ for (int index = 0; index < count; index++) { sum += byToken.prefetchSlot(attempts[index].tokenEntry.hash); }
+ return sum;
+}
 
     long prefetchAnnounced() {
-        return byId.prefetchAnnounced() + byToken.prefetchAnnounced();
+        return byToken.prefetchAnnounced();
     }
 
-    /** Reads the rest of an attempt whose first line {@link #prefetchAnnounced} has read. */
-    long prefetchAttempt(Position id) {
-        Attempt attempt = byId.getChain(Attempt.hashId(id));
-        return attempt == null ? 0 : attempt.prefetchFields();
+    /** Reads the attempts that the first {@code count} of {@code idHashes} probably denote. */
+    long prefetchAttempts(int[] idHashes, int count) { long sum = 0; for (int index = 0; index < count; index++) { sum += byId.prefetchSlot(idHashes[index]); }
+        for (int index = 0; index < count; index++) {
+            Attempt attempt = byId.getChain(idHashes[index]);
+            sum += attempt == null ? 0 : attempt.prefetchFields();
+        }
+        for (int index = 0; index < count; index++) {
+            Attempt attempt = byId.getChain(idHashes[index]);
+            sum += attempt == null ? 0 : attempt.prefetchParts() + (attempt.firstCaller == null ? 0 : attempt.firstCaller.requestId());
+        }
+        return sum;
     }
 
     @Nullable

@@ -36,7 +36,9 @@ final class ChainedTable<T extends ChainedTable.Entry<T>> {
         return (T) slots[hash & (slots.length - 1)];
     }
 
-    /** A hint that the chain of {@code hash} is about to be read. */
+    int prefetchSlot(int hash) { return slots[hash & (slots.length - 1)] == null ? 0 : 1; }
+
+/** A hint that the chain of {@code hash} is about to be read. */
     void announceLookup(int hash) {
         if (announcedCount < announcedHashes.length) {
             announcedHashes[announcedCount++] = hash;
@@ -47,7 +49,7 @@ final class ChainedTable<T extends ChainedTable.Entry<T>> {
     long prefetchAnnounced() {
         long sum = 0;
         for (int index = 0; index < announcedCount; index++) {
-            sum += slots[announcedHashes[index] & (slots.length - 1)] == null ? 0 : 1;
+            sum += prefetchSlot(announcedHashes[index]);
         }
         for (int index = 0; index < announcedCount; index++) {
             T entry = getChain(announcedHashes[index]);

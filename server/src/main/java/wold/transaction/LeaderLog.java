@@ -44,7 +44,10 @@ abstract class LeaderLog {
     /** Null while empty, as it nearly always is. */
     private @Nullable ArrayDeque<Waiter> confirmationWaiters;
 
-    private boolean serving = true;
+    /** The lowest index that any waiter needs, so that progress short of it reads no waiter. */
+private long firstAwaitedIndex = Long.MAX_VALUE;
+
+private boolean serving = true;
 
     LeaderLog(Replica replica, LoopServices services, long shardClockMillis) {
         this.replica = replica;
@@ -115,7 +118,8 @@ abstract class LeaderLog {
         }
         // Waiters of later entries may be queued already, and this one must not wait for those.
         Waiter waiter = new Waiter(index, 0, null, action);
-        Waiter previous = null;
+        firstAwaitedIndex = Math.min(firstAwaitedIndex, index);
+Waiter previous = null;
         waiter.next = firstCommitWaiter;
         while (waiter.next != null && waiter.next.index <= index) {
             previous = waiter.next;
@@ -173,7 +177,7 @@ abstract class LeaderLog {
                 new Message.Retry(caller.requestId(), caller.sendCount(), leaderId, mayHaveStarted));
     }
 
-    void runDueWaiters() {
+    void runDueWaiters() { if (!isCommitted(firstAwaitedIndex)) { return; }
         for (Waiter waiter = firstCommitWaiter;
                 waiter != null && isCommitted(waiter.index);
                 waiter = firstCommitWaiter) {
@@ -184,10 +188,8 @@ abstract class LeaderLog {
         while (confirmationWaiters != null && isDue(confirmationWaiters.getFirst())) {
             Waiter waiter = confirmationWaiters.removeFirst();
             if (confirmationWaiters.isEmpty()) {
-                confirmationWaiters = null;
-            }
-            waiter.action.run();
-        }
+                confirmationWaiters = null; } waiter.action.run(); }
+firstAwaitedIndex = Math.min(firstCommitWaiter == null ? Long.MAX_VALUE : firstCommitWaiter.index, confirmationWaiters == null ? Long.MAX_VALUE : confirmationWaiters.getFirst().index);
     }
 
     void stopServing() {
@@ -218,8 +220,9 @@ abstract class LeaderLog {
 
     private void addWaiter(Waiter waiter) {
         if (isDue(waiter)) {
-            waiter.action.run();
-        } else if (waiter.confirmationRound > 0) {
+            waiter.action.run(); return; }
+firstAwaitedIndex = Math.min(firstAwaitedIndex, waiter.index);
+if (waiter.confirmationRound > 0) {
             if (confirmationWaiters == null) {
                 confirmationWaiters = new ArrayDeque<>(2);
             }

@@ -5,8 +5,7 @@ import wold.raft.Replica;
 
 /** The roles that a loop plays for the shards that it leads. Passes each message to its role. */
 final class LeaderRoles {
-    /** Two of these are long enough for a transaction's last entries to be committed and applied. */
-    private static final int SWEEP_MILLIS = 100;
+    
 
     private static final int EXPIRY_MILLIS = 1_000;
     /** An idle shard's ledger expires by clock entries; they come this many times per retention period. */
@@ -21,6 +20,9 @@ final class LeaderRoles {
     private final TokenRequests tokenRequests;
     private final PlainWriter writer;
     private final ShardReader reader;
+private final ShardSweeper sweeper;
+private final MessagePrefetcher prefetcher;
+private final @Nullable ShardLeader[] leadersByShard;
 
     LeaderRoles(LoopServices services, RequestRouter requests) {
         this.services = services;
@@ -33,17 +35,21 @@ final class LeaderRoles {
         tokenRequests = new TokenRequests(services, tokens, coordinator);
         writer = new PlainWriter(services, items, tokens);
         reader = new ShardReader(services, items, requests);
+prefetcher = new MessagePrefetcher(items, participant, coordinator.getAttempts());
+sweeper = new ShardSweeper(services, participant, coordinator);
+leadersByShard = new ShardLeader[services.router.getShardCount() + 1];
     }
 
     /** Takes over the work that earlier leaders of the shard left unfinished. */
     ShardLeader startServing(Replica replica, ShardState state) {
-        ShardLeader leader = new ShardLeader(replica, services, state, due -> scheduleSweep(due, SWEEP_MILLIS));
+        ShardLeader leader = new ShardLeader(replica, services, state, due -> sweeper.scheduleSweep(due, ShardSweeper.SWEEP_MILLIS));
+leadersByShard[leader.shard] = leader;
         if (state.getVoteCount() > 0) {
             services.admission.recordTakeover();
         }
         // The first sweep comes at once, for the inherited work.
         leader.isSweepScheduled = true;
-        scheduleSweep(leader, 0);
+        sweeper.scheduleSweep(leader, 0);
         participant.recoverVotes(leader);
         coordinator.recoverAttempts(leader);
         leader.marks.markAllAged();
@@ -57,14 +63,21 @@ final class LeaderRoles {
     }
 
     void stopServing(ShardLeader leader) {
-        leader.stopServing();
+        leadersByShard[leader.shard] = null;
+leader.stopServing();
         participant.abandonMarks(leader);
         coordinator.abandonAttempts(leader);
         writer.abandonWrites(leader);
         services.watermarkSender.setLeading(leader.shard, false);
     }
 
-    void onProgress(ShardLeader leader) {
+    @Nullable ShardLeader getLeader(int shard) { return leadersByShard[shard]; }
+
+MessagePrefetcher getPrefetcher() { return prefetcher; }
+
+void sweepDueShards() { sweeper.sweepDueShards(); }
+
+void onProgress(ShardLeader leader) {
         leader.runDueWaiters();
         reporter.onProgress(leader);
     }
@@ -94,55 +107,6 @@ final class LeaderRoles {
         }
     }
 
-    /** Reads the state that {@code count} messages will need. A null leader is skipped. */
-    long prefetchState(@Nullable ShardLeader[] leaders, Message.@Nullable LeaderMessage[] messages, int count) {
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            ShardLeader leader = leaders[index];
-            sum += leader == null ? 0 : leader.prefetchFields();
-        }
-        for (int index = 0; index < count; index++) {
-            ShardLeader leader = leaders[index];
-            if (leader != null) {
-                announceMessage(leader, messages[index]);
-            }
-        }
-        sum += participant.prefetchAnnounced() + coordinator.getAttempts().prefetchAnnounced();
-        for (int index = 0; index < count; index++) {
-            ShardLeader leader = leaders[index];
-            sum += leader == null ? 0 : prefetchRest(leader, messages[index]);
-        }
-        return sum;
-    }
-
-    private void announceMessage(ShardLeader leader, Message.@Nullable LeaderMessage message) {
-        if (message instanceof Message.VoteReport report) {
-            coordinator.getAttempts().announceId(report.attempt());
-            if (report.durable()) {
-                leader.announceAppend();
-            }
-        } else if (message instanceof Message.Call call) {
-            leader.announceAppend();
-            if (call.request() instanceof Request.Submit submit) {
-                coordinator.getAttempts().announceToken(submit.token());
-            } else if (call.request() instanceof Request.Write write) {
-                items.announceItem(leader, write.operation().key());
-            }
-        } else if (message instanceof Message.CoordinatorMessage fromCoordinator) {
-            participant.announceMessage(leader, fromCoordinator);
-        }
-    }
-
-    private long prefetchRest(ShardLeader leader, Message.@Nullable LeaderMessage message) {
-        if (message instanceof Message.VoteReport report) {
-            return coordinator.getAttempts().prefetchAttempt(report.attempt());
-        }
-        if (message instanceof Message.Call call && call.request() instanceof Request.Submit submit) {
-            return (long) leader.ledger.prefetchSlot(submit.token()) + leader.attempts.prefetchEnd();
-        }
-        return message instanceof Message.Prepare ? leader.marks.prefetchEnd() : 0;
-    }
-
     private void handleRequest(ShardLeader leader, Caller caller, Request request) {
         if (services.timers.getNowMillis() > caller.deadlineMillis()) {
             return;
@@ -167,17 +131,6 @@ final class LeaderRoles {
                                 result -> leader.sendReply(caller, result))
                         .startRound();
         }
-    }
-
-    private void scheduleSweep(ShardLeader leader, int delayMillis) {
-        services.timers.scheduleTask(delayMillis, () -> {
-            participant.sweepMarks(leader);
-            coordinator.sweepAttempts(leader);
-            leader.isSweepScheduled = false;
-            if (leader.marks.getElementCount() + leader.attempts.getElementCount() > 0) {
-                leader.requestSweep();
-            }
-        });
     }
 
     /** Returns whether the leader's term has ended. */

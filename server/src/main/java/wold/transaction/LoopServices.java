@@ -29,7 +29,10 @@ final class LoopServices {
     TransactionSettings settings;
 
     boolean hasRelays;
-    long committedCount;
+    /** Receives the sums of prefetching reads, which keeps the compiler from removing them. */
+long prefetchSum;
+
+long committedCount;
     long declinedCount;
     long conflictCount;
     long voidCount;

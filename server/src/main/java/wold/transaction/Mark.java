@@ -29,7 +29,12 @@ sealed class Mark extends ChainedTable.Entry<Vote> permits Vote {
         this.createdNanos = createdNanos;
     }
 
-    boolean isPending() {
+    /** Reads fields from every cache line of this object. */
+long prefetchFields() { return hash + resolvedIndex; }
+
+long prefetchItems() { return items.length == 0 ? 0 : items[items.length - 1].hash; }
+
+boolean isPending() {
         return resolution == Resolution.PENDING;
     }
 

@@ -1,38 +1,36 @@
 package wold.transaction;
 
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
-/**
- * Messages for serving leaders, handled a few dozen at a time. Each message needs state that is cold in the CPU cache.
- * Java has no prefetch instruction, but the loads of a short loop overlap, so the batch first reads that state in
- * several passes. See journal/commit-path-cpu.md.
- */
+/** Messages for serving leaders, handled a few dozen at a time so that {@link MessagePrefetcher} can read ahead. */
 final class MessageBatch {
-    private static final int CAPACITY = 96;
+    static final int CAPACITY = 96;
 
     private final LoopServices services;
     private final LeaderRoles roles;
-    private final @Nullable ShardReplica[] replicas = new ShardReplica[CAPACITY];
-    private final @Nullable ShardLeader[] leaders = new ShardLeader[CAPACITY];
-    private final Message.@Nullable LeaderMessage[] messages = new Message.LeaderMessage[CAPACITY];
+    private final ShardLeader[] leaders = new ShardLeader[CAPACITY];
+    private final Message.LeaderMessage[] messages = new Message.LeaderMessage[CAPACITY];
     private final int[] senderIds = new int[CAPACITY];
+    private final Fallback fallback;
     private int count;
 
-    /** Keeps the compiler from removing the reads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSum;
+    /** Takes a message whose leader has stopped serving since it was added. */
+    interface Fallback {
+        void handleMessage(int senderId, int shard, Message.LeaderMessage message);
+    }
 
-    MessageBatch(LoopServices services, LeaderRoles roles) {
+    MessageBatch(LoopServices services, LeaderRoles roles, Fallback fallback) {
         this.services = services;
         this.roles = roles;
+        this.fallback = fallback;
     }
 
     boolean isEmpty() {
         return count == 0;
     }
 
-    void addMessage(ShardReplica replica, int senderId, Message.LeaderMessage message) {
-        replicas[count] = replica;
+    void addMessage(ShardLeader leader, int senderId, Message.LeaderMessage message) {
+        leaders[count] = leader;
         senderIds[count] = senderId;
         messages[count++] = message;
         if (count == CAPACITY) {
@@ -40,17 +38,21 @@ final class MessageBatch {
         }
     }
 
-    @SuppressWarnings("NullAway") // The first count elements of replicas and messages are set.
     void handleMessages() {
-
-        for (int index = 0; index < count; index++) {
-            leaders[index] = replicas[index].getLeader();
+        if (count == 0) {
+            return;
         }
-        prefetchSum += roles.prefetchState(leaders, messages, count);
+        services.prefetchSum += roles.getPrefetcher().prefetchState(leaders, messages, count);
         for (int index = 0; index < count; index++) {
-            replicas[index].handleMessage(senderIds[index], messages[index], services.timers.getNowMillis());
-            messages[index] = null;
+            ShardLeader leader = leaders[index];
+            if (leader.isServing()) {
+                roles.handleMessage(leader, senderIds[index], messages[index], services.timers.getNowMillis());
+            } else {
+                fallback.handleMessage(senderIds[index], leader.shard, messages[index]);
+            }
         }
+        Arrays.fill(leaders, 0, count, null);
+        Arrays.fill(messages, 0, count, null);
         count = 0;
     }
 }

@@ -24,9 +24,6 @@ final class Participant {
     private final ChainedTable<Vote> votes = new ChainedTable<>();
     private final LongArrayList droppedIndexes = new LongArrayList();
 
-    /** Keeps the compiler from removing the prefetching reads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSum;
 
     Participant(LoopServices services, TailItems items, VoteReporter reporter) {
         this.services = services;
@@ -50,22 +47,18 @@ final class Participant {
         }
     }
 
-    /** Forgets the marks that the store reflects, and drops the votes of decided attempts with one entry. */
+    /** Reads what {@link #sweepMarks} needs for the first {@code count} of {@code marks}. */
+long prefetchRemoval(Mark[] marks, int count) {
+ long sum = 0;
+ for (int index = 0; index < count; index++) { sum += marks[index].prefetchFields(); }
+ for (int index = 0; index < count; index++) { sum += marks[index].prefetchItems() + votes.prefetchSlot(marks[index].hash); }
+ for (int index = 0; index < count; index++) { sum += items.prefetchRemoval(marks[index]); }
+ return sum;
+}
+
+/** Forgets the marks that the store reflects, and drops the votes of decided attempts with one entry. */
     void sweepMarks(ShardLeader leader) {
-        SweepList<Mark> marks = leader.marks;
-        long sum = 0;
-        for (int index = 0; index < marks.getAgedCount(); index++) {
-            sum += marks.getElement(index).items.length;
-        }
-        for (int index = 0; index < marks.getAgedCount(); index++) {
-            items.announceRemoval(marks.getElement(index));
-            if (marks.getElement(index) instanceof Vote vote) {
-                votes.announceLookup(vote.hash);
-                sum += services.watermarks.getDecidedIndex(vote.attemptShard);
-            }
-        }
-        prefetchSum += sum + prefetchAnnounced();
-        marks.sweepElements(this::removeIfFinished);
+        leader.marks.sweepElements(this::removeIfFinished);
         if (!droppedIndexes.isEmpty()) {
             leader.appendCommand(new Command.DropVotes(droppedIndexes.toLongArray()), false);
             droppedIndexes.clear();
@@ -97,14 +90,9 @@ final class Participant {
         }
     }
 
-    void announceMessage(ShardLeader leader, Message.CoordinatorMessage message) {
+    void announceVote(ShardLeader leader, Position attempt) {
         leader.announceAppend();
-        votes.announceLookup(Vote.computeHash(leader, message.attempt()));
-        if (message instanceof Message.Prepare prepare) {
-            for (int index = 0; index < prepare.operations().size(); index++) {
-                items.announceItem(leader, prepare.operations().get(index).key());
-            }
-        }
+        votes.announceLookup(Vote.computeHash(leader, attempt));
     }
 
     long prefetchAnnounced() {

@@ -18,7 +18,7 @@ public sealed interface Result {
      */
     record Cancelled(List<Reason> reasons, int retryAfterMillis) implements Result {
         boolean hasConflict() {
-            return reasons.stream().anyMatch(reason -> reason.code() == Reason.Code.CONFLICT);
+            for (Reason reason : reasons) { if (reason.code() == Reason.Code.CONFLICT) { return true; } } return false;
         }
     }
 

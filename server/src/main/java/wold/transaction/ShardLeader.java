@@ -56,7 +56,7 @@ final class ShardLeader extends LeaderLog {
     }
 
     long prefetchFields() {
-        return shard + firstTentativeIndex + highestFenceTerm + (collectedReads == null ? 0 : 1);
+        return shard + term + firstTentativeIndex + highestFenceTerm + (collectedReads == null ? 0 : 1) + (isSweepScheduled ? 1 : 0);
     }
 
     void addAttempt(Attempt attempt) {

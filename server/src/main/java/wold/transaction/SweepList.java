@@ -22,9 +22,8 @@ final class SweepList<T> {
         return elementCount;
     }
 
-    int getAgedCount() {
-        return agedCount;
-    }
+    /** Copies as many aged elements as fit into {@code target} from {@code offset} on, and returns the next offset. */
+int copyAgedElements(T[] target, int offset) { int count = Math.min(agedCount, target.length - offset); System.arraycopy(elements, 0, target, offset, count); return offset + count; }
 
     @SuppressWarnings("NullAway") // The first elementCount elements are set.
     T getElement(int index) {

@@ -178,11 +178,7 @@ final class TailItems {
         mark.resumeReaders();
     }
 
-    void announceRemoval(Mark mark) {
-        for (Item item : mark.items) {
-            table.announceLookup(item.hash);
-        }
-    }
+    long prefetchRemoval(Mark mark) { long sum = 0; for (Item item : mark.items) { sum += table.prefetchSlot(item.hash); } return sum; }
 
     /** For a mark whose resolution the store reflects, or whose leader's term has ended. */
     void removeItems(Mark mark) {

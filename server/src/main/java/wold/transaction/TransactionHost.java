@@ -34,10 +34,11 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
             TransactionSettings settings) {
         this.settings = settings;
         services = new LoopServices(context, outbox, router, storage, watermarks, settings);
-        requests = new RequestRouter(services);
-        roles = new LeaderRoles(services, requests);
-        batch = new MessageBatch(services, roles);
         replicasByShard = new ShardReplica[router.getShardCount() + 1];
+requests = new RequestRouter(services);
+        roles = new LeaderRoles(services, requests);
+        batch = new MessageBatch(services, roles, this::passToReplica);
+        
         database = new RoutedDatabase(services, requests);
     }
 
@@ -57,6 +58,7 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
         batch.handleMessages();
         services.settings = settings.withTimeoutsFor(services.hasRelays ? requests.getRoundTripMillis() : 0);
         services.timers.tick();
+roles.sweepDueShards();
     }
 
     public void setHasRelays(boolean hasRelays) {
@@ -85,12 +87,7 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
     public void handleMessage(int senderId, int address, int type, ByteReader body) {
         switch (MessageCodec.readMessage(type, body)) {
             case Message.LeaderMessage message -> {
-                ShardReplica replica = findReplica(address);
-                if (replica == null) {
-                    services.redirectMessage(senderId, address, message, PeerStatus.NO_NODE);
-                } else {
-                    batch.addMessage(replica, senderId, message);
-                }
+                ShardLeader leader = address < replicasByShard.length ? roles.getLeader(address) : null; if (leader == null) { passToReplica(senderId, address, message); } else { batch.addMessage(leader, senderId, message); }
             }
             case Message.Watch watch -> {
                 ShardReplica replica = findReplica(address);
@@ -151,7 +148,10 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
                 services.contention.listContendedKeys());
     }
 
-    private @Nullable ShardReplica findReplica(int shard) {
+    private void passToReplica(int senderId, int shard, Message.LeaderMessage message) {
+ ShardReplica replica = findReplica(shard); if (replica == null) { services.redirectMessage(senderId, shard, message, PeerStatus.NO_NODE); } else { replica.handleMessage(senderId, message, services.timers.getNowMillis()); } }
+
+private @Nullable ShardReplica findReplica(int shard) {
         return shard < replicasByShard.length ? replicasByShard[shard] : null;
     }
 

@@ -50,7 +50,10 @@ final class Vote extends Mark {
         return ChainedTable.mixBits(attempt.index() ^ (long) attempt.shard() << 24 ^ (long) leader.shard << 36);
     }
 
-    /** Returns whether a coordinator can know of this vote. Until then, its attempt has not taken effect. */
+    @Override
+long prefetchFields() { return hash + attemptTerm + queryTargetId + (nextTentative == null ? 0 : 1) + (dropped ? 1 : 0); }
+
+/** Returns whether a coordinator can know of this vote. Until then, its attempt has not taken effect. */
     boolean isDisclosed() {
         return reportedTentative || leader.isCommitted(index);
     }

@@ -11,9 +11,6 @@ final class VoteReporter {
     private final LoopServices services;
     private final List<ShardLeader> dueLeaders = new ArrayList<>();
 
-    /** Keeps the compiler from removing the prefetching reads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSum;
 
     VoteReporter(LoopServices services) {
         this.services = services;
@@ -53,9 +50,9 @@ final class VoteReporter {
         long sum = 0;
         for (int index = 0; index < dueLeaders.size(); index++) {
             Vote vote = dueLeaders.get(index).firstTentativeVote;
-            sum += vote == null ? 0 : vote.hash + vote.attemptIndex + vote.queryTargetId;
+            sum += vote == null ? 0 : vote.prefetchFields();
         }
-        prefetchSum += sum;
+        services.prefetchSum += sum;
         for (int index = 0; index < dueLeaders.size(); index++) {
             reportDurableVotes(dueLeaders.get(index));
         }

@@ -1,0 +1,73 @@
+package wold.transaction;
+
+/**
+ * Reads the state that a batch of messages will need, which is cold in the CPU cache. Java has no prefetch instruction,
+ * but the misses of a short loop overlap. So the messages are sorted by kind, and each loop follows one more reference
+ * for all messages of one kind. See journal/commit-path-cpu.md.
+ */
+final class MessagePrefetcher {
+    private final TailItems items;
+    private final Participant participant;
+    private final AttemptTable attempts;
+
+    // The batch's messages of each kind, by their indexes.
+    private final int[] submitIndexes = new int[MessageBatch.CAPACITY];
+    private final int[] prepareIndexes = new int[MessageBatch.CAPACITY];
+    private final long[] tokenLows = new long[MessageBatch.CAPACITY];
+    private final int[] attemptHashes = new int[MessageBatch.CAPACITY];
+
+    MessagePrefetcher(TailItems items, Participant participant, AttemptTable attempts) {
+        this.items = items;
+        this.participant = participant;
+        this.attempts = attempts;
+    }
+
+    long prefetchState(ShardLeader[] leaders, Message.LeaderMessage[] messages, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += leaders[index].prefetchFields();
+        }
+        int submitCount = 0;
+        int prepareCount = 0;
+        int reportCount = 0;
+        for (int index = 0; index < count; index++) {
+            ShardLeader leader = leaders[index];
+            if (messages[index] instanceof Message.VoteReport report) {
+                // A tentative vote finds its attempt still in the cache, and so does a second report in one batch.
+                int hash = Attempt.hashId(report.attempt());
+                if (report.durable() && (reportCount == 0 || attemptHashes[reportCount - 1] != hash)) {
+                    attemptHashes[reportCount++] = hash;
+                    
+                    leader.announceAppend();
+                }
+            } else if (messages[index] instanceof Message.Resolve resolve) {
+                participant.announceVote(leader, resolve.attempt());
+            } else if (messages[index] instanceof Message.Prepare prepare) {
+                prepareIndexes[prepareCount++] = index;
+                participant.announceVote(leader, prepare.attempt());
+                for (int position = 0; position < prepare.operations().size(); position++) {
+                    items.announceItem(leader, prepare.operations().get(position).key());
+                }
+            } else if (messages[index] instanceof Message.Call call) {
+                leader.announceAppend();
+                if (call.request() instanceof Request.Submit submit) {
+                    tokenLows[submitCount] = submit.token().low();
+                    submitIndexes[submitCount++] = index;
+                    attempts.announceToken(submit.token());
+                } else if (call.request() instanceof Request.Write write) {
+                    items.announceItem(leader, write.operation().key());
+                }
+            }
+        }
+        for (int index = 0; index < submitCount; index++) {
+            sum += leaders[submitIndexes[index]].ledger.prefetchSlot(tokenLows[index]);
+        }
+        for (int index = 0; index < submitCount; index++) {
+            sum += leaders[submitIndexes[index]].attempts.prefetchEnd();
+        }
+        for (int index = 0; index < prepareCount; index++) {
+            sum += leaders[prepareIndexes[index]].marks.prefetchEnd();
+        }
+        return sum + participant.prefetchAnnounced() + attempts.prefetchAnnounced() + attempts.prefetchAttempts(attemptHashes, reportCount);
+    }
+}
