@@ -40,5 +40,8 @@ public interface StateMachine {
     /** Creates a state machine at startup, for a new replica, and again after a snapshot was installed. */
     interface Factory {
         StateMachine createStateMachine(Replica replica, ShardStore store);
+
+/** A follower's commit index has advanced to an entry of {@code term}. Must not call the replica. */
+default void onFollowerCommitted(int shard, long term, long index) {}
     }
 }

@@ -15,6 +15,10 @@ final class RequestRouter {
     private static final int CHECK_MILLIS = 40;
     private static final int RETRY_DELAY_MILLIS = 15;
     private static final int IMMEDIATE_REDIRECT_COUNT = 2;
+/** At this rate a loop iterates at least once per period, so polling is as prompt as a Watch and its answer. */
+private static final int MIN_NOTICES_PER_BUSY_TICK = 4;
+
+private static final int MAX_TICK_MILLIS = 10;
 
     /** It is its own timer task. Ids are consecutive, so the table is walked in order. */
     private final class PendingRequest extends ChainedTable.Entry<PendingRequest> implements Runnable {
@@ -65,11 +69,17 @@ final class RequestRouter {
     private final LoopServices services;
     private final Router router;
     private final ChainedTable<PendingRequest> requestsById = new ChainedTable<>();
-    /** Starts at random, so that a reply meant for an earlier process of this node matches nothing. */
+    /** The requests with a notice that names a replica of this node. */
+private final List<PendingRequest> polledRequests = new ArrayList<>();
+/** Starts at random, so that a reply meant for an earlier process of this node matches nothing. */
     private long nextRequestId;
 
     /** Follows the median, so that a pause does not move it. */
     private double roundTripMillis;
+
+private long noticeTickMillis;
+private int noticeCount;
+private int previousNoticeCount;
 
     RequestRouter(LoopServices services) {
         this.services = services;
@@ -143,13 +153,45 @@ final class RequestRouter {
         }
         pending.noticeResult = notice.result();
         pending.uncommittedPositions = new ArrayList<>(notice.positions());
+        boolean isBusy = countNotice() >= MIN_NOTICES_PER_BUSY_TICK;
+        boolean isPolled = false;
         for (Position position : notice.positions()) {
-            services.sendMessage(
-                    router.getSiteReplica(position.shard()),
-                    position.shard(),
-                    new Message.Watch(
-                            notice.requestId(), services.context.loopIndex(), position, notice.confirmsTerm()));
+            int replicaId = router.getSiteReplica(position.shard());
+            boolean isVisible = replicaId == services.context.nodeId() && !notice.confirmsTerm();
+            isPolled |= isVisible;
+            // An idle loop needs the answer to wake it.
+            if (!isVisible || !isBusy) {
+                services.sendMessage(
+                        replicaId,
+                        position.shard(),
+                        new Message.Watch(
+                                notice.requestId(), services.context.loopIndex(), position, notice.confirmsTerm()));
+            }
         }
+        if (isPolled) {
+            polledRequests.add(pending);
+        }
+    }
+
+    /** Completes the requests whose notices this node's own replicas have confirmed. Called in every iteration. */
+    void pollNotices() {
+        int keptCount = 0;
+        for (int index = 0; index < polledRequests.size(); index++) {
+            PendingRequest pending = polledRequests.get(index);
+            if (pending.callback == null) {
+                continue;
+            }
+            List<Position> positions = pending.uncommittedPositions;
+            while (!positions.isEmpty() && services.watermarks.isCommitted(positions.getLast())) {
+                positions.removeLast();
+            }
+            if (positions.isEmpty()) {
+                completeRequest(pending, Objects.requireNonNull(pending.noticeResult), null);
+            } else {
+                polledRequests.set(keptCount++, pending);
+            }
+        }
+        polledRequests.subList(keptCount, polledRequests.size()).clear();
     }
 
     void handleWatched(Message.Watched watched) {
@@ -162,7 +204,18 @@ final class RequestRouter {
         }
     }
 
-    private void checkRequest(PendingRequest pending) {
+    /** Counts a notice, and returns the count of the tick just before this one. */
+private int countNotice() {
+ long nowMillis = services.timers.getNowMillis();
+ if (nowMillis != noticeTickMillis) {
+   previousNoticeCount = nowMillis - noticeTickMillis <= MAX_TICK_MILLIS ? noticeCount : 0;
+   noticeCount = 0;
+   noticeTickMillis = nowMillis;
+ }
+ noticeCount++; return previousNoticeCount;
+}
+
+private void checkRequest(PendingRequest pending) {
         if (pending.callback == null) {
             return;
         }

@@ -48,7 +48,8 @@ requests = new RequestRouter(services);
 
     /** Handles the queued messages and reports the votes that have become durable. Returns whether there were any. */
     public boolean handleQueuedMessages() {
-        boolean hadMessages = !batch.isEmpty();
+        requests.pollNotices();
+boolean hadMessages = !batch.isEmpty();
         batch.handleMessages();
         boolean hadReports = roles.reportDurableVotes();
         return hadMessages || hadReports;
@@ -84,7 +85,9 @@ roles.sweepDueShards();
     }
 
     @Override
-    public void handleMessage(int senderId, int address, int type, ByteReader body) {
+public void onFollowerCommitted(int shard, long term, long index) { services.watermarks.recordCommit(shard, term, index); }
+
+@Override public void handleMessage(int senderId, int address, int type, ByteReader body) {
         switch (MessageCodec.readMessage(type, body)) {
             case Message.LeaderMessage message -> {
                 ShardLeader leader = address < replicasByShard.length ? roles.getLeader(address) : null; if (leader == null) { passToReplica(senderId, address, message); } else { batch.addMessage(leader, senderId, message); }
