@@ -48,7 +48,10 @@ long prefetchRemoval(Attempt[] attempts, int count) {
  return sum;
 }
 
-    long prefetchAnnounced() {
+    /** Reads the slots of the ids next to {@code id}. */
+int prefetchSlot(Position id) { return byId.prefetchSlot(Attempt.hashId(id)); }
+
+long prefetchAnnounced() {
         return byToken.prefetchAnnounced();
     }
 

@@ -33,13 +33,9 @@ final class MessagePrefetcher {
         for (int index = 0; index < count; index++) {
             ShardLeader leader = leaders[index];
             if (messages[index] instanceof Message.VoteReport report) {
-                // A tentative vote finds its attempt still in the cache, and so does a second report in one batch.
+                
                 int hash = Attempt.hashId(report.attempt());
-                if (report.durable() && (reportCount == 0 || attemptHashes[reportCount - 1] != hash)) {
-                    attemptHashes[reportCount++] = hash;
-                    
-                    leader.announceAppend();
-                }
+                if (reportCount == 0 || attemptHashes[reportCount - 1] != hash) { attemptHashes[reportCount++] = hash; } if (report.durable()) { leader.announceAppend(); }
             } else if (messages[index] instanceof Message.Resolve resolve) {
                 participant.announceVote(leader, resolve.attempt());
             } else if (messages[index] instanceof Message.Prepare prepare) {
@@ -63,7 +59,7 @@ final class MessagePrefetcher {
             sum += leaders[submitIndexes[index]].ledger.prefetchSlot(tokenLows[index]);
         }
         for (int index = 0; index < submitCount; index++) {
-            sum += leaders[submitIndexes[index]].attempts.prefetchEnd();
+            ShardLeader leader = leaders[submitIndexes[index]]; sum += leader.attempts.prefetchEnd() + attempts.prefetchSlot(leader.getTailPosition());
         }
         for (int index = 0; index < prepareCount; index++) {
             sum += leaders[prepareIndexes[index]].marks.prefetchEnd();
