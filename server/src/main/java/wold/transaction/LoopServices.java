@@ -16,7 +16,10 @@ final class LoopServices {
 
     final TimerWheel timers;
     final PagePool ledgerPages = new PagePool();
-    final ContentionTracker contention;
+    /** For the ages of marks. The ledger needs the exact clock. */
+final BatchClock markClock;
+
+final ContentionTracker contention;
     final Admission admission;
     final Watermarks watermarks;
     final CommitWatches watches = new CommitWatches(this);
@@ -50,7 +53,8 @@ long committedCount;
         this.router = router;
         this.settings = settings;
         timers = new TimerWheel(context.clock());
-        contention = new ContentionTracker(timers, context.clock(), context.random());
+        markClock = new BatchClock(context.clock());
+contention = new ContentionTracker(timers, markClock, context.random());
         admission = new Admission(storage, ledgerPages, settings);
         codec = new MessageCodec(outbox);
     }

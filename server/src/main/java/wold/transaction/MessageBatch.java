@@ -43,7 +43,8 @@ final class MessageBatch {
             return;
         }
         services.prefetchSum += roles.getPrefetcher().prefetchState(leaders, messages, count);
-        for (int index = 0; index < count; index++) {
+        services.markClock.beginBatch();
+for (int index = 0; index < count; index++) {
             ShardLeader leader = leaders[index];
             if (leader.isServing()) {
                 roles.handleMessage(leader, senderIds[index], messages[index], services.timers.getNowMillis());
@@ -51,7 +52,8 @@ final class MessageBatch {
                 fallback.handleMessage(senderIds[index], leader.shard, messages[index]);
             }
         }
-        Arrays.fill(leaders, 0, count, null);
+        services.markClock.endBatch();
+Arrays.fill(leaders, 0, count, null);
         Arrays.fill(messages, 0, count, null);
         count = 0;
     }

@@ -32,7 +32,7 @@ final class Participant {
     }
 
     void recoverVotes(ShardLeader leader) {
-        long nowNanos = services.context.clock().getNanos();
+        long nowNanos = services.markClock.getNanos();
         for (ShardState.StoredVote stored : leader.state.listVotes()) {
             Vote vote = new Vote(
                     leader,
@@ -166,7 +166,7 @@ long prefetchRemoval(Mark[] marks, int count) {
     }
 
     private int getClockMicros() {
-        return ((int) (services.context.clock().getNanos() / 1_000) & CLOCK_MICROS_MASK) | 1;
+        return ((int) (services.markClock.getNanos() / 1_000) & CLOCK_MICROS_MASK) | 1;
     }
 
     /** Returns 0 if {@code prepare} answers no Deferral. */
@@ -200,7 +200,7 @@ long prefetchRemoval(Mark[] marks, int count) {
                 leader.term,
                 index,
                 yes ? List.of() : reasons,
-                services.context.clock().getNanos());
+                services.markClock.getNanos());
         items.addMark(vote, yes ? changes : List.of());
         vote.hotItem = hotItem;
         double deferralMillis = hotItem == null ? 0 : measureDeferralMillis(prepare);

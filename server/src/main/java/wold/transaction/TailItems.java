@@ -60,7 +60,7 @@ final class TailItems {
     private final ChainedTable<Item> table = new ChainedTable<>();
 
     TailItems(LoopServices services) {
-        clock = services.context.clock();
+        clock = services.markClock;
         admission = services.admission;
         hasher = Hashing.xxh3_64(services.context.random().nextLong());
     }
