@@ -1,16 +1,17 @@
 package wold.ledger;
 
-import wold.storage.file.AnonymousMemory;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.BufferUtil;
 import org.agrona.collections.LongArrayList;
 
 /** Off-heap pages for the ledgers of one loop. The memory is reused, and is released when the pool is collected. */
 public final class PagePool {
     static final int PAGE_BYTES = 8192;
-    private static final int MAX_SLAB_PAGES = 2048;
+    private static final int MAX_SLAB_PAGES = 512;
 
-    private final Arena arena = Arena.ofAuto();
+    private final List<ByteBuffer> slabs = new ArrayList<>();
     private final LongArrayList freeAddresses = new LongArrayList();
     private long pageCount;
 
@@ -22,11 +23,11 @@ public final class PagePool {
     long allocatePage() {
         if (freeAddresses.isEmpty()) {
             int slabPages = Math.clamp(pageCount, 2, MAX_SLAB_PAGES);
-            MemorySegment slab = AnonymousMemory.allocate(arena, (long) slabPages * PAGE_BYTES);
-            
+            ByteBuffer slab = ByteBuffer.allocateDirect(slabPages * PAGE_BYTES);
+            slabs.add(slab);
             pageCount += slabPages;
             for (int page = slabPages - 1; page >= 0; page--) {
-                freeAddresses.addLong(slab.address() + (long) page * PAGE_BYTES);
+                freeAddresses.addLong(BufferUtil.address(slab) + (long) page * PAGE_BYTES);
             }
         }
         return freeAddresses.popLong();

@@ -1,5 +1,6 @@
 package wold.placement;
 
+import wold.runtime.TimerWheel;
 import wold.routing.Member;
 import wold.routing.Topology;
 import wold.runtime.LoopContext;
@@ -7,7 +8,7 @@ import wold.runtime.Outbox;
 
 /** What the control plane's components on one loop share. */
 record ControlContext(
-        Member self, LoopContext loop, Outbox outbox, MapCache cache, TimerQueue timers, PlacementSettings settings) {
+        Member self, LoopContext loop, Outbox outbox, MapCache cache, TimerWheel timers, PlacementSettings settings) {
 
     ClusterMap getMap() {
         return cache.getMap();
@@ -34,5 +35,22 @@ record ControlContext(
         message.writeTo(outbox.beginMessage(nodeId, map.topology().getShardCount(), message.getType())
                 .writeLong(map.clusterId()));
         outbox.endMessage();
+    }
+
+    /** Runs {@code task} after a random delay of at most {@code maxDelayNanos}. */
+    void scheduleWithJitter(long maxDelayNanos, Runnable task) {
+        scheduleOnce(1 + loop.random().nextLong(maxDelayNanos), task);
+    }
+
+    /** Runs {@code task} repeatedly, at a random phase so that nodes that start together do not stay in step. */
+    void schedulePeriodic(long intervalNanos, Runnable task) {
+        scheduleWithJitter(intervalNanos, () -> {
+            timers.repeatUntil(intervalNanos / 1_000_000, () -> { task.run(); return false; });
+            task.run();
+        });
+    }
+
+    void scheduleOnce(long delayNanos, Runnable task) {
+        timers.scheduleTask(delayNanos / 1_000_000, task);
     }
 }

@@ -131,7 +131,7 @@ final class Controller {
     /** Waits first, because the node that marked the table normally finishes the deletion itself. */
     private void resumeDeletion(TableDefinition table) {
         dropping = true;
-        context.timers().scheduleOnce(context.settings().updateTimeoutNanos(), () -> {
+        context.scheduleOnce(context.settings().updateTimeoutNanos(), () -> {
             if (table.equals(context.getMap().tables().get(table.name()))) {
                 dropper.dropTable(table, _ -> dropping = false);
             } else {

@@ -22,7 +22,7 @@ final class JoinProtocol {
         this.context = context;
         this.metadata = metadata;
         this.seedIds = seedIds;
-        context.timers().schedulePeriodic(context.settings().heartbeatIntervalNanos(), this::requestJoin);
+        context.schedulePeriodic(context.settings().heartbeatIntervalNanos(), this::requestJoin);
     }
 
     /** Returns why the last attempt to join was refused, or null. */

@@ -29,7 +29,7 @@ final class MapGossip {
     MapGossip(ControlContext context, int[] seedIds) {
         this.context = context;
         this.seedIds = seedIds;
-        context.timers().schedulePeriodic(context.settings().gossipIntervalNanos(), this::announceToNext);
+        context.schedulePeriodic(context.settings().gossipIntervalNanos(), this::announceToNext);
     }
 
     static int[] selectNeighbors(Topology topology, Member self) {

@@ -165,7 +165,7 @@ final class MetadataClient {
                 retryBatch(batch);
             } else if (context.getNanos() < batch.getLast().deadlineNanos()) {
                 // The write may have applied, so the changes must not run again: only the same request id is safe.
-                context.timers().scheduleWithJitter(MAX_RETRY_DELAY_NANOS, () -> sendWrite(batch, write));
+                context.scheduleWithJitter(MAX_RETRY_DELAY_NANOS, () -> sendWrite(batch, write));
             } else {
                 finishBatch(batch, batch.stream().map(_ -> Status.UNAVAILABLE).toList());
             }
@@ -180,7 +180,7 @@ final class MetadataClient {
                 batch.stream()
                         .filter(update -> update.deadlineNanos() > nowNanos)
                         .toList());
-        context.timers().scheduleWithJitter(MAX_RETRY_DELAY_NANOS, this::startBatch);
+        context.scheduleWithJitter(MAX_RETRY_DELAY_NANOS, this::startBatch);
         for (Update update : batch) {
             if (update.deadlineNanos() <= nowNanos) {
                 update.callback().accept(Status.UNAVAILABLE);

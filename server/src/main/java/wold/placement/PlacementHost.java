@@ -1,5 +1,6 @@
 package wold.placement;
 
+import wold.runtime.TimerWheel;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -60,7 +61,7 @@ public final class PlacementHost implements MessageHandler, Membership {
             Collaborators collaborators,
             PlacementSettings settings) {
         this.collaborators = collaborators;
-        context = new ControlContext(self, loop, collaborators.outbox(), cache, new TimerQueue(loop), settings);
+        context = new ControlContext(self, loop, collaborators.outbox(), cache, new TimerWheel(loop.clock()), settings);
         Database database = collaborators.database();
         ExpressionCompiler compiler = new ExpressionCompiler();
         metadata = new MetadataClient(context, database, compiler);
@@ -86,7 +87,7 @@ public final class PlacementHost implements MessageHandler, Membership {
             gossip = new MapGossip(context, seedIds);
             join = new JoinProtocol(context, metadata, seedIds);
             reporter.startHeartbeats(collector, readiness);
-            context.timers().schedulePeriodic(settings.controlIntervalNanos(), this::runController);
+            context.schedulePeriodic(settings.controlIntervalNanos(), this::runController);
         }
     }
 
@@ -125,7 +126,7 @@ public final class PlacementHost implements MessageHandler, Membership {
         }
         collaborators.router().tick();
         readiness.tick();
-        context.timers().runDueTasks();
+        context.timers().tick();
         expiry.tick();
     }
 

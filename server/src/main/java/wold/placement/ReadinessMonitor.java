@@ -32,7 +32,7 @@ final class ReadinessMonitor {
         this.context = context;
         this.getLeaderStatus = getLeaderStatus;
         tickNanos = context.getNanos();
-        context.timers().schedulePeriodic(context.settings().heartbeatIntervalNanos(), this::reportChange);
+        context.schedulePeriodic(context.settings().heartbeatIntervalNanos(), this::reportChange);
     }
 
     void tick() {

@@ -36,13 +36,12 @@ final class Reporter {
         this.peers = peers;
         this.router = router;
         this.getLeaderStatus = getLeaderStatus;
-        context.timers().scheduleWithJitter(context.settings().controlIntervalNanos(), this::reportFinishedMoves);
+        context.scheduleWithJitter(context.settings().controlIntervalNanos(), this::reportFinishedMoves);
     }
 
     /** Called on one loop of the node. */
     void startHeartbeats(HeartbeatCollector collector, ReadinessMonitor readiness) {
-        context.timers()
-                .scheduleWithJitter(
+        context.scheduleWithJitter(
                         context.settings().heartbeatIntervalNanos(), () -> sendHeartbeat(collector, readiness));
     }
 
@@ -50,7 +49,7 @@ final class Reporter {
         Topology topology = context.getTopology();
         long intervalNanos =
                 context.settings().getHeartbeatIntervalNanos(topology.getNodes().size());
-        context.timers().scheduleOnce(intervalNanos, () -> sendHeartbeat(collector, readiness));
+        context.scheduleOnce(intervalNanos, () -> sendHeartbeat(collector, readiness));
         if (topology.hasMember(context.self())
                 && !topology.hasState(context.self().id(), NodeEntry.State.REMOVED)) {
             collector.sendOwnHeartbeat(new Heartbeat(
@@ -84,7 +83,7 @@ final class Reporter {
         long intervalNanos = Math.max(
                 settings.controlIntervalNanos(),
                 settings.getMapIntervalNanos(topology.getNodes().size()));
-        context.timers().scheduleOnce(intervalNanos, this::reportFinishedMoves);
+        context.scheduleOnce(intervalNanos, this::reportFinishedMoves);
         List<Move> finished = topology.getMoves().stream()
                 .filter(move -> isFinished(topology, move))
                 .toList();

@@ -67,7 +67,7 @@ final class TableDropper {
                 }
             } else if (context.getNanos() - lastProgressNanos
                     < context.settings().updateTimeoutNanos()) {
-                context.timers().scheduleWithJitter(MAX_RETRY_DELAY_NANOS, () -> dropShard(shard));
+                context.scheduleWithJitter(MAX_RETRY_DELAY_NANOS, () -> dropShard(shard));
             } else {
                 failed = true;
                 callback.accept(Status.UNAVAILABLE);

@@ -1,5 +1,6 @@
 package wold.transaction;
 
+import wold.runtime.TimerWheel;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;

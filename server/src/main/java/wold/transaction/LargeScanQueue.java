@@ -1,5 +1,6 @@
 package wold.transaction;
 
+import wold.runtime.TimerWheel;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;

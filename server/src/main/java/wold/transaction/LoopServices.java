@@ -1,5 +1,6 @@
 package wold.transaction;
 
+import wold.runtime.TimerWheel;
 import org.agrona.collections.Long2LongHashMap;
 import wold.ledger.PagePool;
 import wold.routing.Router;

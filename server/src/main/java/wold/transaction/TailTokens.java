@@ -1,5 +1,6 @@
 package wold.transaction;
 
+import wold.runtime.TimerWheel;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

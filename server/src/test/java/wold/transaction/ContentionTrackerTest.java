@@ -1,5 +1,6 @@
 package wold.transaction;
 
+import wold.runtime.TimerWheel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;

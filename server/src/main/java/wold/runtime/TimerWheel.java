@@ -1,15 +1,17 @@
-package wold.transaction;
+package wold.runtime;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import wold.runtime.Clock;
+
 
 /** One loop's coarse timers. None can be cancelled: a task checks whether it still has work. */
-final class TimerWheel {
+public final class TimerWheel {
     private static final int SLOT_MILLIS = 5;
     private static final int SLOT_COUNT = 256;
+/** A longer delay takes several turns of the wheel. */
+private static final int MAX_DELAY_MILLIS = (SLOT_COUNT - 1) * SLOT_MILLIS;
 
     private final Clock clock;
     private final List<@Nullable List<Runnable>> slots = new ArrayList<>();
@@ -20,7 +22,7 @@ final class TimerWheel {
     @SuppressWarnings("UnusedVariable")
     private long prefetchSum;
 
-    TimerWheel(Clock clock) {
+    public TimerWheel(Clock clock) {
         this.clock = clock;
         nowMillis = clock.getNanos() / 1_000_000;
         currentSlot = nowMillis / SLOT_MILLIS;
@@ -30,13 +32,14 @@ final class TimerWheel {
     }
 
     /** Returns the monotonic time of the last tick. */
-    long getNowMillis() {
+    public long getNowMillis() {
         return nowMillis;
     }
 
-    /** Runs {@code task} after about {@code delayMillis}, or after about one second if that is sooner. */
-    void scheduleTask(long delayMillis, Runnable task) {
-        long slot = nowMillis / SLOT_MILLIS + Math.clamp(delayMillis / SLOT_MILLIS, 1, SLOT_COUNT - 1);
+    /** Runs {@code task} after about {@code delayMillis}, counted from the last tick. */
+    public void scheduleTask(long delayMillis, Runnable task) {
+        if (delayMillis > MAX_DELAY_MILLIS) { long dueMillis = nowMillis + delayMillis; scheduleTask(MAX_DELAY_MILLIS, () -> scheduleTask(dueMillis - nowMillis, task)); return; }
+long slot = nowMillis / SLOT_MILLIS + Math.max(1, delayMillis / SLOT_MILLIS);
         int index = (int) (slot % SLOT_COUNT);
         List<Runnable> tasks = slots.get(index);
         if (tasks == null) {
@@ -47,7 +50,7 @@ final class TimerWheel {
     }
 
     /** Runs {@code task} every {@code intervalMillis} until it returns true. */
-    void repeatUntil(long intervalMillis, BooleanSupplier task) {
+    public void repeatUntil(long intervalMillis, BooleanSupplier task) {
         scheduleTask(intervalMillis, () -> {
             if (!task.getAsBoolean()) {
                 repeatUntil(intervalMillis, task);
@@ -55,7 +58,7 @@ final class TimerWheel {
         });
     }
 
-    void tick() {
+    public void tick() {
         nowMillis = clock.getNanos() / 1_000_000;
         long lastSlot = nowMillis / SLOT_MILLIS;
         // All due tasks are taken out first, because after a pause a new task can land in a slot that is due.
@@ -70,7 +73,7 @@ final class TimerWheel {
         for (List<Runnable> tasks : due) {
             // Reading each task's class first lets their cache misses overlap.
             for (int index = 0; index < tasks.size(); index++) {
-                prefetchSum += tasks.get(index) instanceof Attempt ? 1 : 0;
+                prefetchSum += tasks.get(index).getClass() == tasks.getFirst().getClass() ? 1 : 0;
             }
             tasks.forEach(Runnable::run);
         }
