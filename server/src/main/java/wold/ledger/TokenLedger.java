@@ -37,8 +37,8 @@ public final class TokenLedger {
     private @Nullable TokenIndex index;
     /** The records before this offset are in the index. */
     private long indexedOffset;
-/** Spares a lookup the cache miss of reading the queue's tail. */
-private boolean hasUnindexedRecords;
+    /** Spares a lookup the cache miss of reading the queue's tail. */
+    private boolean hasUnindexedRecords;
 
     /** Keeps the compiler from removing the prefetching reads. */
     @SuppressWarnings("UnusedVariable")
@@ -91,15 +91,20 @@ private boolean hasUnindexedRecords;
             ByteBuffer padded = ByteBuffer.wrap(Arrays.copyOf(outcome, getWordCount(outcome.length) * Long.BYTES));
             appendWords(padded);
         }
-        recordCount++; hasUnindexedRecords = true;
-// Saving as chunks fill keeps a checkpoint's pause short.
+        recordCount++;
+        hasUnindexedRecords = true;
+        // Saving as chunks fill keeps a checkpoint's pause short.
         if (records.getTail() / CHUNK_WORDS != offset / CHUNK_WORDS) {
             saveChunks();
         }
     }
 
     /** Indexes the records that were added since the last call. Doing several at once lets their cache misses overlap. */
-    public void indexNewRecords() { if (!hasUnindexedRecords) { return; } hasUnindexedRecords = false;
+    public void indexNewRecords() {
+        if (!hasUnindexedRecords) {
+            return;
+        }
+        hasUnindexedRecords = false;
         long tail = records.getTail();
         long firstOffset = Math.max(indexedOffset, records.getHead());
         indexedOffset = tail;
@@ -116,7 +121,8 @@ private boolean hasUnindexedRecords;
     }
 
     /** Reads the token's index slot, so that the cache misses of several lookups can overlap. */
-    public int prefetchSlot(long tokenLow) { return index == null ? 0 : index.readHomeSlot(tokenLow);
+    public int prefetchSlot(long tokenLow) {
+        return index == null ? 0 : index.readHomeSlot(tokenLow);
     }
 
     public @Nullable LedgerEntry findEntry(Digest token) {

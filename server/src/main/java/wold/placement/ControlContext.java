@@ -1,10 +1,10 @@
 package wold.placement;
 
-import wold.runtime.TimerWheel;
 import wold.routing.Member;
 import wold.routing.Topology;
 import wold.runtime.LoopContext;
 import wold.runtime.Outbox;
+import wold.runtime.TimerWheel;
 
 /** What the control plane's components on one loop share. */
 record ControlContext(
@@ -45,7 +45,10 @@ record ControlContext(
     /** Runs {@code task} repeatedly, at a random phase so that nodes that start together do not stay in step. */
     void schedulePeriodic(long intervalNanos, Runnable task) {
         scheduleWithJitter(intervalNanos, () -> {
-            timers.repeatUntil(intervalNanos / 1_000_000, () -> { task.run(); return false; });
+            timers.repeatUntil(intervalNanos / 1_000_000, () -> {
+                task.run();
+                return false;
+            });
             task.run();
         });
     }

@@ -1,6 +1,5 @@
 package wold.placement;
 
-import wold.runtime.TimerWheel;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -17,6 +16,7 @@ import wold.runtime.LoopContext;
 import wold.runtime.MessageHandler;
 import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
+import wold.runtime.TimerWheel;
 import wold.transaction.Database;
 
 /**

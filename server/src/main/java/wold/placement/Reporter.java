@@ -42,7 +42,7 @@ final class Reporter {
     /** Called on one loop of the node. */
     void startHeartbeats(HeartbeatCollector collector, ReadinessMonitor readiness) {
         context.scheduleWithJitter(
-                        context.settings().heartbeatIntervalNanos(), () -> sendHeartbeat(collector, readiness));
+                context.settings().heartbeatIntervalNanos(), () -> sendHeartbeat(collector, readiness));
     }
 
     private void sendHeartbeat(HeartbeatCollector collector, ReadinessMonitor readiness) {

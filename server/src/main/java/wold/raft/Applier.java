@@ -118,7 +118,11 @@ final class Applier {
             return;
         }
         long newEntryCount = index - group.commitIndex;
-        group.commitIndex = index; if (group.leader == null) { loop.stateMachines.onFollowerCommitted(group.shard, log.getTerm(index), index); } if (group.leader != null || index >= requestedIndex) {
+        group.commitIndex = index;
+        if (group.leader == null) {
+            loop.stateMachines.onFollowerCommitted(group.shard, log.getTerm(index), index);
+        }
+        if (group.leader != null || index >= requestedIndex) {
             notifyProgress();
         }
         if (isCatchingUp()) {

@@ -41,7 +41,7 @@ public interface StateMachine {
     interface Factory {
         StateMachine createStateMachine(Replica replica, ShardStore store);
 
-/** A follower's commit index has advanced to an entry of {@code term}. Must not call the replica. */
-default void onFollowerCommitted(int shard, long term, long index) {}
+        /** A follower's commit index has advanced to an entry of {@code term}. Must not call the replica. */
+        default void onFollowerCommitted(int shard, long term, long index) {}
     }
 }

@@ -5,13 +5,12 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-
 /** One loop's coarse timers. None can be cancelled: a task checks whether it still has work. */
 public final class TimerWheel {
     private static final int SLOT_MILLIS = 5;
     private static final int SLOT_COUNT = 256;
-/** A longer delay takes several turns of the wheel. */
-private static final int MAX_DELAY_MILLIS = (SLOT_COUNT - 1) * SLOT_MILLIS;
+    /** A longer delay takes several turns of the wheel. */
+    private static final int MAX_DELAY_MILLIS = (SLOT_COUNT - 1) * SLOT_MILLIS;
 
     private final Clock clock;
     private final List<@Nullable List<Runnable>> slots = new ArrayList<>();
@@ -38,8 +37,12 @@ private static final int MAX_DELAY_MILLIS = (SLOT_COUNT - 1) * SLOT_MILLIS;
 
     /** Runs {@code task} after about {@code delayMillis}, counted from the last tick. */
     public void scheduleTask(long delayMillis, Runnable task) {
-        if (delayMillis > MAX_DELAY_MILLIS) { long dueMillis = nowMillis + delayMillis; scheduleTask(MAX_DELAY_MILLIS, () -> scheduleTask(dueMillis - nowMillis, task)); return; }
-long slot = nowMillis / SLOT_MILLIS + Math.max(1, delayMillis / SLOT_MILLIS);
+        if (delayMillis > MAX_DELAY_MILLIS) {
+            long dueMillis = nowMillis + delayMillis;
+            scheduleTask(MAX_DELAY_MILLIS, () -> scheduleTask(dueMillis - nowMillis, task));
+            return;
+        }
+        long slot = nowMillis / SLOT_MILLIS + Math.max(1, delayMillis / SLOT_MILLIS);
         int index = (int) (slot % SLOT_COUNT);
         List<Runnable> tasks = slots.get(index);
         if (tasks == null) {

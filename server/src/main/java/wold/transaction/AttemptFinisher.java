@@ -14,7 +14,6 @@ final class AttemptFinisher {
     private final AttemptTable attempts;
     private final LongArrayList endedIndexes = new LongArrayList();
 
-
     AttemptFinisher(LoopServices services, AttemptTable attempts) {
         this.services = services;
         this.attempts = attempts;

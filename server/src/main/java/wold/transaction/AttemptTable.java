@@ -37,33 +37,45 @@ final class AttemptTable {
         byToken.announceLookup(hashToken(token));
     }
 
-    
-
     /** Reads the first {@code count} of {@code attempts}, and their slots. */
-long prefetchRemoval(Attempt[] attempts, int count) {
- long sum = 0;
- for (int index = 0; index < count; index++) { sum += attempts[index].prefetchFields(); }
- for (int index = 0; index < count; index++) { sum += attempts[index].prefetchParts() + byId.prefetchSlot(attempts[index].hash); }
- for (int index = 0; index < count; index++) { sum += byToken.prefetchSlot(attempts[index].tokenEntry.hash); }
- return sum;
-}
+    long prefetchRemoval(Attempt[] attempts, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += attempts[index].prefetchFields();
+        }
+        for (int index = 0; index < count; index++) {
+            sum += attempts[index].prefetchParts() + byId.prefetchSlot(attempts[index].hash);
+        }
+        for (int index = 0; index < count; index++) {
+            sum += byToken.prefetchSlot(attempts[index].tokenEntry.hash);
+        }
+        return sum;
+    }
 
     /** Reads the slots of the ids next to {@code id}. */
-int prefetchSlot(Position id) { return byId.prefetchSlot(Attempt.hashId(id)); }
+    int prefetchSlot(Position id) {
+        return byId.prefetchSlot(Attempt.hashId(id));
+    }
 
-long prefetchAnnounced() {
+    long prefetchAnnounced() {
         return byToken.prefetchAnnounced();
     }
 
     /** Reads the attempts that the first {@code count} of {@code idHashes} probably denote. */
-    long prefetchAttempts(int[] idHashes, int count) { long sum = 0; for (int index = 0; index < count; index++) { sum += byId.prefetchSlot(idHashes[index]); }
+    long prefetchAttempts(int[] idHashes, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += byId.prefetchSlot(idHashes[index]);
+        }
         for (int index = 0; index < count; index++) {
             Attempt attempt = byId.getChain(idHashes[index]);
             sum += attempt == null ? 0 : attempt.prefetchFields();
         }
         for (int index = 0; index < count; index++) {
             Attempt attempt = byId.getChain(idHashes[index]);
-            sum += attempt == null ? 0 : attempt.prefetchParts() + (attempt.firstCaller == null ? 0 : attempt.firstCaller.requestId());
+            sum += attempt == null
+                    ? 0
+                    : attempt.prefetchParts() + (attempt.firstCaller == null ? 0 : attempt.firstCaller.requestId());
         }
         return sum;
     }

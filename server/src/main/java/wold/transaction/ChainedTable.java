@@ -36,9 +36,11 @@ final class ChainedTable<T extends ChainedTable.Entry<T>> {
         return (T) slots[hash & (slots.length - 1)];
     }
 
-    int prefetchSlot(int hash) { return slots[hash & (slots.length - 1)] == null ? 0 : 1; }
+    int prefetchSlot(int hash) {
+        return slots[hash & (slots.length - 1)] == null ? 0 : 1;
+    }
 
-/** A hint that the chain of {@code hash} is about to be read. */
+    /** A hint that the chain of {@code hash} is about to be read. */
     void announceLookup(int hash) {
         if (announcedCount < announcedHashes.length) {
             announcedHashes[announcedCount++] = hash;

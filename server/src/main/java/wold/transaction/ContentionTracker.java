@@ -1,6 +1,5 @@
 package wold.transaction;
 
-import wold.runtime.TimerWheel;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import wold.item.KeyLayout;
 import wold.runtime.Clock;
+import wold.runtime.TimerWheel;
 import wold.transaction.HoldEstimate.Hold;
 
 /** One loop's memory of recent conflicts: retry slots for its participants, and hot items for its coordinators. */

@@ -34,7 +34,10 @@ final class FieldCodec {
         if ((position.shard() >>> SHARD_BITS | position.term() >>> TERM_BITS | position.index() >>> INDEX_BITS) == 0) {
             writer.writeLong(((long) position.shard() << TERM_BITS | position.term()) << INDEX_BITS | position.index());
         } else {
-            writer.writeLong(UNPACKED_POSITION).writeVarint(position.shard()).writeVarint(position.term()).writeVarint(position.index());
+            writer.writeLong(UNPACKED_POSITION)
+                    .writeVarint(position.shard())
+                    .writeVarint(position.term())
+                    .writeVarint(position.index());
         }
     }
 

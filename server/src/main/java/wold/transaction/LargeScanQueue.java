@@ -1,11 +1,11 @@
 package wold.transaction;
 
-import wold.runtime.TimerWheel;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
+import wold.runtime.TimerWheel;
 
 /**
  * Limits the large store scans that one loop has in progress. Read threads produce pages faster than a loop consumes

@@ -45,9 +45,9 @@ abstract class LeaderLog {
     private @Nullable ArrayDeque<Waiter> confirmationWaiters;
 
     /** The lowest index that any waiter needs, so that progress short of it reads no waiter. */
-private long firstAwaitedIndex = Long.MAX_VALUE;
+    private long firstAwaitedIndex = Long.MAX_VALUE;
 
-private boolean serving = true;
+    private boolean serving = true;
 
     LeaderLog(Replica replica, LoopServices services, long shardClockMillis) {
         this.replica = replica;
@@ -119,7 +119,7 @@ private boolean serving = true;
         // Waiters of later entries may be queued already, and this one must not wait for those.
         Waiter waiter = new Waiter(index, 0, null, action);
         firstAwaitedIndex = Math.min(firstAwaitedIndex, index);
-Waiter previous = null;
+        Waiter previous = null;
         waiter.next = firstCommitWaiter;
         while (waiter.next != null && waiter.next.index <= index) {
             previous = waiter.next;
@@ -177,7 +177,10 @@ Waiter previous = null;
                 new Message.Retry(caller.requestId(), caller.sendCount(), leaderId, mayHaveStarted));
     }
 
-    void runDueWaiters() { if (!isCommitted(firstAwaitedIndex)) { return; }
+    void runDueWaiters() {
+        if (!isCommitted(firstAwaitedIndex)) {
+            return;
+        }
         for (Waiter waiter = firstCommitWaiter;
                 waiter != null && isCommitted(waiter.index);
                 waiter = firstCommitWaiter) {
@@ -188,8 +191,13 @@ Waiter previous = null;
         while (confirmationWaiters != null && isDue(confirmationWaiters.getFirst())) {
             Waiter waiter = confirmationWaiters.removeFirst();
             if (confirmationWaiters.isEmpty()) {
-                confirmationWaiters = null; } waiter.action.run(); }
-firstAwaitedIndex = Math.min(firstCommitWaiter == null ? Long.MAX_VALUE : firstCommitWaiter.index, confirmationWaiters == null ? Long.MAX_VALUE : confirmationWaiters.getFirst().index);
+                confirmationWaiters = null;
+            }
+            waiter.action.run();
+        }
+        firstAwaitedIndex = Math.min(
+                firstCommitWaiter == null ? Long.MAX_VALUE : firstCommitWaiter.index,
+                confirmationWaiters == null ? Long.MAX_VALUE : confirmationWaiters.getFirst().index);
     }
 
     void stopServing() {
@@ -220,9 +228,11 @@ firstAwaitedIndex = Math.min(firstCommitWaiter == null ? Long.MAX_VALUE : firstC
 
     private void addWaiter(Waiter waiter) {
         if (isDue(waiter)) {
-            waiter.action.run(); return; }
-firstAwaitedIndex = Math.min(firstAwaitedIndex, waiter.index);
-if (waiter.confirmationRound > 0) {
+            waiter.action.run();
+            return;
+        }
+        firstAwaitedIndex = Math.min(firstAwaitedIndex, waiter.index);
+        if (waiter.confirmationRound > 0) {
             if (confirmationWaiters == null) {
                 confirmationWaiters = new ArrayDeque<>(2);
             }

@@ -5,7 +5,6 @@ import wold.raft.Replica;
 
 /** The roles that a loop plays for the shards that it leads. Passes each message to its role. */
 final class LeaderRoles {
-    
 
     private static final int EXPIRY_MILLIS = 1_000;
     /** An idle shard's ledger expires by clock entries; they come this many times per retention period. */
@@ -20,9 +19,9 @@ final class LeaderRoles {
     private final TokenRequests tokenRequests;
     private final PlainWriter writer;
     private final ShardReader reader;
-private final ShardSweeper sweeper;
-private final MessagePrefetcher prefetcher;
-private final @Nullable ShardLeader[] leadersByShard;
+    private final ShardSweeper sweeper;
+    private final MessagePrefetcher prefetcher;
+    private final @Nullable ShardLeader[] leadersByShard;
 
     LeaderRoles(LoopServices services, RequestRouter requests) {
         this.services = services;
@@ -35,15 +34,16 @@ private final @Nullable ShardLeader[] leadersByShard;
         tokenRequests = new TokenRequests(services, tokens, coordinator);
         writer = new PlainWriter(services, items, tokens);
         reader = new ShardReader(services, items, requests);
-prefetcher = new MessagePrefetcher(items, participant, coordinator.getAttempts());
-sweeper = new ShardSweeper(services, participant, coordinator);
-leadersByShard = new ShardLeader[services.router.getShardCount() + 1];
+        prefetcher = new MessagePrefetcher(items, participant, coordinator.getAttempts());
+        sweeper = new ShardSweeper(services, participant, coordinator);
+        leadersByShard = new ShardLeader[services.router.getShardCount() + 1];
     }
 
     /** Takes over the work that earlier leaders of the shard left unfinished. */
     ShardLeader startServing(Replica replica, ShardState state) {
-        ShardLeader leader = new ShardLeader(replica, services, state, due -> sweeper.scheduleSweep(due, ShardSweeper.SWEEP_MILLIS));
-leadersByShard[leader.shard] = leader;
+        ShardLeader leader =
+                new ShardLeader(replica, services, state, due -> sweeper.scheduleSweep(due, ShardSweeper.SWEEP_MILLIS));
+        leadersByShard[leader.shard] = leader;
         if (state.getVoteCount() > 0) {
             services.admission.recordTakeover();
         }
@@ -64,20 +64,27 @@ leadersByShard[leader.shard] = leader;
 
     void stopServing(ShardLeader leader) {
         leadersByShard[leader.shard] = null;
-leader.stopServing();
+        leader.stopServing();
         participant.abandonMarks(leader);
         coordinator.abandonAttempts(leader);
         writer.abandonWrites(leader);
         services.watermarkSender.setLeading(leader.shard, false);
     }
 
-    @Nullable ShardLeader getLeader(int shard) { return leadersByShard[shard]; }
+    @Nullable
+    ShardLeader getLeader(int shard) {
+        return leadersByShard[shard];
+    }
 
-MessagePrefetcher getPrefetcher() { return prefetcher; }
+    MessagePrefetcher getPrefetcher() {
+        return prefetcher;
+    }
 
-void sweepDueShards() { sweeper.sweepDueShards(); }
+    void sweepDueShards() {
+        sweeper.sweepDueShards();
+    }
 
-void onProgress(ShardLeader leader) {
+    void onProgress(ShardLeader leader) {
         leader.runDueWaiters();
         reporter.onProgress(leader);
     }

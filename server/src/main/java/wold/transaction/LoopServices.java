@@ -1,6 +1,5 @@
 package wold.transaction;
 
-import wold.runtime.TimerWheel;
 import org.agrona.collections.Long2LongHashMap;
 import wold.ledger.PagePool;
 import wold.routing.Router;
@@ -9,6 +8,7 @@ import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
+import wold.runtime.TimerWheel;
 
 /** What the shards and the request router of one loop share. */
 final class LoopServices {
@@ -18,9 +18,9 @@ final class LoopServices {
     final TimerWheel timers;
     final PagePool ledgerPages = new PagePool();
     /** For the ages of marks. The ledger needs the exact clock. */
-final BatchClock markClock;
+    final BatchClock markClock;
 
-final ContentionTracker contention;
+    final ContentionTracker contention;
     final Admission admission;
     final Watermarks watermarks;
     final CommitWatches watches = new CommitWatches(this);
@@ -34,9 +34,9 @@ final ContentionTracker contention;
 
     boolean hasRelays;
     /** Receives the sums of prefetching reads, which keeps the compiler from removing them. */
-long prefetchSum;
+    long prefetchSum;
 
-long committedCount;
+    long committedCount;
     long declinedCount;
     long conflictCount;
     long voidCount;
@@ -55,7 +55,7 @@ long committedCount;
         this.settings = settings;
         timers = new TimerWheel(context.clock());
         markClock = new BatchClock(context.clock());
-contention = new ContentionTracker(timers, markClock, context.random());
+        contention = new ContentionTracker(timers, markClock, context.random());
         admission = new Admission(storage, ledgerPages, settings);
         codec = new MessageCodec(outbox);
     }

@@ -30,11 +30,15 @@ sealed class Mark extends ChainedTable.Entry<Vote> permits Vote {
     }
 
     /** Reads fields from every cache line of this object. */
-long prefetchFields() { return hash + resolvedIndex; }
+    long prefetchFields() {
+        return hash + resolvedIndex;
+    }
 
-long prefetchItems() { return items.length == 0 ? 0 : items[items.length - 1].hash; }
+    long prefetchItems() {
+        return items.length == 0 ? 0 : items[items.length - 1].hash;
+    }
 
-boolean isPending() {
+    boolean isPending() {
         return resolution == Resolution.PENDING;
     }
 

@@ -44,7 +44,7 @@ final class MessageBatch {
         }
         services.prefetchSum += roles.getPrefetcher().prefetchState(leaders, messages, count);
         services.markClock.beginBatch();
-for (int index = 0; index < count; index++) {
+        for (int index = 0; index < count; index++) {
             ShardLeader leader = leaders[index];
             if (leader.isServing()) {
                 roles.handleMessage(leader, senderIds[index], messages[index], services.timers.getNowMillis());
@@ -53,7 +53,7 @@ for (int index = 0; index < count; index++) {
             }
         }
         services.markClock.endBatch();
-Arrays.fill(leaders, 0, count, null);
+        Arrays.fill(leaders, 0, count, null);
         Arrays.fill(messages, 0, count, null);
         count = 0;
     }

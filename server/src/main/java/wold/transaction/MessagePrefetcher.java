@@ -33,16 +33,22 @@ final class MessagePrefetcher {
         for (int index = 0; index < count; index++) {
             ShardLeader leader = leaders[index];
             if (messages[index] instanceof Message.VoteReport report) {
-                
+
                 int hash = Attempt.hashId(report.attempt());
-                if (reportCount == 0 || attemptHashes[reportCount - 1] != hash) { attemptHashes[reportCount++] = hash; } if (report.durable()) { leader.announceAppend(); }
+                if (reportCount == 0 || attemptHashes[reportCount - 1] != hash) {
+                    attemptHashes[reportCount++] = hash;
+                }
+                if (report.durable()) {
+                    leader.announceAppend();
+                }
             } else if (messages[index] instanceof Message.Resolve resolve) {
                 participant.announceVote(leader, resolve.attempt());
             } else if (messages[index] instanceof Message.Prepare prepare) {
                 prepareIndexes[prepareCount++] = index;
                 participant.announceVote(leader, prepare.attempt());
                 for (int position = 0; position < prepare.operations().size(); position++) {
-                    items.announceItem(leader, prepare.operations().get(position).key());
+                    items.announceItem(
+                            leader, prepare.operations().get(position).key());
                 }
             } else if (messages[index] instanceof Message.Call call) {
                 leader.announceAppend();
@@ -59,11 +65,15 @@ final class MessagePrefetcher {
             sum += leaders[submitIndexes[index]].ledger.prefetchSlot(tokenLows[index]);
         }
         for (int index = 0; index < submitCount; index++) {
-            ShardLeader leader = leaders[submitIndexes[index]]; sum += leader.attempts.prefetchEnd() + attempts.prefetchSlot(leader.getTailPosition());
+            ShardLeader leader = leaders[submitIndexes[index]];
+            sum += leader.attempts.prefetchEnd() + attempts.prefetchSlot(leader.getTailPosition());
         }
         for (int index = 0; index < prepareCount; index++) {
             sum += leaders[prepareIndexes[index]].marks.prefetchEnd();
         }
-        return sum + participant.prefetchAnnounced() + attempts.prefetchAnnounced() + attempts.prefetchAttempts(attemptHashes, reportCount);
+        return sum
+                + participant.prefetchAnnounced()
+                + attempts.prefetchAnnounced()
+                + attempts.prefetchAttempts(attemptHashes, reportCount);
     }
 }

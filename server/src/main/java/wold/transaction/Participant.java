@@ -24,7 +24,6 @@ final class Participant {
     private final ChainedTable<Vote> votes = new ChainedTable<>();
     private final LongArrayList droppedIndexes = new LongArrayList();
 
-
     Participant(LoopServices services, TailItems items, VoteReporter reporter) {
         this.services = services;
         this.items = items;
@@ -48,15 +47,21 @@ final class Participant {
     }
 
     /** Reads what {@link #sweepMarks} needs for the first {@code count} of {@code marks}. */
-long prefetchRemoval(Mark[] marks, int count) {
- long sum = 0;
- for (int index = 0; index < count; index++) { sum += marks[index].prefetchFields(); }
- for (int index = 0; index < count; index++) { sum += marks[index].prefetchItems() + votes.prefetchSlot(marks[index].hash); }
- for (int index = 0; index < count; index++) { sum += items.prefetchRemoval(marks[index]); }
- return sum;
-}
+    long prefetchRemoval(Mark[] marks, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += marks[index].prefetchFields();
+        }
+        for (int index = 0; index < count; index++) {
+            sum += marks[index].prefetchItems() + votes.prefetchSlot(marks[index].hash);
+        }
+        for (int index = 0; index < count; index++) {
+            sum += items.prefetchRemoval(marks[index]);
+        }
+        return sum;
+    }
 
-/** Forgets the marks that the store reflects, and drops the votes of decided attempts with one entry. */
+    /** Forgets the marks that the store reflects, and drops the votes of decided attempts with one entry. */
     void sweepMarks(ShardLeader leader) {
         leader.marks.sweepElements(this::removeIfFinished);
         if (!droppedIndexes.isEmpty()) {

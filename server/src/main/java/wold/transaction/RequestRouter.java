@@ -15,10 +15,10 @@ final class RequestRouter {
     private static final int CHECK_MILLIS = 40;
     private static final int RETRY_DELAY_MILLIS = 15;
     private static final int IMMEDIATE_REDIRECT_COUNT = 2;
-/** At this rate a loop iterates at least once per period, so polling is as prompt as a Watch and its answer. */
-private static final int MIN_NOTICES_PER_BUSY_TICK = 4;
+    /** At this rate a loop iterates at least once per period, so polling is as prompt as a Watch and its answer. */
+    private static final int MIN_NOTICES_PER_BUSY_TICK = 4;
 
-private static final int MAX_TICK_MILLIS = 10;
+    private static final int MAX_TICK_MILLIS = 10;
 
     /** It is its own timer task. Ids are consecutive, so the table is walked in order. */
     private final class PendingRequest extends ChainedTable.Entry<PendingRequest> implements Runnable {
@@ -70,16 +70,16 @@ private static final int MAX_TICK_MILLIS = 10;
     private final Router router;
     private final ChainedTable<PendingRequest> requestsById = new ChainedTable<>();
     /** The requests with a notice that names a replica of this node. */
-private final List<PendingRequest> polledRequests = new ArrayList<>();
-/** Starts at random, so that a reply meant for an earlier process of this node matches nothing. */
+    private final List<PendingRequest> polledRequests = new ArrayList<>();
+    /** Starts at random, so that a reply meant for an earlier process of this node matches nothing. */
     private long nextRequestId;
 
     /** Follows the median, so that a pause does not move it. */
     private double roundTripMillis;
 
-private long noticeTickMillis;
-private int noticeCount;
-private int previousNoticeCount;
+    private long noticeTickMillis;
+    private int noticeCount;
+    private int previousNoticeCount;
 
     RequestRouter(LoopServices services) {
         this.services = services;
@@ -205,17 +205,18 @@ private int previousNoticeCount;
     }
 
     /** Counts a notice, and returns the count of the tick just before this one. */
-private int countNotice() {
- long nowMillis = services.timers.getNowMillis();
- if (nowMillis != noticeTickMillis) {
-   previousNoticeCount = nowMillis - noticeTickMillis <= MAX_TICK_MILLIS ? noticeCount : 0;
-   noticeCount = 0;
-   noticeTickMillis = nowMillis;
- }
- noticeCount++; return previousNoticeCount;
-}
+    private int countNotice() {
+        long nowMillis = services.timers.getNowMillis();
+        if (nowMillis != noticeTickMillis) {
+            previousNoticeCount = nowMillis - noticeTickMillis <= MAX_TICK_MILLIS ? noticeCount : 0;
+            noticeCount = 0;
+            noticeTickMillis = nowMillis;
+        }
+        noticeCount++;
+        return previousNoticeCount;
+    }
 
-private void checkRequest(PendingRequest pending) {
+    private void checkRequest(PendingRequest pending) {
         if (pending.callback == null) {
             return;
         }

@@ -18,7 +18,12 @@ public sealed interface Result {
      */
     record Cancelled(List<Reason> reasons, int retryAfterMillis) implements Result {
         boolean hasConflict() {
-            for (Reason reason : reasons) { if (reason.code() == Reason.Code.CONFLICT) { return true; } } return false;
+            for (Reason reason : reasons) {
+                if (reason.code() == Reason.Code.CONFLICT) {
+                    return true;
+                }
+            }
+            return false;
         }
     }
 

@@ -37,9 +37,11 @@ final class RetainedEntries {
             words = new long[2 * capacity];
         }
 
-        boolean coversIndex(long index) { return index >= firstIndex && index - firstIndex < slotCount; }
+        boolean coversIndex(long index) {
+            return index >= firstIndex && index - firstIndex < slotCount;
+        }
 
- int getSlot(long index) {
+        int getSlot(long index) {
             return (int) (index - firstIndex);
         }
 
@@ -119,7 +121,11 @@ final class RetainedEntries {
         byte[] copy = new byte[byteCount];
         for (int newSlot = 0, offset = 0; newSlot < segment.slotCount; newSlot++) {
             int length = segment.getLength(newSlot);
-            if (length > 0) { System.arraycopy(segment.bytes, segment.getOffset(newSlot), copy, offset, length); segment.setBounds(newSlot, offset, length); offset += length; }
+            if (length > 0) {
+                System.arraycopy(segment.bytes, segment.getOffset(newSlot), copy, offset, length);
+                segment.setBounds(newSlot, offset, length);
+                offset += length;
+            }
         }
         segment.bytes = copy;
     }

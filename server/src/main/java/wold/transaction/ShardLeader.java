@@ -56,7 +56,12 @@ final class ShardLeader extends LeaderLog {
     }
 
     long prefetchFields() {
-        return shard + term + firstTentativeIndex + highestFenceTerm + (collectedReads == null ? 0 : 1) + (isSweepScheduled ? 1 : 0);
+        return shard
+                + term
+                + firstTentativeIndex
+                + highestFenceTerm
+                + (collectedReads == null ? 0 : 1)
+                + (isSweepScheduled ? 1 : 0);
     }
 
     void addAttempt(Attempt attempt) {

@@ -70,7 +70,9 @@ final class ShardState {
                         entry.term(),
                         entry.index(),
                         CommandCodec.readBegin(entry.body()),
-                        entries.seekEntry(entry.tag()) == DECISION ? CommandCodec.readDecision(entries.openBody()) : null))
+                        entries.seekEntry(entry.tag()) == DECISION
+                                ? CommandCodec.readDecision(entries.openBody())
+                                : null))
                 .toList();
     }
 
@@ -116,7 +118,8 @@ final class ShardState {
             }
             case END -> {
                 for (long beginIndex : CommandCodec.readIndexes(command)) {
-                    long decisionIndex = entries.removeEntry(beginIndex); entries.removeEntry(decisionIndex);
+                    long decisionIndex = entries.removeEntry(beginIndex);
+                    entries.removeEntry(decisionIndex);
                     attemptCount--;
                 }
             }
@@ -220,7 +223,8 @@ final class ShardState {
             throw Invariants.createViolation(
                     "the Decision at index=%d refers to beginIndex=%d with tag=%d", index, decision.beginIndex(), tag);
         }
-        entries.updateEntry(index, 0); ByteReader begin = entries.openBody();
+        entries.updateEntry(index, 0);
+        ByteReader begin = entries.openBody();
         ledger.advanceClock(decision.clockMillis());
         ledger.addRecord(FieldCodec.readDigest(begin), FieldCodec.readDigest(begin), decision.outcome());
     }
@@ -234,7 +238,8 @@ final class ShardState {
                 ItemChange.installAll(changes, store, droppedTableIds);
             }
         }
-        if (resolve.drop()) { dropVote(resolve.voteIndex());
+        if (resolve.drop()) {
+            dropVote(resolve.voteIndex());
         }
     }
 

@@ -23,7 +23,11 @@ final class SweepList<T> {
     }
 
     /** Copies as many aged elements as fit into {@code target} from {@code offset} on, and returns the next offset. */
-int copyAgedElements(T[] target, int offset) { int count = Math.min(agedCount, target.length - offset); System.arraycopy(elements, 0, target, offset, count); return offset + count; }
+    int copyAgedElements(T[] target, int offset) {
+        int count = Math.min(agedCount, target.length - offset);
+        System.arraycopy(elements, 0, target, offset, count);
+        return offset + count;
+    }
 
     @SuppressWarnings("NullAway") // The first elementCount elements are set.
     T getElement(int index) {

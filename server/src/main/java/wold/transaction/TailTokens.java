@@ -1,11 +1,11 @@
 package wold.transaction;
 
-import wold.runtime.TimerWheel;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.ledger.LedgerEntry;
+import wold.runtime.TimerWheel;
 
 /** The ledgers of a loop's leaders in their tail state: the applied records, under those that are not yet applied. */
 @SuppressWarnings("ReferenceEquality")

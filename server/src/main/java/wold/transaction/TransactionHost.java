@@ -35,10 +35,10 @@ public final class TransactionHost implements StateMachine.Factory, MessageHandl
         this.settings = settings;
         services = new LoopServices(context, outbox, router, storage, watermarks, settings);
         replicasByShard = new ShardReplica[router.getShardCount() + 1];
-requests = new RequestRouter(services);
+        requests = new RequestRouter(services);
         roles = new LeaderRoles(services, requests);
         batch = new MessageBatch(services, roles, this::passToReplica);
-        
+
         database = new RoutedDatabase(services, requests);
     }
 
@@ -49,7 +49,7 @@ requests = new RequestRouter(services);
     /** Handles the queued messages and reports the votes that have become durable. Returns whether there were any. */
     public boolean handleQueuedMessages() {
         requests.pollNotices();
-boolean hadMessages = !batch.isEmpty();
+        boolean hadMessages = !batch.isEmpty();
         batch.handleMessages();
         boolean hadReports = roles.reportDurableVotes();
         return hadMessages || hadReports;
@@ -59,7 +59,7 @@ boolean hadMessages = !batch.isEmpty();
         batch.handleMessages();
         services.settings = settings.withTimeoutsFor(services.hasRelays ? requests.getRoundTripMillis() : 0);
         services.timers.tick();
-roles.sweepDueShards();
+        roles.sweepDueShards();
     }
 
     public void setHasRelays(boolean hasRelays) {
@@ -85,12 +85,20 @@ roles.sweepDueShards();
     }
 
     @Override
-public void onFollowerCommitted(int shard, long term, long index) { services.watermarks.recordCommit(shard, term, index); }
+    public void onFollowerCommitted(int shard, long term, long index) {
+        services.watermarks.recordCommit(shard, term, index);
+    }
 
-@Override public void handleMessage(int senderId, int address, int type, ByteReader body) {
+    @Override
+    public void handleMessage(int senderId, int address, int type, ByteReader body) {
         switch (MessageCodec.readMessage(type, body)) {
             case Message.LeaderMessage message -> {
-                ShardLeader leader = address < replicasByShard.length ? roles.getLeader(address) : null; if (leader == null) { passToReplica(senderId, address, message); } else { batch.addMessage(leader, senderId, message); }
+                ShardLeader leader = address < replicasByShard.length ? roles.getLeader(address) : null;
+                if (leader == null) {
+                    passToReplica(senderId, address, message);
+                } else {
+                    batch.addMessage(leader, senderId, message);
+                }
             }
             case Message.Watch watch -> {
                 ShardReplica replica = findReplica(address);
@@ -152,9 +160,15 @@ public void onFollowerCommitted(int shard, long term, long index) { services.wat
     }
 
     private void passToReplica(int senderId, int shard, Message.LeaderMessage message) {
- ShardReplica replica = findReplica(shard); if (replica == null) { services.redirectMessage(senderId, shard, message, PeerStatus.NO_NODE); } else { replica.handleMessage(senderId, message, services.timers.getNowMillis()); } }
+        ShardReplica replica = findReplica(shard);
+        if (replica == null) {
+            services.redirectMessage(senderId, shard, message, PeerStatus.NO_NODE);
+        } else {
+            replica.handleMessage(senderId, message, services.timers.getNowMillis());
+        }
+    }
 
-private @Nullable ShardReplica findReplica(int shard) {
+    private @Nullable ShardReplica findReplica(int shard) {
         return shard < replicasByShard.length ? replicasByShard[shard] : null;
     }
 

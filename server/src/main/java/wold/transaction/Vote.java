@@ -51,9 +51,11 @@ final class Vote extends Mark {
     }
 
     @Override
-long prefetchFields() { return hash + attemptTerm + queryTargetId + (nextTentative == null ? 0 : 1) + (dropped ? 1 : 0); }
+    long prefetchFields() {
+        return hash + attemptTerm + queryTargetId + (nextTentative == null ? 0 : 1) + (dropped ? 1 : 0);
+    }
 
-/** Returns whether a coordinator can know of this vote. Until then, its attempt has not taken effect. */
+    /** Returns whether a coordinator can know of this vote. Until then, its attempt has not taken effect. */
     boolean isDisclosed() {
         return reportedTentative || leader.isCommitted(index);
     }

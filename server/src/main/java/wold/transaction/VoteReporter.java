@@ -11,7 +11,6 @@ final class VoteReporter {
     private final LoopServices services;
     private final List<ShardLeader> dueLeaders = new ArrayList<>();
 
-
     VoteReporter(LoopServices services) {
         this.services = services;
     }

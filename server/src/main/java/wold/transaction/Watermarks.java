@@ -11,17 +11,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Watermarks {
     private static final int INDEX_BITS = 40;
-private static final long INDEX_MASK = (1L << INDEX_BITS) - 1;
+    private static final long INDEX_MASK = (1L << INDEX_BITS) - 1;
 
-/** For each shard, the decided index and then the resolved index. */
+    /** For each shard, the decided index and then the resolved index. */
     private final AtomicLongArray indexes;
 
-/** For each shard, the term and the index of an entry that this node's follower knows to be committed. */
-private final AtomicLongArray commits;
+    /** For each shard, the term and the index of an entry that this node's follower knows to be committed. */
+    private final AtomicLongArray commits;
 
     /** {@code groupCount} is the number of data shards plus one for the metadata group. */
     public Watermarks(int groupCount) {
-        indexes = new AtomicLongArray(2 * groupCount); commits = new AtomicLongArray(groupCount);
+        indexes = new AtomicLongArray(2 * groupCount);
+        commits = new AtomicLongArray(groupCount);
     }
 
     /** Every Begin in the shard's log through this index has a committed Decision. */
@@ -42,19 +43,21 @@ private final AtomicLongArray commits;
     }
 
     /** Only the shard's own loop calls it. A position that does not fit in a word is not recorded. */
-void recordCommit(int shard, long term, long index) {
- if (index <= INDEX_MASK && term >>> (Long.SIZE - INDEX_BITS) == 0) { commits.setRelease(shard, term << INDEX_BITS | index); }
-}
+    void recordCommit(int shard, long term, long index) {
+        if (index <= INDEX_MASK && term >>> (Long.SIZE - INDEX_BITS) == 0) {
+            commits.setRelease(shard, term << INDEX_BITS | index);
+        }
+    }
 
-/**
- * Returns true only if the entry that the leader of {@code position.term()} appended at that position is committed. The commit of a later entry of the same term implies that.
- */
-boolean isCommitted(Position position) {
- long commit = commits.getAcquire(position.shard());
- return commit >>> INDEX_BITS == position.term() && (commit & INDEX_MASK) >= position.index();
-}
+    /**
+     * Returns true only if the entry that the leader of {@code position.term()} appended at that position is committed. The commit of a later entry of the same term implies that.
+     */
+    boolean isCommitted(Position position) {
+        long commit = commits.getAcquire(position.shard());
+        return commit >>> INDEX_BITS == position.term() && (commit & INDEX_MASK) >= position.index();
+    }
 
-void advanceIndexes(int shard, long decidedIndex, long resolvedIndex) {
+    void advanceIndexes(int shard, long decidedIndex, long resolvedIndex) {
         indexes.accumulateAndGet(2 * shard, decidedIndex, Math::max);
         indexes.accumulateAndGet(2 * shard + 1, resolvedIndex, Math::max);
     }

@@ -1,6 +1,5 @@
 package wold.transaction;
 
-import wold.runtime.TimerWheel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
@@ -8,6 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import wold.item.KeyLayout;
 import wold.runtime.ManualClock;
+import wold.runtime.TimerWheel;
 
 class ContentionTrackerTest {
     private static final long MILLISECOND_NANOS = 1_000_000;

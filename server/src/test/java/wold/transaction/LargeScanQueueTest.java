@@ -1,12 +1,12 @@
 package wold.transaction;
 
-import wold.runtime.TimerWheel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import wold.runtime.ManualClock;
+import wold.runtime.TimerWheel;
 
 class LargeScanQueueTest {
     private final ManualClock clock = new ManualClock();
