@@ -53,7 +53,6 @@ public final class Gateway {
     /** Reports how late the loop's latest tick ran. */
     public void recordLoopLag(long nanos) {
         admission.recordLoopLag(nanos);
-        server.recordLoopLag(nanos);
     }
 
     /** While {@code isStarting}, API requests are refused with a status that sends clients to another node. */

@@ -38,7 +38,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import wold.transaction.Reason;
 import wold.transaction.Result;
 
 /** Netty's full HTTP/2 stack is the client, so it checks the server's framing, HPACK and flow control. */
@@ -93,51 +92,6 @@ class Http2Test {
         for (Stream stream : streams) {
             assertThat(stream.body().get()).contains("ScannedCount");
         }
-    }
-
-    @Test
-    void delaysResponsesOfBusyConnectionUntilThePeriodEndsWhileTheLoopLags() throws Exception {
-        List<Stream> streams = openHeldStreamsOnLaggingLoop();
-        assertThat(answerOldestAndCountUnsentBytes()).isPositive();
-        server.advanceClock(Duration.ofMillis(4));
-        assertThat(streams.getFirst().body().get()).contains("ScannedCount");
-        // Without a further period: the connection is no longer busy once its streams have ended.
-        server.releaseAnswers(streams.size() - 1);
-        assertThat(streams.getLast().body().get()).contains("ScannedCount");
-    }
-
-    @Test
-    void sendsRetryHintAtOnceWhileTheLoopLags() throws Exception {
-        List<Stream> streams = openHeldStreamsOnLaggingLoop();
-        server.runOnLoop(() -> {
-            server.fixture.database.holding = false;
-            server.fixture.database.scriptedResults.add(new Result.Cancelled(List.of(Reason.CONFLICT), 20));
-        });
-        assertThat(call("DeleteItem", encodeJson("{'TableName':'accounts','Key':{'member_id':{'S':'m'}}}")))
-                .contains("TransactionConflictException");
-        server.releaseAnswers(streams.size());
-    }
-
-    private List<Stream> openHeldStreamsOnLaggingLoop() throws Exception {
-        assertThat(call("Scan", SCAN)).contains("ScannedCount");
-        server.runOnLoop(() -> server.fixture.database.holding = true);
-        List<Stream> streams = IntStream.range(0, 40)
-                .mapToObj(_ -> send(createHeaders("Scan", SCAN), SCAN, true, true))
-                .toList();
-        server.waitUntil(() -> server.fixture.database.heldAnswers.size() == streams.size());
-        server.runOnLoop(() -> IntStream.range(0, 200).forEach(_ -> server.gateway.recordLoopLag(2_000_000)));
-        return streams;
-    }
-
-    private long answerOldestAndCountUnsentBytes() throws Exception {
-        return server.loop
-                .submit(() -> {
-                    long bytesBefore = server.gateway.getStatistics().bufferedBytes();
-                    server.fixture.database.heldAnswers.removeFirst().run();
-                    server.gateway.flush();
-                    return server.gateway.getStatistics().bufferedBytes() - (bytesBefore - SCAN.length);
-                })
-                .get();
     }
 
     @Test

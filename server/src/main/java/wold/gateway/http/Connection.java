@@ -64,10 +64,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    boolean canDelayOutput() {
-        return protocol != null && protocol.canDelayOutput();
-    }
-
     void flush() {
         flushScheduled = false;
         if (protocol != null) {

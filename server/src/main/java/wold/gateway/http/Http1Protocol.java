@@ -167,11 +167,6 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     }
 
     @Override
-    public boolean canDelayOutput() {
-        return false;
-    }
-
-    @Override
     public void expireRequests(long cutoffNanos) {
         if (receiveStartNanos < cutoffNanos) {
             if (receiving == null) {

@@ -12,15 +12,11 @@ import org.jspecify.annotations.Nullable;
 final class Http2Output {
     private static final int TABLE_SIZE_ZERO = 0x20;
 
-    /** A write of this size costs more for its bytes than for the system call. */
-    private static final int MAX_DELAYED_BYTES = 16 << 10;
-
     private static final int MAX_COLLECTED_BYTES = 64 << 10;
 
     private final Connection connection;
     private @Nullable ByteBuf buffer;
     private boolean tableSizeUpdateDue;
-    private boolean hasRetryHint;
 
     /** Counted at once, so that the large responses of one iteration cannot exceed the memory budget together. */
     private int bodyBytes;
@@ -60,7 +56,6 @@ final class Http2Output {
     }
 
     void writeHeaders(int streamId, Response response, boolean endOfStream) {
-        hasRetryHint |= response.retryAfterMillis() != Response.NO_RETRY_HINT;
         byte[] head = connection.getServer().createHttp2Head(response);
         int length = (tableSizeUpdateDue ? 1 : 0) + head.length;
         int flags = Http2Flags.END_HEADERS | (endOfStream ? Http2Flags.END_STREAM : 0);
@@ -74,7 +69,7 @@ final class Http2Output {
 
     /** Writes the body from {@code offset} to {@code end}, and ends the stream if that is the end of the body. */
     void writeData(int streamId, byte[] body, int offset, int end) {
-        if (end - offset > MAX_DELAYED_BYTES) {
+        if (end - offset > Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE) {
             reserveLargeBuffer(end - offset);
         }
         bodyBytes += end - offset;
@@ -96,11 +91,6 @@ final class Http2Output {
         getBuffer().ensureWritable(byteCount + frameCount * Http2CodecUtil.FRAME_HEADER_LENGTH);
     }
 
-    /** A delayed retry hint would make its client miss the time at which the item is free. */
-    boolean canWait() {
-        return !hasRetryHint && bodyBytes < MAX_DELAYED_BYTES;
-    }
-
     /** Passes the collected frames to the channel, which releases them even if it is closed. */
     void flush() {
         ByteBuf frames = buffer;
@@ -108,7 +98,6 @@ final class Http2Output {
             buffer = null;
             connection.getServer().addBufferedBytes(-bodyBytes);
             bodyBytes = 0;
-            hasRetryHint = false;
             connection.send(frames);
         }
     }

@@ -97,11 +97,6 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
     }
 
     @Override
-    public boolean canDelayOutput() {
-        return streams.isBusy() && output.canWait();
-    }
-
-    @Override
     public void expireRequests(long cutoffNanos) {
         streams.expireStreams(cutoffNanos);
     }

@@ -43,11 +43,6 @@ final class Http2Streams {
         return streams.isEmpty();
     }
 
-    /** Returns whether further responses will finish soon, and no response waits for a window. */
-    boolean isBusy() {
-        return streams.size() >= OutputPacer.MIN_STREAM_COUNT && blockedStreams.isEmpty();
-    }
-
     void receiveHeaders(int streamId, HeaderList headers, boolean endOfStream) throws Http2Exception {
         if (streamId % 2 == 0) {
             throw Http2Exception.connectionError(Http2Error.PROTOCOL_ERROR, "a client cannot open stream %d", streamId);

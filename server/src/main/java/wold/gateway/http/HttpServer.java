@@ -30,8 +30,6 @@ public final class HttpServer {
     private final ArrayDeque<HeaderList> freeHeaderLists = new ArrayDeque<>();
     private final Set<Connection> connections = new LinkedHashSet<>();
     private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
-    private final ArrayDeque<Connection> delayedConnections = new ArrayDeque<>();
-    private final OutputPacer pacer = new OutputPacer();
     /** Stays in the CPU cache, which a new array for each request would not be in. */
     private final byte[] sharedBody = new byte[SHARED_BODY_BYTES];
 
@@ -81,23 +79,10 @@ public final class HttpServer {
         }
     }
 
-    /** Reports how late the loop's latest tick ran. */
-    public void recordLoopLag(long nanos) {
-        pacer.recordLoopLag(nanos);
-    }
-
-    /** Sends the finished responses, with one write for each connection that the {@link OutputPacer} does not delay. */
+    /** Sends the responses of this loop iteration, with one write for each connection. */
     public void flush() {
-        boolean hasPeriodEnded = pacer.advancePeriod(clock.getNanos());
-        while (!delayedConnections.isEmpty()) {
-            unflushedConnections.add(delayedConnections.remove());
-        }
         for (Connection connection; (connection = unflushedConnections.poll()) != null; ) {
-            if (!hasPeriodEnded && connection.canDelayOutput()) {
-                delayedConnections.add(connection);
-            } else {
-                connection.flush();
-            }
+            connection.flush();
         }
     }
 

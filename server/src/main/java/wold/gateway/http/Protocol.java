@@ -5,9 +5,6 @@ interface Protocol {
     /** Passes the finished responses to the channel and flushes it. */
     void flush();
 
-    /** Returns whether the next {@link #flush} may wait for the end of the {@link OutputPacer}'s period. */
-    boolean canDelayOutput();
-
     /** Refuses each request that started before {@code cutoffNanos} and is still incomplete. */
     void expireRequests(long cutoffNanos);
 
