@@ -79,7 +79,7 @@ final class ContentionTracker {
     boolean outlastsDeferral(Contention hotItem, long markNanos) {
         Hold hold = computeHold(hotItem);
         return (clock.getNanos() - markNanos) / 1e6 + hotItem.meanDeferralMillis
-                < hold.medianMillis() - 2 * hold.jitterMillis();
+                < hold.meanMillis() - 2 * hold.jitterMillis();
     }
 
     /**

@@ -3,18 +3,19 @@ package wold.transaction;
 import java.util.Arrays;
 
 /**
- * How long committing attempts hold their marks. It uses quantiles of the latest holds, which neither a pause nor a mix
- * of near and distant quorums moves far.
+ * How long committing attempts hold their marks. It averages those of the latest holds that are near their median, so
+ * neither a pause nor a mix of near and distant quorums moves it far.
  */
 final class HoldEstimate {
     private static final int SAMPLE_COUNT = 16;
+    private static final double MAX_DEVIATION_PER_MEDIAN = 0.25;
     /** Hints are whole milliseconds, and clients' timers are no better. */
     private static final double MIN_JITTER_MILLIS = 1;
     /** Wider spacing would leave the item idle for longer than the early retries that it prevents. */
-    private static final double MIN_HOLD_PER_JITTER = 16;
+    private static final double MIN_HOLD_PER_JITTER = 12;
 
-    /** {@code jitterMillis} is the interquartile range, within limits. */
-    record Hold(double medianMillis, double jitterMillis) {}
+    /** {@code jitterMillis} is twice the mean absolute deviation, within limits. */
+    record Hold(double meanMillis, double jitterMillis) {}
 
     private final long[] holdsNanos = new long[SAMPLE_COUNT];
     private long holdCount;
@@ -31,10 +32,25 @@ final class HoldEstimate {
     Hold computeHold() {
         long[] sorted = Arrays.copyOf(holdsNanos, Math.clamp(holdCount, 1, SAMPLE_COUNT));
         Arrays.sort(sorted);
-        int lastIndex = sorted.length - 1;
-        double medianMillis = sorted[lastIndex / 2] / 1e6;
-        double rangeMillis = (sorted[3 * lastIndex / 4] - sorted[lastIndex / 4]) / 1e6;
+        long medianNanos = sorted[(sorted.length - 1) / 2];
+        int startIndex = 0;
+        int endIndex = sorted.length;
+        while (sorted[startIndex] < (1 - MAX_DEVIATION_PER_MEDIAN) * medianNanos) {
+            startIndex++;
+        }
+        while (sorted[endIndex - 1] > (1 + MAX_DEVIATION_PER_MEDIAN) * medianNanos) {
+            endIndex--;
+        }
+        double meanMillis = 0;
+        for (int index = startIndex; index < endIndex; index++) {
+            meanMillis += sorted[index] / 1e6 / (endIndex - startIndex);
+        }
+        double deviationMillis = 0;
+        for (int index = startIndex; index < endIndex; index++) {
+            deviationMillis += Math.abs(sorted[index] / 1e6 - meanMillis) / (endIndex - startIndex);
+        }
         return new Hold(
-                medianMillis, Math.min(Math.max(rangeMillis, MIN_JITTER_MILLIS), medianMillis / MIN_HOLD_PER_JITTER));
+                meanMillis,
+                Math.min(Math.max(2 * deviationMillis, MIN_JITTER_MILLIS), meanMillis / MIN_HOLD_PER_JITTER));
     }
 }

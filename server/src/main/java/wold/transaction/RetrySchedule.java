@@ -34,7 +34,7 @@ final class RetrySchedule {
 
     /** Returns the time of the writer's slot, or NaN if the schedule is full. */
     double assignSlot(Conflict conflict, HoldEstimate.Hold hold, double deferralMillis) {
-        double holdMillis = hold.medianMillis();
+        double holdMillis = hold.meanMillis();
         double jitterMillis = hold.jitterMillis();
         double deadlineMillis = removeDueSlots(conflict, holdMillis + 2 * deferralMillis);
         double marginMillis = Math.max(
