@@ -6,7 +6,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
@@ -17,18 +20,23 @@ import wold.runtime.Routes;
  *
  * <p>A message for another site crosses to a replica peer there, on a link that carries the log anyway. Inside a large
  * site it goes to the sender's relay, then to the destination's relay. Many relays form a grid, which a message crosses
- * along a row and then along a column. A suspected hop is skipped. Nodes need not agree
+ * along a row and then along a column. A suspected hop is skipped, and a slow relay
+ * loses some of its nodes to their substitutes. Nodes need not agree
  * on the hops, because every node forwards whatever it receives.
  */
 public final class ForwardingTable implements Routes {
     private static final int ENTRY_NODE_COUNT = 3;
-    private static final int RELAY_CANDIDATE_COUNT = 3;
-    /** A relay with more links than this gains more from the fewer links of a grid than the grid's hop costs. */
-    private static final int MAX_LINKS_WITHOUT_GRID = 20;
+    
+
+    /** Each node leaves a slow relay at a delay of its own in this range, so the relay sheds only as much as it must. */
+    private static final int MIN_SLOW_MILLIS = 50;
+
+    private static final int MAX_SLOW_MILLIS = 150;
 
     private final Member self;
     private final ForwardingSettings settings;
     private final IntPredicate isSuspected;
+ private final IntToLongFunction delayNanos;
 
     /** For a node of another site, the nodes through which messages enter that site, in order of preference. */
     private final Int2ObjectHashMap<int[]> entryIdsByNodeId = new Int2ObjectHashMap<>();
@@ -40,8 +48,9 @@ public final class ForwardingTable implements Routes {
     private int[] ownRelayIds = {};
     private boolean hasRelays;
 
-    public ForwardingTable(Member self, Topology topology, ForwardingSettings settings, IntPredicate isSuspected) {
-        this.self = self;
+    public ForwardingTable(Member self, Topology topology, ForwardingSettings settings, IntPredicate isSuspected, IntToLongFunction delayNanos) {
+ this.delayNanos = delayNanos;
+ this.self = self;
         this.settings = settings;
         this.isSuspected = isSuspected;
         setTopology(topology);
@@ -92,9 +101,9 @@ public final class ForwardingTable implements Routes {
         if (relayIds == null) {
             return nodeId;
         }
-        int hopId = findUnsuspected(ownRelayIds, self.id());
+        int hopId = selectRelay(ownRelayIds, self.id());
         if (hopId == self.id()) {
-            hopId = findUnsuspected(relayIds, self.id());
+            hopId = selectRelay(relayIds, nodeId);
         }
         return hopId == self.id() ? nodeId : hopId;
     }
@@ -107,6 +116,22 @@ public final class ForwardingTable implements Routes {
     @Override
     public boolean hasRelays() {
         return hasRelays;
+    }
+
+    /** Returns one of the relays of {@code nodeId}, or the own id if all are suspected. */
+    private int selectRelay(int[] relayIds, int nodeId) {
+        int relayId = findUnsuspected(relayIds, self.id());
+        if (relayIds.length < 2 || relayId != relayIds[0]) {
+            return relayId;
+        }
+        long relayNanos = delayNanos.applyAsLong(relayId);
+        int slowMillis = MIN_SLOW_MILLIS + Math.floorMod(Hashing.hash(nodeId), MAX_SLOW_MILLIS - MIN_SLOW_MILLIS);
+        if (relayNanos < TimeUnit.MILLISECONDS.toNanos(slowMillis) || isSuspected.test(relayIds[1])) {
+            return relayId;
+        }
+        // If this node is the slow one, the substitute looks no better.
+        long substituteNanos = delayNanos.applyAsLong(relayIds[1]);
+        return substituteNanos >= 0 && substituteNanos < relayNanos / 2 ? relayIds[1] : relayId;
     }
 
     private int findUnsuspected(int[] nodeIds, int defaultId) {
@@ -151,20 +176,9 @@ public final class ForwardingTable implements Routes {
         if (relayIds.length == 0) {
             return;
         }
-        int columnCount = relayIds.length + members.size() / relayIds.length > MAX_LINKS_WITHOUT_GRID
-                ? (int) Math.round(Math.sqrt(relayIds.length))
-                : 1;
-        int ownGroup = Arrays.stream(relayIds).boxed().toList().indexOf(self.id());
-        int[][] candidatesByGroup = new int[relayIds.length][];
+        RelayGrid grid = new RelayGrid(relayIds, members.size(), self.id());
         for (int group = 0; group < relayIds.length; group++) {
-            int column = group % columnCount;
-            // A relay of another column enters this column in its own row. Substitutes stay within the column.
-            int firstRow = (ownGroup < 0 || ownGroup % columnCount == column ? group : ownGroup) / columnCount;
-            int rowCount = Math.ceilDiv(relayIds.length - column, columnCount);
-            candidatesByGroup[group] = IntStream.range(firstRow, firstRow + Math.min(RELAY_CANDIDATE_COUNT, rowCount))
-                    .map(row -> relayIds[row % rowCount * columnCount + column])
-                    .toArray();
-            relayIdsByNodeId.put(relayIds[group], candidatesByGroup[group]);
+            relayIdsByNodeId.put(relayIds[group], grid.selectCandidates(group, 0));
         }
         // Consecutive ids mostly share a machine, whose packets to one relay can then batch below the sockets.
         List<Member> leaves = members.stream()
@@ -176,7 +190,7 @@ public final class ForwardingTable implements Routes {
         for (int index = 0; index < leaves.size(); index++) {
             int group = (int)
                     (index < holderCount ? (long) index * relayIds.length / holderCount : index % relayIds.length);
-            relayIdsByNodeId.put(leaves.get(index).id(), candidatesByGroup[group]);
+            relayIdsByNodeId.put(leaves.get(index).id(), grid.selectCandidates(group, index));
         }
     }
 

@@ -56,6 +56,10 @@ final class FailureDetector implements PeerStatus {
         return isPeer(nodeId) ? queryMonitor(nodeId).roundTripNanos : 0;
     }
 
+    long getDelayNanos(int nodeId) {
+        return isPeer(nodeId) ? queryMonitor(nodeId).delayNanos : 0;
+    }
+
     /** Any thread may call it. */
     void recordFrame(int senderId, byte[] frame) {
         PeerMonitor monitor = monitorByNodeId.get(senderId);

@@ -28,6 +28,8 @@ final class PeerMonitor {
     volatile boolean suspected;
     volatile long incarnation;
     volatile long roundTripNanos;
+    /** By how much recent round trips exceed the lowest one, or -1 before the first. */
+    volatile long delayNanos = -1;
 
     private final TransportSettings settings;
     private boolean monitored;
@@ -46,7 +48,8 @@ final class PeerMonitor {
     /** The peer's longest stall in this window and the previous one. */
     private long peerStallNanos;
 
-    private long windowPeerStallNanos;
+    private long meanDelayNanos;
+ private long windowPeerStallNanos;
     private long backlogEndNanos = NEVER;
 
     PeerMonitor(int nodeId, TransportSettings settings) {
@@ -92,6 +95,9 @@ final class PeerMonitor {
             }
             silenceNanos = nowNanos - unansweredSinceNanos;
             suspected = suspected || isTimedOut(nowNanos);
+            if (delayNanos >= 0) {
+                delayNanos = Math.max(meanDelayNanos, silenceNanos - roundTripNanos);
+            }
         }
         long intervalNanos = settings.pingIntervalNanos();
         boolean isBusy = !suspected && nowNanos - lastDataNanos < intervalNanos;
@@ -142,6 +148,8 @@ final class PeerMonitor {
         } else if (sampleNanos < roundTripNanos) {
             roundTripNanos = sampleNanos;
         }
+        meanDelayNanos += (Math.min(sampleNanos - roundTripNanos, settings.suspicionTimeoutNanos()) - meanDelayNanos) / 4;
+        delayNanos = meanDelayNanos;
         if (silenceNanos > getMaxTimeoutNanos()) {
             backlogEndNanos = nowNanos + BACKLOG_FACTOR * settings.suspicionTimeoutNanos();
         } else if (echoNanos >= backlogEndNanos) {

@@ -42,6 +42,11 @@ public final class Transport implements Network.Receiver {
         return detector;
     }
 
+    /** Returns by how much recent round trips to the node exceed the lowest one, or -1 if that is not known. */
+    public long getDelayNanos(int nodeId) {
+        return detector.getDelayNanos(nodeId);
+    }
+
     public TransportCounters getCounters() {
         return counters;
     }

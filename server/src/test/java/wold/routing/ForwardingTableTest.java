@@ -9,13 +9,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ForwardingTableTest {
-    private final Set<Integer> suspectedIds = new HashSet<>();
+    private int defaultDelayMillis = 10;
+ private final Map<Integer, Integer> delayMillisByNodeId = new HashMap<>();
+ private final Set<Integer> suspectedIds = new HashSet<>();
     private final Map<Integer, ForwardingTable> tableByNodeId = new HashMap<>();
 
     @ParameterizedTest
@@ -75,6 +78,20 @@ class ForwardingTableTest {
     }
 
     @Test
+    void spreadsNodesOfSlowRelayInProportionToItsDelay() {
+        createTables(Topologies.createMembers(100));
+        List<Integer> leafIds = tableByNodeId.keySet().stream().filter(nodeId -> nodeId % 3 == 1 && nodeId > 1 && nodeId < 298 && findPath(nodeId, 298).getFirst() == 1).toList();
+        Supplier<List<Integer>> listRelays = () -> leafIds.stream().map(nodeId -> findPath(nodeId, 298).getFirst()).toList();
+        delayMillisByNodeId.put(1, 100);
+        assertThat(Collections.frequency(listRelays.get(), 1)).isBetween(1, leafIds.size() - 1);
+        delayMillisByNodeId.put(1, 200);
+        assertThat(listRelays.get()).doesNotContain(1).doesNotHaveDuplicates();
+        leafIds.forEach(nodeId -> assertThat(findPath(298, nodeId)).doesNotContain(1));
+        defaultDelayMillis = 120;
+        assertThat(listRelays.get()).containsOnly(1);
+    }
+
+    @Test
     void relaysThroughOneGatewayOnlyNodePerHost() {
         List<Member> members = Topologies.createMembers(6);
         members.add(new Member(101, "r0", "a", "first:7000", "http://first:8000", true));
@@ -97,7 +114,8 @@ class ForwardingTableTest {
                             member,
                             topology,
                             ForwardingSettings.DEFAULT,
-                            nodeId -> nodeId != member.id() && suspectedIds.contains(nodeId)));
+                            nodeId -> nodeId != member.id() && suspectedIds.contains(nodeId),
+ nodeId -> nodeId == member.id() ? 0 : delayMillisByNodeId.getOrDefault(nodeId, defaultDelayMillis) * 1_000_000L));
         }
     }
 
