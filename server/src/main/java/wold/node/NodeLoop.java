@@ -74,7 +74,8 @@ public final class NodeLoop {
         storage = nodeStorage.getLoopStorage(context.loopIndex());
         PeerStatus peers = nodeTransport.getPeerStatus();
         Topology topology = cache.getMap().topology();
-        routes = new ForwardingTable(identity.self(), topology, settings.forwarding(), peers::isSuspected, nodeTransport::getDelayNanos);
+        routes = new ForwardingTable(
+                identity.self(), topology, settings.forwarding(), peers::isSuspected, nodeTransport::getDelayNanos);
         Forwarder forwarder = transport.createForwarder(routes);
         router = new ShardRouter(identity.self(), topology, context.clock(), forwarder::isSuspected, localReplicas);
         transactions = new TransactionHost(context, forwarder, router, storage, watermarks, settings.transaction());

@@ -5,9 +5,9 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2IntCounterMap;
@@ -26,7 +26,6 @@ import wold.runtime.Routes;
  */
 public final class ForwardingTable implements Routes {
     private static final int ENTRY_NODE_COUNT = 3;
-    
 
     /** Each node leaves a slow relay at a delay of its own in this range, so the relay sheds only as much as it must. */
     private static final int MIN_SLOW_MILLIS = 50;
@@ -36,7 +35,7 @@ public final class ForwardingTable implements Routes {
     private final Member self;
     private final ForwardingSettings settings;
     private final IntPredicate isSuspected;
- private final IntToLongFunction delayNanos;
+    private final IntToLongFunction delayNanos;
 
     /** For a node of another site, the nodes through which messages enter that site, in order of preference. */
     private final Int2ObjectHashMap<int[]> entryIdsByNodeId = new Int2ObjectHashMap<>();
@@ -48,9 +47,14 @@ public final class ForwardingTable implements Routes {
     private int[] ownRelayIds = {};
     private boolean hasRelays;
 
-    public ForwardingTable(Member self, Topology topology, ForwardingSettings settings, IntPredicate isSuspected, IntToLongFunction delayNanos) {
- this.delayNanos = delayNanos;
- this.self = self;
+    public ForwardingTable(
+            Member self,
+            Topology topology,
+            ForwardingSettings settings,
+            IntPredicate isSuspected,
+            IntToLongFunction delayNanos) {
+        this.delayNanos = delayNanos;
+        this.self = self;
         this.settings = settings;
         this.isSuspected = isSuspected;
         setTopology(topology);

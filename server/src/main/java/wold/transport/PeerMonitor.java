@@ -49,7 +49,7 @@ final class PeerMonitor {
     private long peerStallNanos;
 
     private long meanDelayNanos;
- private long windowPeerStallNanos;
+    private long windowPeerStallNanos;
     private long backlogEndNanos = NEVER;
 
     PeerMonitor(int nodeId, TransportSettings settings) {
@@ -148,7 +148,8 @@ final class PeerMonitor {
         } else if (sampleNanos < roundTripNanos) {
             roundTripNanos = sampleNanos;
         }
-        meanDelayNanos += (Math.min(sampleNanos - roundTripNanos, settings.suspicionTimeoutNanos()) - meanDelayNanos) / 4;
+        meanDelayNanos +=
+                (Math.min(sampleNanos - roundTripNanos, settings.suspicionTimeoutNanos()) - meanDelayNanos) / 4;
         delayNanos = meanDelayNanos;
         if (silenceNanos > getMaxTimeoutNanos()) {
             backlogEndNanos = nowNanos + BACKLOG_FACTOR * settings.suspicionTimeoutNanos();

@@ -17,8 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ForwardingTableTest {
     private int defaultDelayMillis = 10;
- private final Map<Integer, Integer> delayMillisByNodeId = new HashMap<>();
- private final Set<Integer> suspectedIds = new HashSet<>();
+    private final Map<Integer, Integer> delayMillisByNodeId = new HashMap<>();
+    private final Set<Integer> suspectedIds = new HashSet<>();
     private final Map<Integer, ForwardingTable> tableByNodeId = new HashMap<>();
 
     @ParameterizedTest
@@ -80,8 +80,14 @@ class ForwardingTableTest {
     @Test
     void spreadsNodesOfSlowRelayInProportionToItsDelay() {
         createTables(Topologies.createMembers(100));
-        List<Integer> leafIds = tableByNodeId.keySet().stream().filter(nodeId -> nodeId % 3 == 1 && nodeId > 1 && nodeId < 298 && findPath(nodeId, 298).getFirst() == 1).toList();
-        Supplier<List<Integer>> listRelays = () -> leafIds.stream().map(nodeId -> findPath(nodeId, 298).getFirst()).toList();
+        List<Integer> leafIds = tableByNodeId.keySet().stream()
+                .filter(nodeId -> nodeId % 3 == 1
+                        && nodeId > 1
+                        && nodeId < 298
+                        && findPath(nodeId, 298).getFirst() == 1)
+                .toList();
+        Supplier<List<Integer>> listRelays = () ->
+                leafIds.stream().map(nodeId -> findPath(nodeId, 298).getFirst()).toList();
         delayMillisByNodeId.put(1, 100);
         assertThat(Collections.frequency(listRelays.get(), 1)).isBetween(1, leafIds.size() - 1);
         delayMillisByNodeId.put(1, 200);
@@ -115,7 +121,9 @@ class ForwardingTableTest {
                             topology,
                             ForwardingSettings.DEFAULT,
                             nodeId -> nodeId != member.id() && suspectedIds.contains(nodeId),
- nodeId -> nodeId == member.id() ? 0 : delayMillisByNodeId.getOrDefault(nodeId, defaultDelayMillis) * 1_000_000L));
+                            nodeId -> nodeId == member.id()
+                                    ? 0
+                                    : delayMillisByNodeId.getOrDefault(nodeId, defaultDelayMillis) * 1_000_000L));
         }
     }
 
