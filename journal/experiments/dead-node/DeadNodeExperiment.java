@@ -52,7 +52,7 @@ final class DeadNodeExperiment {
         for (int seed = 1; seed <= Integer.parseInt(arguments[2]); seed++) {
             new DeadNodeExperiment(seed, Long.parseLong(arguments[1]), samples).runEvent(arguments[0]);
         }
-        for (int index = 1; index < PERIOD_SECONDS.length; index++) {
+        for (int index = 1; index < PERIOD_SECONDS.length && PERIOD_SECONDS[index] + 5 < Long.getLong("seconds", 31); index++) {
             long[] ordinary = selectLatencies(samples, index, false);
             long[] hot = selectLatencies(samples, index, true);
             System.out.printf("%5.1f to %4.1f s: ordinary p50/p99 %d/%d ms; hot p50 %d ms, within 1 s %.1f%%%n",
@@ -87,7 +87,7 @@ final class DeadNodeExperiment {
             }
             default -> throw new IllegalArgumentException("unknown event=" + event);
         }
-        scheduler.runFor(31 * SECOND);
+        scheduler.runFor(Long.getLong("seconds", 31) * SECOND);
     }
 
     private void scheduleArrival() {

@@ -5,10 +5,10 @@ package wold.raft;
  * all shards at once would stall every transaction (journal/failover.md).
  */
 final class TransferPacer {
-    /** All of a loop's groups move within this many heartbeat intervals. */
-    private static final int HEARTBEATS_PER_HANDOVER = 2;
+    /** All of a loop's groups move within this share of a heartbeat interval. Until then leaders are in two sites. */
+    private static final double HEARTBEATS_PER_HANDOVER = 0.5;
     /** A lagging peer gets its leaders more slowly, but does get them, because split leaders cost latency. */
-    private static final int LAGGING_SLOWDOWN_FACTOR = 4;
+    private static final int LAGGING_SLOWDOWN_FACTOR = 16;
 
     private final RaftLoop loop;
     private long nextTransferNanos;
@@ -22,9 +22,9 @@ final class TransferPacer {
         if (loop.nowNanos < nextTransferNanos) {
             return false;
         }
-        long handoverNanos = HEARTBEATS_PER_HANDOVER
+        long handoverNanos = (long) (HEARTBEATS_PER_HANDOVER
                 * loop.settings.heartbeatNanos()
-                * (isPeerLagging ? LAGGING_SLOWDOWN_FACTOR : 1);
+                * (isPeerLagging ? LAGGING_SLOWDOWN_FACTOR : 1));
         // The credit of one retry interval allows several transfers in one tick.
         nextTransferNanos = Math.max(nextTransferNanos, loop.nowNanos - loop.settings.retryNanos())
                 + handoverNanos / loop.groupCount;

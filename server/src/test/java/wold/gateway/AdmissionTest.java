@@ -32,6 +32,11 @@ class AdmissionTest {
         assertThat(refuseRequests(2_000)).isEqualTo(1_000);
     }
 
+    @Test
+    void warmUpReachesRefusals() {
+        assertThat(AdmissionWarmUp.runPhases()).isPositive();
+    }
+
     /** Returns the last retry hint. */
     private int refuseRequests(int count) {
         IntStream.range(1, count).forEach(_ -> admission.findRefusal(() -> false));

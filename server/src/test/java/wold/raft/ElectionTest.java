@@ -149,9 +149,9 @@ class ElectionTest {
         runUnderLoad(200, () -> {});
         cluster.leaderPreference = List.of(2, 1, 3);
 
-        runUnderLoad(1_000, () -> {});
-        assertThat(cluster.getNode(2).host.getLeaderCount()).isBetween(2, 5);
-        runUnderLoad(1_700, () -> {});
+        runUnderLoad(400, () -> {});
+        assertThat(cluster.getNode(2).host.getLeaderCount()).isBetween(1, 5);
+        runUnderLoad(2_300, () -> {});
         assertThat(cluster.isEveryShardServedBy(2)).isTrue();
     }
 

@@ -30,7 +30,7 @@ final class ShadowCluster implements Clock, AutoCloseable {
             NodeSettings.DEFAULT.forwarding(),
             new StorageSettings(4 << 20, 1 << 20, MILLISECONDS.toNanos(4000), 256 << 10, 512, 0, false),
             NodeSettings.DEFAULT.raft().withMaxLogBytes(4 << 20),
-            NodeSettings.DEFAULT.transaction().withRetentionAndAttempts(4000, 400),
+            NodeSettings.DEFAULT.transaction().withRetentionAndAttempts(4000, 128),
             NodeSettings.DEFAULT.placement());
 
     private static final int STEPS_PER_TICK = 2;
@@ -38,7 +38,7 @@ final class ShadowCluster implements Clock, AutoCloseable {
     private static final int[] DELAY_STEPS = {4, 6, 8};
 
     private static final int MAX_DELAY_STEPS = 16;
-    private static final long CONGESTED_LAG_NANOS = MILLISECONDS.toNanos(20);
+    private static final long MAX_CONGESTED_LAG_NANOS = MILLISECONDS.toNanos(100);
     private static final int CONGESTED_LOSS_PERCENT = 5;
 
     private record Frame(ShadowNode sender, int targetIndex, byte[] bytes) {}
@@ -84,7 +84,8 @@ final class ShadowCluster implements Clock, AutoCloseable {
         }
         frames.clear();
         for (ShadowNode node : nodes) {
-            node.runIteration(stepIndex % STEPS_PER_TICK == 0, isCongested ? CONGESTED_LAG_NANOS : 0);
+            node.runIteration(
+                    stepIndex % STEPS_PER_TICK == 0, isCongested ? random.nextLong(MAX_CONGESTED_LAG_NANOS) : 0);
         }
     }
 

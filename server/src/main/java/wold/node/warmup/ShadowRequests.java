@@ -10,6 +10,8 @@ import wold.gateway.signature.SignatureHeaders;
 
 /** Random API requests with the common forms of keys, conditions and updates. Some conflict or fail a condition. */
 final class ShadowRequests {
+    private static final String HASH_KEY = "{'AttributeName':'id','KeyType':'HASH'}";
+    private static final String HASH_TYPE = "{'AttributeName':'id','AttributeType':'S'}";
     private static final int RECORD_COUNT = 3000;
     private static final int HOT_RECORD_COUNT = 4;
     private static final int ENTRIES_PER_RECORD = 3;
@@ -27,14 +29,17 @@ final class ShadowRequests {
     }
 
     static List<Request> listTableRequests() {
-        String hashKey = "{'AttributeName':'id','KeyType':'HASH'}";
-        String hashType = "{'AttributeName':'id','AttributeType':'S'}";
         return List.of(
-                createTableRequest("records", hashKey, hashType),
+                createTableRequest("records", HASH_KEY, HASH_TYPE),
                 createTableRequest(
                         "entries",
-                        hashKey + ",{'AttributeName':'sequence','KeyType':'RANGE'}",
-                        hashType + ",{'AttributeName':'sequence','AttributeType':'S'}"));
+                        HASH_KEY + ",{'AttributeName':'sequence','KeyType':'RANGE'}",
+                        HASH_TYPE + ",{'AttributeName':'sequence','AttributeType':'S'}"));
+    }
+
+    /** Returns the creation of a table that no other request uses, which changes the cluster map. */
+    static Request createMapChangeRequest(int tableIndex) {
+        return createTableRequest("unused-" + tableIndex, HASH_KEY, HASH_TYPE);
     }
 
     /** Returns a DescribeTransaction or a CancelTransaction. */

@@ -26,6 +26,7 @@ final class ShadowScenario implements AutoCloseable {
 
     private final ShadowCluster cluster;
     private final ShadowClient client;
+    private int roundCount;
 
     ShadowScenario(long seed, int replicaCount) {
         cluster = new ShadowCluster(seed, replicaCount);
@@ -78,6 +79,8 @@ final class ShadowScenario implements AutoCloseable {
         for (int millis = 0; millis < RETURN_TIMEOUT_MILLIS && !haveLeadersReturned(); millis += POLL_MILLIS) {
             runSteps(POLL_MILLIS, REQUESTS_PER_STEP);
         }
+        // A new map invalidates what the gateways have cached, as a change of the leader site does.
+        client.sendRequest(ShadowRequests.createMapChangeRequest(roundCount++));
         runSteps(POLL_MILLIS, REQUESTS_PER_STEP);
     }
 
