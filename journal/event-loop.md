@@ -28,8 +28,8 @@ mean anything.
 | 1,000 µs | 6.8, 5.3, 5.2 | 2.13, 2.01, 2.03 | 95, 111, 82 | 2.00, 2.05, 2.07 |
 
 A round trip, which includes the hand-over from the producer, costs about two periods, so each hop costs about two
-thirds of one. 1,000 µs halves the CPU again but would spend the whole latency budget on six hops. The default is 400 µs
-(`loop_period_micros`). At 1,000/s the two shorter periods do not engage, as intended. Busy cores batch by themselves,
+thirds of one. 1,000 µs halves the CPU again but would spend the whole latency budget on six hops. The default became 400 µs
+(`loop_period_micros`), and [later](loop-period.md) 200 µs. At 1,000/s the two shorter periods do not engage, as intended. Busy cores batch by themselves,
 so an idle machine should show a larger gain.
 
 A comparison of periods and collectors on a whole cluster failed: on those same cores a cold cluster offered 8,000
@@ -49,6 +49,7 @@ which the thread waited for a core, from `/proc/thread-self/schedstat`: the peri
 
 So a node with its own cores uses `k` = 2 up to 2 ms, and one that shares a core `k` = 8 up to 15 ms. The deliberate
 sleep of the latter does not count as lag, or admission control would refuse clients because of it.
+[loop-period.md](loop-period.md) adds a second signal, the utilization of the cores.
 
 ## Who owns a connection
 

@@ -40,7 +40,7 @@ public record NodeConfig(
                             "seeds",
                             "tls"))
             .toList();
-    private static final int DEFAULT_LOOP_PERIOD_MICROS = 400;
+    private static final int DEFAULT_LOOP_PERIOD_MICROS = 200;
 
     /** Throws {@code StartupException} if either file is wrong. */
     public static NodeConfig readFile(Path file) {

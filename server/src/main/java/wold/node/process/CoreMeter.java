@@ -1,7 +1,6 @@
 package wold.node.process;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -67,11 +66,12 @@ final class CoreMeter {
         return cores;
     }
 
+    /** A hidden file or a shortage of descriptors must not stop the node, so the utilization is then 0. */
     private List<String> readLines(String name) {
         try {
             return Files.readAllLines(procDirectory.resolve(name));
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
+        } catch (IOException _) {
+            return List.of();
         }
     }
 }

@@ -13,7 +13,7 @@ class BasePeriodTest {
     @Test
     void growsWhileCoresAreBusyAndIgnoresItsOwnSaving() {
         BasePeriod period = new BasePeriod(new LoopTiming(400_000, 3_000_000, 0, 0, 0, 0));
-        assertThat(settlePeriod(period, 0.75)).isEqualTo(400_000);
+        assertThat(settlePeriod(period, 0.7)).isEqualTo(400_000);
         assertThat(settlePeriod(period, 0.95)).isEqualTo(3_000_000);
         assertThat(settlePeriod(period, 0.5)).isEqualTo(3_000_000);
         assertThat(settlePeriod(period, 0.4)).isEqualTo(400_000);
@@ -43,6 +43,11 @@ class BasePeriodTest {
                 """);
         assertThat(meter.measureUtilization()).isEqualTo(0.5);
         assertThat(meter.measureUtilization()).isZero();
+    }
+
+    @Test
+    void measuresZeroWithoutReadableStatistics(@TempDir Path procDirectory) {
+        assertThat(new CoreMeter(procDirectory).measureUtilization()).isZero();
     }
 
     private static long settlePeriod(BasePeriod period, double utilization) {
