@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import wold.placement.ControlMessage.EncodedMap;
 import wold.placement.ControlMessage.MapVersion;
 import wold.routing.Member;
+import wold.routing.NodeEntry;
 import wold.routing.Topology;
 
 /**
@@ -38,8 +39,15 @@ final class MapGossip {
         if (ring.length > 0) {
             int position = Math.max(0, Arrays.binarySearch(ring, self.id()));
             neighbors.add(ring[position]).add(ring[Math.floorMod(position - 1, ring.length)]);
-            for (int distance = 1; distance < ring.length; distance *= DISTANCE_FACTOR) {
-                neighbors.add(ring[(position + distance) % ring.length]);
+            neighbors.add(ring[(position + 1) % ring.length]);
+        }
+        // Counting only active nodes would give every node new neighbors after each failure.
+        int[] siteIds = topology.listNodeIds(self.site());
+        int ownIndex = Math.max(0, Arrays.binarySearch(siteIds, self.id()));
+        for (int distance = DISTANCE_FACTOR; distance < siteIds.length; distance *= DISTANCE_FACTOR) {
+            int nodeId = siteIds[(ownIndex + distance) % siteIds.length];
+            if (topology.hasState(nodeId, NodeEntry.State.ACTIVE)) {
+                neighbors.add(nodeId);
             }
         }
         List<String> sites = topology.getSites();

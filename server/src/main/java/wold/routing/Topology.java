@@ -40,7 +40,6 @@ public final class Topology {
     private final int[][] candidatesByShard;
     private final Map<String, int[]> activeIdsBySite;
     private final Map<String, int[]> holderIdsBySite;
-    private final Map<String, int[]> gatewayIdsBySite;
 
     /**
      * Creates a topology that takes ownership of {@code replicasByShard}.
@@ -57,9 +56,9 @@ public final class Topology {
         this.sites = leaderSites.stream().sorted().toList();
         nodes.forEach(node -> nodeById.put(node.getId(), node));
         this.candidatesByShard = computeCandidates();
-        activeIdsBySite = groupActiveIds(_ -> true);
-        holderIdsBySite = groupActiveIds(member -> !member.gatewayOnly());
-        gatewayIdsBySite = groupActiveIds(Member::gatewayOnly);
+        Predicate<NodeEntry> isActive = node -> node.state() == NodeEntry.State.ACTIVE;
+        activeIdsBySite = groupIds(isActive);
+        holderIdsBySite = groupIds(isActive.and(node -> !node.member().gatewayOnly()));
     }
 
     /**
@@ -163,27 +162,44 @@ public final class Topology {
         return holderIdsBySite.getOrDefault(site, NO_IDS);
     }
 
-    /** Returns those of {@link #getActiveNodeIds} that are {@link Member#gatewayOnly}. */
-    public int[] getGatewayIds(String site) {
-        return gatewayIdsBySite.getOrDefault(site, NO_IDS);
+    /** Returns the ids of the nodes of {@code site} in any state, whose positions a failure does not change. */
+    public int[] listNodeIds(String site) {
+        return nodes.stream()
+                .filter(node -> node.getSite().equals(site))
+                .mapToInt(NodeEntry::getId)
+                .toArray();
     }
 
     /**
      * Returns up to {@code count} ACTIVE nodes of {@code site}, evenly spaced from the position that corresponds to that of
      * {@code member} in its own site. They have the role of {@code member} if {@code site} has that role. In the founding
-     * layout the first one is a replica peer of {@code member}.
+     * layout the first one is a replica peer of {@code member}. A failure replaces only the failed ones, since each new
+     * peer costs a TLS handshake.
      */
     public int[] selectCounterparts(Member member, String site, int count) {
-        Map<String, int[]> idsBySite = member.gatewayOnly() ? gatewayIdsBySite : holderIdsBySite;
+        Map<String, int[]> idsBySite = groupIds(node -> node.member().gatewayOnly() == member.gatewayOnly());
         int[] ownIds = idsBySite.getOrDefault(member.site(), NO_IDS);
-        int[] siteIds = idsBySite.getOrDefault(site, getActiveNodeIds(site));
-        int rank = Math.max(0, Arrays.binarySearch(ownIds, member.id()));
-        int firstIndex = rank * siteIds.length / Math.max(1, ownIds.length);
-        int selectedCount = Math.min(count, siteIds.length);
-        // Consecutive ids share a machine, and would fail together.
-        return IntStream.range(0, selectedCount)
-                .map(index -> siteIds[(firstIndex + index * siteIds.length / selectedCount) % siteIds.length])
+        int[] siteIds = idsBySite.getOrDefault(site, NO_IDS);
+        int[] activeIds = Arrays.stream(siteIds)
+                .filter(nodeId -> hasState(nodeId, NodeEntry.State.ACTIVE))
                 .toArray();
+        int rank = Math.max(0, Arrays.binarySearch(ownIds, member.id()));
+        // Consecutive ids share a machine, and would fail together.
+        return IntStream.concat(
+                        selectEvenly(siteIds, rank, ownIds.length, count)
+                                .filter(nodeId -> hasState(nodeId, NodeEntry.State.ACTIVE)),
+                        selectEvenly(
+                                activeIds.length > 0 ? activeIds : getActiveNodeIds(site), rank, ownIds.length, count))
+                .distinct()
+                .limit(count)
+                .toArray();
+    }
+
+    private static IntStream selectEvenly(int[] nodeIds, int rank, int rankCount, int count) {
+        int firstIndex = rank * nodeIds.length / Math.max(1, rankCount);
+        int selectedCount = Math.min(count, nodeIds.length);
+        return IntStream.range(0, selectedCount)
+                .map(index -> nodeIds[(firstIndex + index * nodeIds.length / selectedCount) % nodeIds.length]);
     }
 
     /** Returns the desired voters of {@code shard}, by slot. */
@@ -247,9 +263,9 @@ public final class Topology {
         return new Topology(nodes, replicasByShard, moves, newLeaderSites);
     }
 
-    private Map<String, int[]> groupActiveIds(Predicate<Member> isIncluded) {
+    private Map<String, int[]> groupIds(Predicate<NodeEntry> isIncluded) {
         return nodes.stream()
-                .filter(node -> node.state() == NodeEntry.State.ACTIVE && isIncluded.test(node.member()))
+                .filter(isIncluded)
                 .collect(Collectors.groupingBy(
                         NodeEntry::getSite,
                         Collectors.collectingAndThen(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wold.routing.Topologies.createMember;
 import static wold.routing.Topologies.createTopology;
 
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +16,7 @@ import wold.item.TableDefinition.KeyType;
 import wold.placement.Catalog.Status;
 import wold.routing.Member;
 import wold.routing.Move;
+import wold.routing.NodeEntry;
 import wold.routing.NodeEntry.State;
 import wold.routing.Topologies;
 import wold.routing.Topology;
@@ -24,6 +26,17 @@ class ClusterMapTest {
     private static final AccessKey KEY = new AccessKey("key", "secret", true, true);
 
     private final ClusterMap map = ClusterMap.createFounding(createTopology(2, 8, 3), KEY);
+
+    @Test
+    void failureChangesGossipNeighborsOfFewNodes() {
+        Topology before = Topology.createFounding(Topologies.createMembers(300), 1024, 3);
+        Topology after = before.withNode(before.getNode(301).withState(NodeEntry.State.DEAD));
+        assertThat(before.getNodes().stream()
+                        .map(NodeEntry::member)
+                        .filter(member -> !Arrays.equals(
+                                MapGossip.selectNeighbors(before, member), MapGossip.selectNeighbors(after, member))))
+                .hasSizeBetween(2, 10);
+    }
 
     @Test
     void decodesWhatItEncoded() {

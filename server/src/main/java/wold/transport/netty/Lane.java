@@ -62,7 +62,7 @@ final class Lane {
     void acceptConnection(Channel channel, ByteBuf firstBytes) {
         TcpSettings.Tls tls = network.settings.tls();
         if (tls != null) {
-            channel.pipeline().addLast(tls.server().newHandler(channel.alloc()));
+            channel.pipeline().addLast(tls.server().newHandler(channel.alloc(), network.handshakeExecutor));
         }
         Connection.attachAccepted(this, channel);
         channel.pipeline().fireChannelRead(firstBytes).fireChannelReadComplete();
@@ -118,7 +118,9 @@ final class Lane {
         channel.write(Unpooled.wrappedBuffer(new byte[] {(byte) laneIndex}));
         TcpSettings.Tls tls = network.settings.tls();
         if (tls != null) {
-            channel.pipeline().addLast(tls.client().newHandler(channel.alloc(), address.host(), address.port()));
+            channel.pipeline()
+                    .addLast(tls.client()
+                            .newHandler(channel.alloc(), address.host(), address.port(), network.handshakeExecutor));
         }
         Connection connection = Connection.attachDialed(this, channel, nodeId);
         connectionByNodeId.put(nodeId, connection);

@@ -31,6 +31,10 @@ public final class TcpNetwork implements Network {
     final TcpSettings settings;
     final Executor resolver = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("resolver").daemon().factory());
+    /** Verifying a certificate takes tens of milliseconds in cold code, and a failure brings many new peers at once. */
+    final Executor handshakeExecutor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("tls-handshake").daemon().factory());
+
     final LongAdder droppedFrames = new LongAdder();
     final AtomicInteger connectionCount = new AtomicInteger();
 

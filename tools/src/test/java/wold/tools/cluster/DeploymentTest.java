@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -64,7 +65,10 @@ class DeploymentTest {
         NodeConfig config = NodeConfig.readFile(directory.resolve("out/hosts/127.0.0.2/a6.toml"));
         Topology topology = config.identity().createFoundingMap().topology();
         assertThat(config.identity().self().gatewayOnly()).isTrue();
-        assertThat(topology.getGatewayIds("a")).containsExactly(7, 11, 12, 13);
+        assertThat(Arrays.stream(topology.listNodeIds("a"))
+                        .filter(nodeId -> topology.getNode(nodeId).member().gatewayOnly())
+                        .toArray())
+                .containsExactly(7, 11, 12, 13);
         Map<String, Long> shardCountByHost = IntStream.rangeClosed(0, 16)
                 .mapToObj(shard -> topology.getNode(topology.getReplicas(shard)[0])
                         .member()
