@@ -57,11 +57,8 @@ final class TokenIndex {
     }
 
     int readHomeSlot(long tokenLow) {
-        return UnsafeApi.getInt(getHomeAddress(tokenLow)); }
-
-long getHomeAddress(long tokenLow) { return getSlotAddress(getHomeIndex(tokenLow)); }
-
-static int readSlots(long[] addresses, int count) { int sum = 0; for (int index = 0; index < count; index++) { sum += UnsafeApi.getInt(addresses[index]); } return sum; }
+        return UnsafeApi.getInt(getSlotAddress(getHomeIndex(tokenLow)));
+    }
 
     void close() {
         for (long address : pageAddresses) {

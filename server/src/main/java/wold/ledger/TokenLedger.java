@@ -22,8 +22,7 @@ public final class TokenLedger {
     private static final int HEADER_WORDS = 5;
     private static final int CLOCK_UNIT_MILLIS = 250;
     private static final int CHUNK_WORDS = 4096;
-    private static final int MAX_PREFETCHED_SLOTS = 512;
-private static final int LOAD_BATCH_BYTES = 1 << 20;
+    private static final int LOAD_BATCH_BYTES = 1 << 20;
     private static final byte[] CHUNK_KEY_PREFIX = {0, 0, 0, 0, 2};
     private static final byte[] CHUNK_KEY_END = {0, 0, 0, 0, 3};
 
@@ -109,7 +108,9 @@ private static final int LOAD_BATCH_BYTES = 1 << 20;
         long tail = records.getTail();
         long firstOffset = Math.max(indexedOffset, records.getHead());
         indexedOffset = tail;
-        if (index != null) { prefetchSum += prefetchSlots(index, firstOffset); }
+        for (long offset = firstOffset; index != null && offset < tail; offset = getNextOffset(offset)) {
+            prefetchSum += index.readHomeSlot(records.getWord(offset + 1));
+        }
         for (long offset = firstOffset; offset < tail; offset = getNextOffset(offset)) {
             if (index == null || !index.hasRoomFor(offset)) {
                 rebuildIndex();
@@ -202,17 +203,7 @@ private static final int LOAD_BATCH_BYTES = 1 << 20;
         }
     }
 
-    /** Computes the addresses first, because only the loads of a short loop overlap. */
-private int prefetchSlots(TokenIndex target, long firstOffset) {
- long[] addresses = new long[(int) Math.min(MAX_PREFETCHED_SLOTS, (records.getTail() - firstOffset) / HEADER_WORDS)];
- int count = 0;
- for (long offset = firstOffset; offset < records.getTail() && count < addresses.length; offset = getNextOffset(offset)) {
-   addresses[count++] = target.getHomeAddress(records.getWord(offset + 1));
- }
- return TokenIndex.readSlots(addresses, count);
-}
-
-private void rebuildIndex() {
+    private void rebuildIndex() {
         closeIndex();
         index = new TokenIndex(pool, records, recordCount);
         indexedOffset = records.getTail();
