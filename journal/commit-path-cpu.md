@@ -89,7 +89,78 @@ attempts now wait without limit once every vote is appended. A timeout that doub
 the other participants' items for longer when one is unreachable. A `Prepare` that always takes over 2.8 s to arrive still
 starves its token.
 
+## The third round
+
+The stage stood at 27 µs and the ledger at 2.4, and the aim was half again. **It was missed:** the leader gained 8 to 15%
+and a follower about 25%.
+
+Cluster runs cannot resolve such steps, so `CommitCpuBenchmark` runs three hosts on one thread with stand-ins for Raft, the
+stores and the transport, and [`CompareBuilds`](experiments/CompareBuilds.java) alternates several builds of it in one JVM at every
+step. One build then repeats within 1%, while the absolute times move by a third with the host's load. They include about
+2.5 µs of stand-ins and payload digests. Time relative to the round's start (about 10 µs on the leader, 4 on both followers):
+
+| step | commit | leader | followers | remark |
+| --- | --- | --- | --- | --- |
+| Applied votes and attempts stay encoded, in one segment per apply batch | 42958ef | 1.02 | 1.03 | No gain by itself, though one cluster profile suggested 10%. It allocates no object per entry |
+| One lookup per retained entry; a position in one word; sweeps prefetched across shards, and messages by kind; waiters behind one cached index | 01262f7, 04ceb86 | 0.94 to 0.95 | 0.92 to 0.97 | Not measured apart. The conditional commit's extra work is included from here on |
+| A busy gateway polls its node's commit positions instead of sending `Watch` | 0c05b4e | 0.94 | 0.76 | Also six fewer local messages per transaction in the transport |
+| One clock read per batch of messages | 7382812 | 0.93 | 0.77 | This benchmark's clock is free. On a cluster the reads took 0.4 µs |
+
+Three nodes with one loop each at 13,000/s, alternating, µs per transaction. `item` shows the host's load:
+
+| package | leader before | leader after | one follower before | one follower after |
+| --- | --- | --- | --- | --- |
+| `transaction` | 12.1, 12.0 | 9.3, 13.0 | 2.3, 2.5 | 1.6, 2.1 |
+| `ledger` | 1.2, 0.9 | 0.7, 0.9 | 0.4, 0.5 | 0.4, 0.4 |
+| `item` | 1.7, 1.8 | 1.6, 2.1 | 0.8, 0.7 | 0.7, 1.0 |
+
+### The warm limit
+
+With 16 shards, a few hundred transactions in flight and no eviction, the benchmark takes 7.1 µs over three sites at best
+and 7.7 in a typical report. A profile gives 72% of that to the commit protocol and 9% to the ledger: **5.5 and 0.7 µs**.
+That is this code's cost with warm caches, not a bound for every design. It is no lower because a purchase has about 15
+messages and 9 log entries, and each entry is applied three times.
+
+### What removing a part would save
+
+Each row deletes code without regard to correctness, so it bounds any redesign of that part. Share of the benchmark's time at 04ceb86:
+
+| removed | leader | followers |
+| --- | --- | --- |
+| Tentative reports, notices and watches | 7% | 40% |
+| Applying entries, the ledger included | 13% | 29% |
+| Insertion into the table of marked items | 5% | none |
+| Adding ledger records | none | 5% |
+| Prefetching for messages | costs 9% | |
+| Prefetching for sweeps | costs 4% | |
+
+Only the first row was large and avoidable. A follower publishes the term and index of its last committed entry in an array
+that the node's loops share, and a later entry of the same term proves an earlier one. An idle loop still sends `Watch`,
+because the answer wakes it; so do reads, which also confirm the term, and gateways whose site replica is on another node.
+In the runs above, the median latency at sites b and c, relative to site a, did not change by more than 0.1 ms.
+
+### Wrong guesses of this round
+
+- **Allocation is nearly free.** The leader allocates about 6 KB per transaction, and flyweight messages were planned. Adding
+  3 KB of garbage cost 0 to 2%, so they were not built.
+- **G1's write barrier, again.** Four reference stores show 1 µs in a profile. With the parallel collector those lines vanish,
+  and the package's share stays the same: the barrier only waits for store misses that would stall later.
+- **Stores as prefetches.** In a C loop, a batch of 64 stores costs 14 ns per line against 24 for loads, but at 16 they are equal.
+- **Table density.** 4 and 64 slots per entry were both 6 to 7% slower than 16. Batches of 48, 96 and 128 messages were equal.
+- **Huge pages for the ledger** (51edfd1, reverted in d26c3fe) removed 0.1 µs of page faults per site from the profile, but
+  need a native call in a sans-IO package.
+- **Computing the ledger's slot addresses before reading them** (SLOTCOMMIT, reverted) saved 0.2 µs over three sites.
+- **An insertion sort for the participants** instead of `Arrays.sort` saved nothing.
+
+The control plane's priority queue of timers was replaced by the timer wheel. Raft's and the commit protocol's prefetchers
+stay apart: they share only the technique, and a common loop would need an interface call per object, which lengthens the
+loops whose misses must overlap.
+
 ## Not tried
 
-No remaining item is estimated above 1 µs: recording the slower follower's acknowledgements without loading the group,
-messages without `Position` objects, and hash tables that keep the hashes beside the slots.
+The estimates come from profiles. None exceeds 0.6 µs:
+
+- Coordinators that poll the shared commit positions instead of receiving durable reports from their own node.
+- Appending a `Resolve` only with the shard's next entry, which spares a visit to its Raft group.
+- Dropping votes and attempts by prefix instead of by list.
+- Recording the slower follower's acknowledgements without loading the group.

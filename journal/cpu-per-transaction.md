@@ -65,7 +65,7 @@ from the stage's own microbenchmark, where there is one.
 
 | stage | site a | site b | site c | total µs | at d4fc8ff | warm limit |
 | --- | --- | --- | --- | --- | --- | --- |
-| commit protocol | 18.4 | 4.3 | 4.3 | 27.0 | 32.5 | not measured |
+| commit protocol | 18.4 | 4.3 | 4.3 | 27.0 | 32.5 | 5.5, by microbenchmark ([commit-path-cpu.md](commit-path-cpu.md)) |
 | checkpoint and compaction | 7.9 | 6.2 | 7.5 | 21.7 | 17.5 | 17 to 23 with RocksDB ([item-store.md](item-store.md)) |
 | loop wake-up, poll and socket reads | 3.4 | 5.9 | 6.0 | 15.3 | 14.8 | falls with the batch size |
 | Raft | 5.5 | 2.7 | 2.4 | 10.6 | 15.0 | 3.9 ([raft-core.md](raft-core.md)) |
