@@ -19,6 +19,7 @@ final class Checkpointer {
     /** After a restart, the log may grow by this factor beyond its usual size for a part of the checkpoint interval. */
     private static final double REPLAY_LOG_FACTOR = 1.5;
 
+    private static final double MIN_REPLAY_LOG_GROWTH = 0.25;
     private static final int REPLAY_INTERVAL_DIVISOR = 6;
 
     private enum Phase {
@@ -124,7 +125,9 @@ final class Checkpointer {
                 && nowNanos - lastCheckpointNanos < settings.checkpointIntervalNanos() / REPLAY_INTERVAL_DIVISOR;
         // A checkpoint would write all of the replayed log again for as long as it is not applied.
         return isApplyingReplayedLog
-                ? REPLAY_LOG_FACTOR * settings.checkpointLogBytes()
+                ? Math.max(
+                        REPLAY_LOG_FACTOR * settings.checkpointLogBytes(),
+                        disk.recoveredLog().totalBytes() + MIN_REPLAY_LOG_GROWTH * settings.checkpointLogBytes())
                 : triggerFraction
                         * (settings.checkpointLogBytes() >> Math.max(0, SMALL_CHECKPOINT_COUNT - checkpointCount));
     }

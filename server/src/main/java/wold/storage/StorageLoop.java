@@ -29,6 +29,7 @@ final class StorageLoop implements LoopStorage {
     private ByteWriter openBatch = new ByteWriter(INITIAL_BATCH_BYTES);
     private long openBatchNumber = 1;
     private int recordOffset;
+    private boolean isRewritingLog;
     private @Nullable Listener listener;
     private @Nullable WriteBuffer frozenBuffer;
 
@@ -85,7 +86,13 @@ final class StorageLoop implements LoopStorage {
     @Override
     public long endRecord() {
         openBatch.overwriteInt(recordOffset, openBatch.getLength() - recordOffset - Integer.BYTES);
-        return openBatchNumber;
+        long batchNumber = openBatchNumber;
+        if (isRewritingLog && openBatch.getLength() >= rows.context.settings().getRewriteBatchBytes()) {
+            // After a restart the rewritten log can be a third of the heap, too much for one array that doubles.
+            submitBatch(new ByteWriter(openBatch.getLength()).writeRaw(openBatch.getArray(), 0, openBatch.getLength()));
+            openBatch.truncate(0);
+        }
+        return batchNumber;
     }
 
     @Override
@@ -93,9 +100,12 @@ final class StorageLoop implements LoopStorage {
         if (openBatch.getLength() == 0) {
             return;
         }
-        ByteWriter batch = openBatch;
-        long batchNumber = openBatchNumber++;
+        submitBatch(openBatch);
         openBatch = pooledBatches.isEmpty() ? new ByteWriter(INITIAL_BATCH_BYTES) : pooledBatches.pop();
+    }
+
+    private void submitBatch(ByteWriter batch) {
+        long batchNumber = openBatchNumber++;
         disk.log().appendBatch(batch, _ -> loop.executor().execute(() -> onBatchSynced(batch, batchNumber)));
     }
 
@@ -132,7 +142,9 @@ final class StorageLoop implements LoopStorage {
     /** Any thread may call it. */
     void requestFreeze() {
         loop.executor().execute(() -> {
+            isRewritingLog = true;
             Objects.requireNonNull(listener).prepareCheckpoint();
+            isRewritingLog = false;
             flush();
             WriteBuffer buffer = rows.freezeBuffer();
             frozenBuffer = buffer;

@@ -71,11 +71,11 @@ public record StorageSettings(
                 maxReplayBytes);
     }
 
-    /** Also lowers {@code checkpointLogBytes}, since the log can reach twice that size. */
+    /** Also lowers {@code checkpointLogBytes}, since the log grows on during a checkpoint. */
     public StorageSettings withMaxReplayBytes(long newMaxReplayBytes) {
         return new StorageSettings(
                 memoryBytes,
-                Math.min(checkpointLogBytes, newMaxReplayBytes / 2),
+                Math.min(checkpointLogBytes, newMaxReplayBytes / 3 * 2),
                 checkpointIntervalNanos,
                 maxSegmentBytes,
                 logBlockBytes,
@@ -94,6 +94,11 @@ public record StorageSettings(
                 reserveBytes,
                 newTrustDisk,
                 maxReplayBytes);
+    }
+
+    /** Returns the size from which a checkpoint's records go to the log as a batch of their own. */
+    int getRewriteBatchBytes() {
+        return maxSegmentBytes / 512;
     }
 
     long getRowCacheBytes() {

@@ -390,6 +390,24 @@ class DiskFaultTest {
         }
     }
 
+    @Test
+    void splitsTheRecordsOfACheckpointIntoBatches() {
+        String record = "a".repeat(TestNode.SETTINGS.getRewriteBatchBytes());
+        List<Long> batches = new ArrayList<>();
+        runNode(node -> {
+            node.onCheckpoint = () -> {
+                for (int i = 0; i < 3; i++) {
+                    node.getLoop(0).beginRecord(0).writeRaw(record.getBytes(UTF_8), 0, record.length());
+                    batches.add(node.getLoop(0).endRecord());
+                }
+            };
+            node.commitRecords("last before the checkpoint");
+            node.completeCheckpoint();
+        });
+        assertThat(batches).containsExactly(2L, 3L, 4L);
+        assertIdentityKept("last before the checkpoint", record, record, record);
+    }
+
     private void runNode(Consumer<TestNode> action) {
         try (TestNode node = new TestNode(root, ++startCount)) {
             diskIdentity = node.getDiskIdentity();

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import wold.runtime.ByteReader;
 import wold.runtime.Clock;
 import wold.runtime.FaultInjector;
+import wold.runtime.KeyRange;
 import wold.runtime.KeyValueEngine;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
@@ -37,6 +38,22 @@ class FileStorageTest implements Clock, LoopStorage.Listener {
     private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
     private final List<Integer> replayedRows = new ArrayList<>();
     private long syncedBatch;
+
+    @Test
+    void deletesRowsThatFollowManyDeletedOnes(@TempDir Path root) {
+        try (FileDisk disk = FileDisk.open(root, 1 << 20);
+                KeyValueEngine engine = disk.openEngine()) {
+            engine.put(new byte[] {(byte) 200}, createValue(0));
+            try (KeyValueEngine.BulkWriter writer = engine.beginBulkWrite()) {
+                for (int row = 0; row < 200; row++) {
+                    writer.put(MemorySegment.ofArray(new byte[] {(byte) row}), 0, 1, -1);
+                }
+                writer.commit();
+            }
+            engine.deleteRange(new KeyRange(new byte[] {0}, new byte[] {-1}));
+            assertThat(engine.get(new byte[] {(byte) 200})).isNull();
+        }
+    }
 
     @Test
     @Timeout(120)

@@ -33,6 +33,7 @@ final class TestNode implements AutoCloseable, Clock {
     final NodeStorage storage;
     final List<Row> replayedRecords = new ArrayList<>();
     String crashPoint = "";
+    Runnable onCheckpoint = () -> {};
 
     private final SplittableRandom random;
     private final List<List<Runnable>> queues = new ArrayList<>();
@@ -198,6 +199,8 @@ final class TestNode implements AutoCloseable, Clock {
         }
 
         @Override
-        public void prepareCheckpoint() {}
+        public void prepareCheckpoint() {
+            onCheckpoint.run();
+        }
     }
 }

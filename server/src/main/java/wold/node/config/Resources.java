@@ -65,9 +65,9 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
         return ((long) memoryMib << 20) * 4 / 10;
     }
 
-    /** A restart replays up to this much log into the heap. */
+    /** A restart replays up to this much log into the heap, and a checkpoint may then copy all of it. */
     public long getMaxReplayBytes() {
-        return getHeapBytes() / 2;
+        return getHeapBytes() / 8 * 3;
     }
 
     public long getLedgerBytes() {

@@ -24,6 +24,8 @@ final class RocksEngine implements KeyValueEngine {
         RocksDB.loadLibrary();
     }
 
+    private static final int MAX_PROBED_DELETION_COUNT = 100;
+
     private final Path stagingDirectory;
     private final RocksOptions options;
     private final RocksDB database;
@@ -62,7 +64,7 @@ final class RocksEngine implements KeyValueEngine {
     @Override
     public Cursor openCursor(KeyRange range, boolean descending) {
         tuner.recordRead();
-        RocksCursor cursor = new RocksCursor(range, descending);
+        RocksCursor cursor = new RocksCursor(range, descending, 0);
         openCursors.add(cursor);
         return cursor;
     }
@@ -80,8 +82,8 @@ final class RocksEngine implements KeyValueEngine {
     @Override
     public void deleteRange(KeyRange range) {
         // A range tombstone slows reads until it is compacted away, and most of these ranges are empty.
-        try (Cursor cursor = openCursor(range, false)) {
-            if (cursor.readRow() != null) {
+        try (RocksCursor cursor = new RocksCursor(range, false, MAX_PROBED_DELETION_COUNT)) {
+            if (cursor.mayHaveRows()) {
                 database.deleteRange(writeOptions, range.start(), range.end());
             }
         } catch (RocksDBException e) {
@@ -139,12 +141,28 @@ final class RocksEngine implements KeyValueEngine {
         private final boolean descending;
         private boolean isPositioned;
 
-        RocksCursor(KeyRange range, boolean descending) {
+        /** The cursor fails after {@code maxSkippedCount} deleted rows, unless that is 0. */
+        RocksCursor(KeyRange range, boolean descending, long maxSkippedCount) {
             this.lowerBound = new Slice(range.start());
             this.upperBound = new Slice(range.end());
-            this.iterator = database.newIterator(
-                    readOptions.setIterateLowerBound(lowerBound).setIterateUpperBound(upperBound));
+            this.iterator = database.newIterator(readOptions
+                    .setIterateLowerBound(lowerBound)
+                    .setIterateUpperBound(upperBound)
+                    .setMaxSkippableInternalKeys(maxSkippedCount));
             this.descending = descending;
+        }
+
+        boolean mayHaveRows() throws RocksDBException {
+            iterator.seekToFirst();
+            try {
+                iterator.status();
+                return iterator.isValid();
+            } catch (RocksDBException e) {
+                if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Incomplete) {
+                    throw e;
+                }
+                return true;
+            }
         }
 
         @Override
