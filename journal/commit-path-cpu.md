@@ -91,13 +91,13 @@ starves its token.
 
 ## The third round
 
-The stage stood at 27 µs and the ledger at 2.4, and the aim was half again. **It was missed:** the leader gained 8 to 15%
-and a follower about 25%.
+The stage stood at 27 µs and the ledger at 2.4, and the aim was half again. **It was missed:** the leader gained 7% in the
+microbenchmark and about 14% on a cluster, relative to `item`; a follower gained about 25% in both.
 
 Cluster runs cannot resolve such steps, so `CommitCpuBenchmark` runs three hosts on one thread with stand-ins for Raft, the
 stores and the transport, and [`CompareBuilds`](experiments/CompareBuilds.java) alternates several builds of it in one JVM at every
-step. One build then repeats within 1%, while the absolute times move by a third with the host's load. They include about
-2.5 µs of stand-ins and payload digests. Time relative to the round's start (about 10 µs on the leader, 4 on both followers):
+step. One build then repeats within 1%, while the absolute times move by a third with the host's load. About a fifth
+is the stand-ins and payload digests. Time relative to the round's start (about 10 µs on the leader, 4 on both followers):
 
 | step | commit | leader | followers | remark |
 | --- | --- | --- | --- | --- |
@@ -149,7 +149,7 @@ In the runs above, the median latency at sites b and c, relative to site a, did 
 - **Table density.** 4 and 64 slots per entry were both 6 to 7% slower than 16. Batches of 48, 96 and 128 messages were equal.
 - **Huge pages for the ledger** (51edfd1, reverted in d26c3fe) removed 0.1 µs of page faults per site from the profile, but
   need a native call in a sans-IO package.
-- **Computing the ledger's slot addresses before reading them** (SLOTCOMMIT, reverted) saved 0.2 µs over three sites.
+- **Computing the ledger's slot addresses before reading them** (b8e5afe, reverted) saved 0.2 µs over three sites.
 - **An insertion sort for the participants** instead of `Arrays.sort` saved nothing.
 
 The control plane's priority queue of timers was replaced by the timer wheel. Raft's and the commit protocol's prefetchers

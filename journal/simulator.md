@@ -133,6 +133,8 @@ The first run, of 1,500 seeds each, missed 12 of 47 mutations, and two more fail
 | `READ_NEEDS_FINAL_OUTCOME` (added later) | 91 | `STRICT_SERIALIZABILITY` |
 | `CONFLICT_NAMES_A_MARKED_ITEM` (added later) | 1 | `REASONS` |
 | `NOTICE_EXACT_POSITION` | 2 | `NO_LOST_WRITE` |
+| `SHARED_COMMIT_EXACT_TERM` (added later) | 29 | `NOT_APPLIED` |
+| `SHARED_COMMIT_INDEX` (added later) | 22 | `NO_LOST_WRITE` |
 | `SYNC_BEFORE_ACKNOWLEDGEMENT` | 4 | an undamaged disk was discarded |
 | `FOLLOWER_WAITS_FOR_SYNC` | 368 | a node threw an index exception |
 | `LEADER_WAITS_FOR_SYNC` | 891 | a leader lacks a committed entry |
