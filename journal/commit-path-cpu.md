@@ -150,6 +150,8 @@ In the runs above, the median latency at sites b and c, relative to site a, did 
 - **Huge pages for the ledger** (51edfd1, reverted in d26c3fe) removed 0.1 µs of page faults per site from the profile, but
   need a native call in a sans-IO package.
 - **Computing the ledger's slot addresses before reading them** (b8e5afe, reverted) saved 0.2 µs over three sites.
+- **No first check of attempts and requests, a trivial key hash with one lookup per item, direct encoders for the two
+  commonest messages, and half as many sweeps** each saved 1% or less.
 - **An insertion sort for the participants** instead of `Arrays.sort` saved nothing.
 
 The control plane's priority queue of timers was replaced by the timer wheel. Raft's and the commit protocol's prefetchers
