@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,10 @@ final class ContentionTracker {
     private static final int MIN_HOT_CONFLICT_COUNT = 3;
 
     private static final double DEFERRAL_SAMPLE_WEIGHT = 0.125;
+    /** A shorter deferral gains nothing (journal/retry-slots.md), so one is then made only to measure it. */
+    private static final double MIN_DEFERRAL_MILLIS = 2;
+
+    private static final int PROBE_INTERVAL_MILLIS = 250;
 
     /** An item that had a conflict at a participant of this loop. */
     static final class Contention {
@@ -33,16 +38,8 @@ final class ContentionTracker {
         /** Its own, since deferrals shorten it and its shard may have a more distant quorum than the loop's others. */
         private final HoldEstimate hold = new HoldEstimate();
 
-        private double meanDeferralMillis;
         private long conflictCount;
         private long lastConflictMillis;
-
-        void recordDeferral(double deferralMillis) {
-            // One pause must not move the next slots by much.
-            meanDeferralMillis += meanDeferralMillis == 0
-                    ? deferralMillis
-                    : DEFERRAL_SAMPLE_WEIGHT * Math.min(deferralMillis - meanDeferralMillis, meanDeferralMillis);
-        }
     }
 
     private final TimerWheel timers;
@@ -54,6 +51,8 @@ final class ContentionTracker {
 
     private final Clock clock;
     private final HoldEstimate ordinaryHold = new HoldEstimate();
+    private double meanDeferralMillis;
+    private long nextProbeMillis = Long.MIN_VALUE;
 
     ContentionTracker(TimerWheel timers, Clock clock, RandomGenerator random) {
         this.clock = clock;
@@ -75,11 +74,34 @@ final class ContentionTracker {
         (hotItem == null ? ordinaryHold : hotItem.hold).recordHold(clock.getNanos() - markNanos);
     }
 
-    /** Returns whether a Prepare that is deferred now would find the mark of {@code markNanos} again. */
-    boolean outlastsDeferral(Contention hotItem, long markNanos) {
-        Hold hold = computeHold(hotItem);
-        return (clock.getNanos() - markNanos) / 1e6 + hotItem.meanDeferralMillis
-                < hold.meanMillis() - 2 * hold.jitterMillis();
+    /**
+     * Returns whether to evaluate a first Prepare of {@code hotItem} one in-site round trip later, so that the attempt's
+     * other votes are known to be durable by the time that this one is. A writer that would then still meet the mark of
+     * {@code markNanos} is rejected now.
+     */
+    boolean shouldDefer(Contention hotItem, OptionalLong markNanos) {
+        if (markNanos.isPresent()) {
+            Hold hold = computeHold(hotItem);
+            if ((clock.getNanos() - markNanos.getAsLong()) / 1e6 + meanDeferralMillis
+                    < hold.meanMillis() - 2 * hold.jitterMillis()) {
+                return false;
+            }
+        }
+        if (getPlannedDeferralMillis() == 0 && timers.getNowMillis() < nextProbeMillis) {
+            return false;
+        }
+        nextProbeMillis = timers.getNowMillis() + PROBE_INTERVAL_MILLIS;
+        return true;
+    }
+
+    void recordDeferral(double deferralMillis) {
+        // One pause must not move the next slots by much.
+        double maxErrorMillis = Math.max(meanDeferralMillis, 2 * MIN_DEFERRAL_MILLIS);
+        meanDeferralMillis += DEFERRAL_SAMPLE_WEIGHT * Math.min(deferralMillis - meanDeferralMillis, maxErrorMillis);
+    }
+
+    private double getPlannedDeferralMillis() {
+        return meanDeferralMillis < MIN_DEFERRAL_MILLIS ? 0 : meanDeferralMillis;
     }
 
     /**
@@ -99,16 +121,14 @@ final class ContentionTracker {
         }
         double nowMillis = clock.getNanos() / 1e6;
         // A slot is the time of an evaluation, which follows the retry's arrival by a deferral.
-        double travelMillis = retryTravelMillis + contention.meanDeferralMillis;
+        double plannedMillis = getPlannedDeferralMillis();
+        double travelMillis = retryTravelMillis + plannedMillis;
         Hold hold = computeHold(contention);
         double slotMillis = contention.schedule.assignSlot(
-                new RetrySchedule.Conflict(writerId, nowMillis, markNanos / 1e6, travelMillis),
-                hold,
-                contention.meanDeferralMillis);
+                new RetrySchedule.Conflict(writerId, nowMillis, markNanos / 1e6, travelMillis), hold, plannedMillis);
         return Double.isNaN(slotMillis)
                 ? OVERFLOW_MILLIS + random.nextInt(OVERFLOW_MILLIS)
-                : (int) Math.max(
-                        1, Math.round(slotMillis - contention.meanDeferralMillis - (nowMillis - deferralMillis)));
+                : (int) Math.max(1, Math.round(slotMillis - plannedMillis - (nowMillis - deferralMillis)));
     }
 
     private Hold computeHold(Contention contention) {

@@ -3,6 +3,7 @@ package wold.transaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import wold.transaction.Command.Resolution;
@@ -161,13 +162,10 @@ final class Participant {
         }
     }
 
-    /**
-     * A hot item is evaluated one in-site round trip after the attempt's other items, so that their votes are known to
-     * be durable by the time that its own is. A writer that would then meet the same mark is rejected now.
-     */
     private boolean shouldDefer(Message.Prepare prepare, Contention hotItem, @Nullable Mark mark) {
         return prepare.deferralMicros() == Message.Prepare.MAY_DEFER
-                && (mark == null || !services.contention.outlastsDeferral(hotItem, mark.createdNanos));
+                && services.contention.shouldDefer(
+                        hotItem, mark == null ? OptionalLong.empty() : OptionalLong.of(mark.createdNanos));
     }
 
     private int getClockMicros() {
@@ -209,8 +207,8 @@ final class Participant {
         items.addMark(vote, yes ? changes : List.of());
         vote.hotItem = hotItem;
         double deferralMillis = hotItem == null ? 0 : measureDeferralMillis(prepare);
-        if (hotItem != null && deferralMillis > 0) {
-            hotItem.recordDeferral(deferralMillis);
+        if (deferralMillis > 0) {
+            services.contention.recordDeferral(deferralMillis);
         }
         if (!yes) {
             vote.slotDelayMillis = assignSlot(leader, prepare, reasons, deferralMillis);

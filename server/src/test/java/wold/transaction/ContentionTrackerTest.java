@@ -2,6 +2,7 @@ package wold.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -122,13 +123,28 @@ class ContentionTrackerTest {
         var hotItem = tracker.findHotItem(KEY);
         clock.nowNanos += 1_000 * MILLISECOND_NANOS;
         tracker.recordHold(hotItem, clock.nowNanos - 42 * MILLISECOND_NANOS);
-        hotItem.recordDeferral(16);
+        IntStream.range(0, 100).forEach(_ -> tracker.recordDeferral(16));
 
         assertThat(assignSlot(1, 0)).isEqualTo(42 + 7 - 16);
-        assertThat(tracker.outlastsDeferral(hotItem, clock.nowNanos - 20 * MILLISECOND_NANOS))
-                .isTrue();
-        assertThat(tracker.outlastsDeferral(hotItem, clock.nowNanos - 30 * MILLISECOND_NANOS))
+        assertThat(tracker.shouldDefer(hotItem, OptionalLong.of(clock.nowNanos - 20 * MILLISECOND_NANOS)))
                 .isFalse();
+        assertThat(tracker.shouldDefer(hotItem, OptionalLong.of(clock.nowNanos - 30 * MILLISECOND_NANOS)))
+                .isTrue();
+        assertThat(tracker.shouldDefer(hotItem, OptionalLong.empty())).isTrue();
+    }
+
+    @Test
+    void defersOnlyToMeasureWhileDeferralsAreShort() {
+        assignSlots(3, 0);
+        var hotItem = tracker.findHotItem(KEY);
+        IntStream.range(0, 100).forEach(_ -> tracker.recordDeferral(0.5));
+        tracker.recordDeferral(400);
+
+        assertThat(tracker.shouldDefer(hotItem, OptionalLong.empty())).isTrue();
+        assertThat(tracker.shouldDefer(hotItem, OptionalLong.empty())).isFalse();
+        clock.nowNanos += 300 * MILLISECOND_NANOS;
+        timers.tick();
+        assertThat(tracker.shouldDefer(hotItem, OptionalLong.empty())).isTrue();
     }
 
     private void recordHold(int holdMillis) {
