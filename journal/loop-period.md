@@ -34,7 +34,7 @@ threshold falls by as much as the period grows. The result is nearly a step in t
 | --- | --- |
 | 62%, 400 µs (30aaf68) | Wrong guess: half the load does not halve the utilization. 45,000/s already crossed it, and p50 rose to 47.0 ms |
 | 78%, 400 µs (43e6b84) | Right for six loops. Four loops stayed at the minimum period at 85,000/s (76%, 109 µs), even with 200 µs |
-| **72%, 200 µs** | See the last section |
+| **72%, 200 µs** | [Result](#result) |
 
 ## Latency at half the rate
 
@@ -85,3 +85,39 @@ Considered and not built:
 - **Larger batches to the site outside the quorum.** That site's clients get their reply from its follower.
 - **Avoiding the inode write in `fdatasync`**, a seventh of the log thread's CPU on ext4 without a journal. The probable
   cause is the modification time, which a process cannot turn off.
+
+## Result
+
+Commit 2d939d3 against 630908b on one guest, with 1,000,000 members and default settings except for the loop count.
+Runs lasted 6 to 12 s, so none shows a compaction in its steady state. The later commit also has changes to other stages.
+
+| commit | loops | offered per second | within 1 s | CPU µs | p50 at a, b, c (ms) |
+| --- | --- | --- | --- | --- | --- |
+| 630908b, two runs | 6 | 80,000 | 100% | 127.3, 122.1 | 49.5, 47.8, 67.9 and 47.1, 46.0, 66.1 |
+| 2d939d3 | 6 | 50,000 | 100% | 150.8 | 46.6, 46.6, 64.3 |
+| | 6 | 80,000 | 99.999% | 77.5 | 61.4, 58.2, 78.1 |
+| | 6 | 114,000 | 99.982% | 75.7 | 67.5, 60.8, 80.7 |
+| | **5** | 50,000 | 100% | 171.8 | 44.5, 44.0, 64.1 |
+| | **5** | 80,000 | 99.998% | 78.9 | 62.8, 58.8, 78.8 |
+| | **5** | 105,000 | 99.971% | 71.8 | 67.6, 60.8, 80.8 |
+| | 4 | 50,000 | 100% | 145.7 | 44.1, 43.8, 63.8 |
+| | 4 | 80,000 | 100% | 110.6 | 47.5, 45.7, 66.5 |
+| | 4 | 96,000 | 99.981% | 80.7 | 61.4, 55.9, 75.7 |
+
+Five loops have the highest rate that also keeps the latency limit at about half of it. Below the switch, the cores stay
+about 70% busy, so the CPU per transaction is high there.
+
+The stages at 80,000/s with six loops, in µs over three sites, sampled every 4 ms for 8 s:
+
+| stage | 630908b, two runs | 2d939d3 | warm limit |
+| --- | --- | --- | --- |
+| loop wake-up, poll and socket reads | 16.9, 18.3 | 7.7 | |
+| Raft | 12.3, 11.6 | 8.0 | 3.9 |
+| peer sockets | 8.8, 9.4 | 3.5 | |
+| peer frames | 5.8, 6.2 | 3.1 | |
+| log write and sync | 4.3, 4.1 | 2.4 | 2.1 at one sync per millisecond |
+| these five | 48.1, 49.6 | 24.7 | |
+| all stages | 122.4, 117.0 | 76.3 | |
+
+Raft is still at twice its limit. Its profile is flat, and consists of cache misses on shards that get one or two entries
+per visit.
