@@ -1,5 +1,6 @@
 package wold.transaction;
 
+import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +25,12 @@ final class ChainedTable<T extends ChainedTable.Entry<T>> {
     /** Every other entry in a chain is a cache miss, so most slots stay empty. */
     private static final int SLOTS_PER_ENTRY = 16;
 
+    private static final int MIN_ADDITIONS_PER_SHRINK_CHECK = 1024;
+
     private @Nullable Object[] slots = new Object[INITIAL_SLOT_COUNT];
     private int entryCount;
+    private int peakEntryCount;
+    private int additionCount;
     private final int[] announcedHashes = new int[MAX_ANNOUNCED_COUNT];
     private int announcedCount;
 
@@ -63,9 +68,31 @@ final class ChainedTable<T extends ChainedTable.Entry<T>> {
 
     void addEntry(T entry) {
         if (++entryCount * SLOTS_PER_ENTRY > slots.length) {
-            growTable();
+            resizeTable(2 * slots.length);
+        }
+        peakEntryCount = Math.max(peakEntryCount, entryCount);
+        // After about two lifetimes of an entry.
+        if (++additionCount >= Math.max(MIN_ADDITIONS_PER_SHRINK_CHECK, 2 * entryCount)) {
+            shrinkToRecentPeak();
         }
         linkEntry(entry);
+    }
+
+    int getSlotCount() {
+        return slots.length;
+    }
+
+    /**
+     * Every young collection scans each card of the slots that was written, so a table that kept the size of a burst would
+     * lengthen all later pauses (journal/overload.md). The margin of a quarter avoids growing again at once.
+     */
+    private void shrinkToRecentPeak() {
+        int slotCount = BitUtil.findNextPositivePowerOfTwo(peakEntryCount * SLOTS_PER_ENTRY / 4 * 5);
+        if (slotCount < slots.length) {
+            resizeTable(slotCount);
+        }
+        peakEntryCount = 0;
+        additionCount = 0;
     }
 
     /** Does nothing if {@code entry} is not in the table. */
@@ -98,9 +125,9 @@ final class ChainedTable<T extends ChainedTable.Entry<T>> {
     }
 
     @SuppressWarnings("unchecked")
-    private void growTable() {
+    private void resizeTable(int slotCount) {
         @Nullable Object[] oldSlots = slots;
-        slots = new Object[oldSlots.length * 2];
+        slots = new Object[slotCount];
         for (Object first : oldSlots) {
             for (T entry = (T) first; entry != null; ) {
                 T following = entry.next;

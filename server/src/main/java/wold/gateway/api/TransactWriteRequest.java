@@ -2,6 +2,7 @@ package wold.gateway.api;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WritePrograms;
@@ -15,7 +16,7 @@ import wold.transaction.Operation;
 import wold.transaction.Result;
 
 /** TransactWriteItems. While it waits for the result, it keeps only its operations and their schemas. */
-final class TransactWriteRequest implements Runnable {
+final class TransactWriteRequest implements Runnable, Consumer<Result> {
     static final String DUPLICATE_KEY = "Transaction request cannot include multiple operations on one item";
 
     private static final int MAX_PAYLOAD_BYTES = 4 << 20;
@@ -123,7 +124,7 @@ final class TransactWriteRequest implements Runnable {
         call.releaseInput(this::rebindTables);
         RandomGenerator random = call.getContext().loop().random();
         Digest token = clientToken == null ? new Digest(random.nextLong(), random.nextLong()) : clientToken;
-        call.getContext().database().writeTransaction(token, operations, this::handleResult);
+        call.getContext().database().writeTransaction(token, operations, this);
     }
 
     private List<ItemReference> listItems() {
@@ -134,7 +135,9 @@ final class TransactWriteRequest implements Runnable {
         return items;
     }
 
-    private void handleResult(Result result) {
+    /** The request is its own callback: after the wait, a lambda would be one more cache miss. */
+    @Override
+    public void accept(Result result) {
         if (result instanceof Result.Committed) {
             call.sendResponse(Response.EMPTY_JSON);
         } else if (result instanceof Result.Cancelled cancelled && !Call.isTableDeleted(result)) {
