@@ -124,7 +124,9 @@ public final class Server {
             server.startup.startWarmUp(config.identity().replicaCount());
         }
         server.startServing();
-        Thread.ofPlatform().name("startup").daemon().start(server.startup::admitClients);
+        boolean isFounder = config.identity().founders().stream()
+                .anyMatch(founder -> founder.id() == config.identity().self().id());
+        Thread.ofPlatform().name("startup").daemon().start(() -> server.startup.admitClients(isFounder));
         server.watchLoops();
     }
 

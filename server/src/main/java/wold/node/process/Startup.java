@@ -62,10 +62,12 @@ final class Startup {
      * Blocks while the node has a backlog, and in a busy cluster also until the last phase of its warm-up. Clients come
      * before leaders, so that the HTTP layer, which the warm-up does not run, is not compiled while the leaders arrive.
      */
-    void admitClients() {
+    void admitClients(boolean isFounder) {
         long startNanos = System.nanoTime();
         long laggingNanos = startNanos;
         long entryCount = countEntries();
+        // A node that is joining has no replica from which to tell whether the cluster is busy.
+        boolean isJoining = !isFounder && entryCount == 0;
         while (System.nanoTime() - startNanos < CATCH_UP_TIMEOUT_NANOS
                 && System.nanoTime() - laggingNanos < SETTLE_NANOS) {
             LockSupport.parkNanos(POLL_INTERVAL_NANOS);
@@ -76,7 +78,7 @@ final class Startup {
         while (isWarmingUp && !isInLastWarmUpPhase && System.nanoTime() - startNanos < WARM_UP_TIMEOUT_NANOS) {
             long previousEntryCount = entryCount;
             entryCount = countEntries();
-            if (entryCount - previousEntryCount < BUSY_ENTRY_COUNT) {
+            if (!isJoining && entryCount - previousEntryCount < BUSY_ENTRY_COUNT) {
                 break;
             }
             LockSupport.parkNanos(SETTLE_NANOS);
