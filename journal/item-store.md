@@ -155,9 +155,69 @@ So the trigger now falls from 24 to 8 runs while reads are frequent. The last le
 every new key would cost a disk read until the key filter is rebuilt. The key filter got twice the memory and the block
 cache half as much again, from the write buffers; that change was not measured by itself.
 
+## Third round: resident memory
+
+In a 20-minute run the leader rose from 7.47 to 7.92 GB after its ledger was full. No leak was found, but two things grew:
+
+- RocksDB caches the filter and index blocks of each new file: 7 bytes per transaction for checkpoints, and more for
+  compaction's outputs. Blocks of deleted files stayed too. That node's cache of 600 MB was probably still filling; its
+  usage was not recorded. `uncache_aggressiveness` now drops the dead blocks.
+- Cache blocks are allocated by whichever thread reads them, so each malloc arena keeps its own peak. With an engine budget
+  of 46 MiB, the arenas held 119 MiB of free memory, still rising. `malloc_trim` alone returned about 55%, since it leaves
+  the free end of secondary arenas. Fixed `mallopt` thresholds and the JVM's `TrimNativeHeapInterval` now do both.
+  `MALLOC_ARENA_MAX` was not tried, because a loop could then wait for a lock that a low-priority thread holds.
+
+Three nodes with `memory_mib = 768`, at 4,000/s. The second run has 1,000,000 members instead of 500,000, so that its row
+cache is full. The three remedies were not measured apart.
+
+| MiB resident on the leader | before, minute 12 | before, minute 22 | ed7e2ab, minute 15 | ed7e2ab, minute 30 |
+| --- | --- | --- | --- | --- |
+| heap | 192 | 192 | 192 | 192 |
+| row cache, write buffers, key filter | 228 | 236 | 263 | 263 |
+| ledger pages | about 130 | 141 | 137 | 141 |
+| other malloc memory: RocksDB, the JVM, free blocks | about 155 | 166 | 86 | 79 |
+| libraries, compiled code, stacks, metaspace | 107 | 108 | 101 | 101 |
+| total | 812 | 843 | 779 | 776 |
+
+In the second half, the leader's samples lay between 775 and 802 MiB, without a trend. A follower, whose block cache
+receives few data blocks, still rose from 745 to 764 MiB, at about the rate of its new filter blocks.
+
+## Third round: a smaller heap
+
+A start with a lower `memory_mib` is now refused if the log exceeds 3/8 of the heap. The first limit was half the heap, and
+a log of 320 MiB then exhausted heaps of 646, 740 and 818 MiB. The replay had fitted: the checkpoint that started at once
+copied the unapplied log into one array that doubled. A restart during a checkpoint backlog could have met the same failure
+without any change of settings. The records now go to the log in exact pieces, and that checkpoint waits (982878c). The same
+log then started in a heap of 880 MiB, with both peers down.
+
+## Third round: CPU
+
+One merge of a checkpoint costs about 2.3 µs per transaction and node, and all later merges add only a quarter. The 4 to 6 µs
+in the cluster's profile were a burst: the limit was three times the write rate, and it doubled for every six runs that
+arrived during the merge, although those are no backlog. The steady cost of the stage is about 4.6 µs per node.
+
+| change | result |
+| --- | --- |
+| **Compaction at 1.5 times the write rate**, faster only beyond 40 runs | Paced at 100,000/s, in 5 s windows: ordinary merges from 4.2 to 6.1 µs to 2.7 to 3.6; the worst window, in a full compaction, from 8.7 to 6.5. The run's mean rose from 2.9 to 4.4, with a quarter more bytes read, probably because a full compaction came one merge earlier. Single runs. It costs the disk space of 10 more checkpoints. |
+| Size amplification of 600% while the disk has room (ed7e2ab, reverted in de4b416) | Over 650 checkpoints, 12% less output and no measurable CPU. One run of 118 checkpoints had suggested half the CPU; it had only ended before the next full compaction. |
+| The same with a trigger of 20 runs | As much output as before. |
+| No limit on size amplification | 3.9 µs against 3.1 at checkpoint 650, because old runs use up the trigger and merges get narrow. |
+| LZ4 at acceleration 4 | No gain. |
+| Reading three cache lines of each row before the sort | The sort fell by 0.20 µs, and the reads cost 0.21. |
+| **Only the filter or only the cache for each key**, predicted per table | Store benchmark's loop, with the generator: 2.78, 2.70, 2.69 to 2.65, 2.39, 2.51 µs. In a cluster at 10,000/s: follower 2.7, 2.3 to 2.2, 2.1; leader 4.2, 4.2 to 4.7, 4.3, so no gain there. |
+
+## Third round: items of 2 KB
+
+At 23,333/s the loops were congested once, for 0.6 s, without a slow sync or a long pause. On these guests the first touch of
+a 2 MiB page takes 5.4 ms at the median, and write buffers then grow by 65 pages per second, on the loops. A read thread now
+keeps a reserve of resident pages. At the same load per loop (3,900/s on one loop), the leader's loop spent 155 ms in those
+faults before and none after, and 100.000% were final within 1 s. The congestion itself was not reproduced at that size, so
+the cause is likely but not proven.
+
 ## What is left
 
-A row still costs about 0.45 µs in a checkpoint and 0.7 µs in each compaction, at three sites, so the stage was not halved.
-A purpose-built merge tree was drafted and dropped before it ever ran, because the store should stay on a maintained
-library. Ledger chunks are a tenth of the bytes and almost none of the rows, so moving them to files of their own was not
-tried.
+A row still costs about 0.5 µs in a checkpoint and 0.7 µs in its first merge, at three sites, so the stage was not halved.
+Both are mostly RocksDB's work per row, and no option changed them. Stored items repeat their key attributes, which a
+shorter encoding could drop. A purpose-built merge tree was drafted and dropped before it ever ran, because the store should
+stay on a maintained library. Ledger chunks are a tenth of the bytes and almost none of the rows, so moving them to files of
+their own was not tried.
