@@ -31,7 +31,9 @@ public record LocalClusterOptions(
             false);
 
     private static final int MIN_CORES_FOR_TWO_NODES = 8;
-    private static final int MAX_AUTOMATIC_LOOP_COUNT = 6;
+    /** A sixth loop raises the highest rate by 9% and the median latency by 2 ms (journal/loop-period.md). */
+    private static final int MAX_AUTOMATIC_LOOP_COUNT = 5;
+
     private static final int MAX_AUTOMATIC_SITE_MEMORY_MIB = 16 << 10;
 
     public LocalClusterOptions withNodesPerSite(int newNodesPerSite) {
