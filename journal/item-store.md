@@ -192,13 +192,13 @@ log then started in a heap of 880 MiB, with both peers down.
 
 ## Third round: CPU
 
-One merge of a checkpoint costs about 2.3 µs per transaction and node, and all later merges add only a quarter. The 4 to 6 µs
+One merge of a checkpoint costs about 2.3 µs per transaction and node, and all later merges add a quarter to a half. The 4 to 6 µs
 in the cluster's profile were a burst: the limit was three times the write rate, and it doubled for every six runs that
-arrived during the merge, although those are no backlog. The steady cost of the stage is about 4.6 µs per node.
+arrived during the merge, although those are no backlog. The steady cost of the stage is 4.6 to 6.5 µs per node, depending on the length of the run and the host.
 
 | change | result |
 | --- | --- |
-| **Compaction at 1.5 times the write rate**, faster only beyond 40 runs | Paced at 100,000/s, in 5 s windows: ordinary merges from 4.2 to 6.1 µs to 2.7 to 3.6; the worst window, in a full compaction, from 8.7 to 6.5. The run's mean rose from 2.9 to 4.4, with a quarter more bytes read, probably because a full compaction came one merge earlier. Single runs. It costs the disk space of 10 more checkpoints. |
+| **Compaction at 1.5 times the write rate**, faster only beyond 40 runs | Paced at 100,000/s, in 5 s windows: ordinary merges from 4.2 to 6.1 µs to 2.7 to 3.6; the worst window, in a full compaction, from 8.7 to 6.5. The run's mean rose from 2.9 to 4.4, with a quarter more bytes read, probably because a full compaction came one merge earlier. Over 306 smaller checkpoints the means were alike (4.9 and 4.7), and the worst window was no better (8.8 and 9.6), since a large full compaction builds a real backlog. Single runs. It costs the disk space of 10 more checkpoints. |
 | Size amplification of 600% while the disk has room (ed7e2ab, reverted in de4b416) | Over 650 checkpoints, 12% less output and no measurable CPU. One run of 118 checkpoints had suggested half the CPU; it had only ended before the next full compaction. |
 | The same with a trigger of 20 runs | As much output as before. |
 | No limit on size amplification | 3.9 µs against 3.1 at checkpoint 650, because old runs use up the trigger and merges get narrow. |
