@@ -113,12 +113,58 @@ One of 18 runs took 1,359 ms, with marks gone after 2,453 ms. Seven seconds earl
 stalled on its backlog, which had raised its suspicion timeout to 900 ms. Stalls in the first 900 ms after an outage no
 longer count. Only a unit test covers this change.
 
+## Throttling after a failover and during a return
+
+At 40,000/s, 14 of 20 returns after a kill throttled clients, and up to 4% of the ordinary transactions were late while a node
+was down. Both reproduced on six one-loop nodes that shared four cores, with a fifth for the generator and starting nodes. The
+tools were each thread's CPU time, a trace of every tick of both concurrency limits, and the JVM's deoptimization log.
+Every late ordinary transaction came with refusals: a client gives up when the retry hint passes its deadline.
+
+1. **The limit refused at 3 to 7 ms of mean lag, on loops that were half idle.** One late tick in seven counted as lasting
+   overload. Each decrease started from the work in progress, so the bound followed a draining backlog down to its minimum.
+   It then needed 0.7 s to double, while leaders in two sites tripled the work in progress. Now a lag under 60 ms counts
+   only in proportion until overload is established, only the first decrease starts from the work in progress, and the
+   bound rises in proportion to the distance from 10 ms of lag.
+2. **A restarted node led with an empty row cache:** 0.8 misses per transaction on its shards, of 34 µs each. It now scans its
+   store into the cache while it warms up, without the tables that are only inserted. So does the receiver of a snapshot.
+3. **Clients and leaders arrived together** at the end of the warm-up, and the compiler stayed busy for 9 s more, since the warm-up does
+   not run the HTTP layer. Clients now come before its last phase, which waits for the compiler.
+4. **The first congestion made itself worse.** The first slow answer, the first congested tick and the first refusal each
+   discarded the compiled request path, and so did the first change of the map, when the leaders gathered. The warm-up now
+   has all four.
+5. **The compiler competed with the loops.** A loop lagged by 100 ms while it got 23% of a core and its process's compiler 53%.
+   That compiler now has a niceness of 10. This helps only within a process if each node has its own scheduler group, as in a local cluster.
+
+Successive kills of one node at 15,000/s, with 400,000 members and 300,000 merchants; one run each:
+
+| build | errors from the restart until the first leader returns | during the return |
+| --- | --- | --- |
+| With 1, 2, 3 and 5 | 0 | 8 |
+| Without 1 | 12,542 | 4,595 |
+| Without 2 | 652 | 6,560 |
+| Without 5 | 0 | 0 |
+| None of them, at 12,000/s | 27,374 | 19,227 |
+| All five, at 12,000/s: two kills of the site, one of a node | 0, 0, 0 | 0, 0, 0 |
+
+A cluster's first fault, a pause of one node, at 15,000/s. About 2,800 of the errors are timeouts at the paused node:
+
+| build | within 1 s from 1.5 to 3 s | errors until the repair | afterwards |
+| --- | --- | --- | --- |
+| Without 4 | 91.6% | 15,982 | 35,439 |
+| Without 4 and 5 | 93.4% | 16,578 | 1,013 |
+| All five | 98.9% | 2,856 | 0 |
+
+So 5 has no measured gain, and 3 was not measured alone. The wrong guess was that the transfers were too fast: all of these
+runs but the one without any change hand over in 0.5 s instead of 2.
+
+With a burst of 3 times 10,000/s on two server cores, the old limit gave 5,600 and 10,200/s of goodput and the new one 9,300
+and 8,200/s, in alternating runs.
+
 ## What remains
 
-- About 25 optimized methods are still discarded in a first failover, mostly in Netty and the HTTP layer, which the
+- 15 to 50 optimized methods are still discarded in a first failover, mostly in Netty and the HTTP layer, which the
   warm-up does not run: an embedded channel would add its own types to Netty's hottest call sites.
-- A follower's row cache lacks the rows that leaders only read, unless a bulk load has put them there. That is the likely
-  reason why five of six returns after a kill throttled up to 22,000 requests, at 5 to 7 ms of lag. It was not profiled.
+- The preloaded rows are the first in key order, not the most used. With more data than cache, a new leader still misses often.
 - On cores that several nodes share, a restarted node's compilation takes CPU from the leaders: at 18,000/s, a restart of
   the whole site caused 72,000 errors before any leader moved, and the return took 66 s. Hence `--spare-cores`.
 - **Two cores.** Six nodes and the generator on two cores, shared with other jobs, held no election in 43 s at 300/s. During

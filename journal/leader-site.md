@@ -39,7 +39,6 @@ one hot item and no CPU limit, so it omits mutual aborts and the load that immed
 ## Costs
 
 - The leader site does over half the work, and every site needs the capacity to take over.
-- The shards of one dead node lead from another site until they are repaired. That holds marks about 120 ms, so a hot
-  counter there commits about 8 of its 10 purchases/s (derived). Candidates: fast repair, moving all leaders to the site
-  with the best live quorum (82 ms), or five replicas.
+- The shards of one dead node lead from another site until they are repaired, which holds marks about 120 ms until all
+  leaders have followed them. [dead-node.md](dead-node.md) compares the remedies.
 - The margin is small. With retry slots, 99.5% commit in time at 20 purchases/s, and 99.0% when the delays double.
