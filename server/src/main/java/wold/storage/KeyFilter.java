@@ -37,7 +37,9 @@ final class KeyFilter {
         this.engine = engine;
         this.hasher = Hashing.komihash5_0(hashSeed);
         this.wordCount = context.settings().getKeyFilterBytes() / Long.BYTES;
-        this.words = context.environment().allocator().apply(wordCount * Long.BYTES);
+        // The first few writes would otherwise fault in every page, on a loop.
+        this.words =
+                context.environment().allocator().apply(wordCount * Long.BYTES).fill((byte) 0);
     }
 
     long hashKey(byte[] engineKey) {

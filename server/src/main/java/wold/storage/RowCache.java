@@ -51,7 +51,8 @@ final class RowCache {
         long totalBytes = Math.min(budgetBytes, MAX_RING_BYTES);
         slotCount = Math.max(MIN_SLOT_COUNT, totalBytes / BYTES_PER_SLOT);
         maxEntryCount = slotCount * 3 / 4;
-        slots = allocator.apply(slotCount * Long.BYTES);
+        // The first few writes would otherwise fault in every page, on a loop.
+        slots = allocator.apply(slotCount * Long.BYTES).fill((byte) 0);
         ring = allocator.apply(Math.max(ALIGNMENT_BYTES, totalBytes - slots.byteSize()));
         evictionOffset = ring.byteSize();
         lapEnd = ring.byteSize();
