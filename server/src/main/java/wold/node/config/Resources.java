@@ -121,7 +121,9 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
                 sharesCore ? "-XX:+UseSerialGC" : "-XX:+UseG1GC",
                 // A pause copies the transactions in flight, however large the young generation is. With a pause
                 // goal, G1 shrinks that generation until nearly everything survives.
-                "-Xmn" + heapMib / (sharesCore ? 4 : 2) + "m",
+                // The range lets it give way when a burst fills the rest of the heap.
+                "-XX:NewSize=" + heapMib / 4 + "m",
+                "-XX:MaxNewSize=" + heapMib / (sharesCore ? 4 : 2) + "m",
                 "-XX:MaxTenuringThreshold=2",
                 "-XX:ParallelGCThreads="
                         + Math.max(
@@ -143,6 +145,10 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
             options.add("-XX:TieredStopAtLevel=" + (isGatewayOnly ? 4 : 1));
             // The defaults cause full collections while classes are loaded and compiled.
             options.addAll(List.of("-XX:MetaspaceSize=128m", "-XX:ReservedCodeCacheSize=256m"));
+        } else {
+            // An array of half a region bypasses the young generation, and a burst allocates many
+            // (journal/overload.md).
+            options.add("-XX:G1HeapRegionSize=" + Long.highestOneBit(Math.clamp(heapMib / 128, 1, 8)) + "m");
         }
         return options;
     }
