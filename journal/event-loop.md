@@ -110,7 +110,7 @@ machines with four loops each:
 | ZGC | none | 104 µs at 35,000/s, same code as Parallel | Its concurrent phases pushed the loops into overload |
 
 A young pause copies the transactions in flight, whatever the generation's size. So the default is G1 with half of the
-heap as a fixed young generation, and the lifetimes were shortened instead (batches are applied every 100 ms, not 200).
+heap as the young generation, which may shrink in a [burst](overload.md#latency-after-a-burst), and the lifetimes were shortened instead (batches are applied every 100 ms, not 200).
 On one machine the leader's pauses are then 10 to 30 ms. Larger allocation prefetch distances gained nothing. Items and
 tokens are off the heap, so the heap is a fifth of the node's memory.
 

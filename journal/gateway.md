@@ -130,6 +130,77 @@ Failures and wrong guesses:
 - **Compiling without uncommon traps** (`PerMethodTrapLimit=0`), which [failover](failover.md) wanted, cost 15% and 12% of a
   follower's time in user space, in two such pairs without a warm-up.
 
+## Limits for equal work
+
+The unit costs are for one purchase of four actions. A transaction of the workload has 4.54 actions and takes 1.04
+requests, and there are 0.1 reads. The limit for items also lacked the SHA-256 digests of the payload and the token: 12 blocks
+at the 66 ns that SigV4's unit cost implies. The adjusted limits below are arithmetic, not new measurements.
+
+| stage | µs at 0ae9309 | µs at c8b8c5c | limit for one purchase | for equal work |
+| --- | --- | --- | --- | --- |
+| JSON and validation | 6.4 | 3.4, 4.3 | 2.9 | 3.5 |
+| items and expressions | 5.2 | 4.3, 4.5 | 1.0 | 2.0 |
+| SigV4 | 4.4 | 3.0, 3.3 | 2.1 | 2.5 |
+| HTTP/2 framing | 5.1 | 2.3, 3.1 | none | |
+| client sockets | 7.2 | 2.5, 2.7 | none | |
+| sum | 28.3 | 15.5, 17.9 | | |
+
+The columns are not a controlled comparison. The first is the 12-core profile. The second is two 18 s profiles of three
+nodes with two loops each on four cores, at 27,000/s with 200,000 members and 1.10 requests per transaction. At 18,000/s, that
+cluster had summed to 25.6 and 26.8 µs before these changes. The gain in sockets belongs to the [longer loop period](loop-period.md).
+Items remain above twice their limit. The digests are 0.85 µs, and no other method has more than 0.3.
+
+Commit 247a9c0 ran on one follower and its parent on the other, at 11,000/s, for three 20 s profiles. Each row's changes
+affect only its stage.
+
+| change | stage | old µs | new µs |
+| --- | --- | --- | --- |
+| Each header that the gateway reads has a slot in a new array, instead of a search in a reused one; a stream table that keeps consecutive ids adjacent | HTTP/2 | 4.4, 4.3, 4.5 | 2.6, 2.9, 2.7 |
+| Blanks are searched and hashes are hex-encoded by words | SigV4 | 4.0, 4.7, 4.2 | 3.8, 3.6, 3.3 |
+| Jackson's generators are reused | JSON | 4.9, 4.2, 4.9 | 4.6, 4.3, 4.4 |
+
+The last gain is within the noise. A transaction is now also its own callback, which was not measured.
+
+Failures and wrong guesses:
+
+- **Reading busy connections only every 4 ms** (992ec5d) was meant to share the cache misses on the gateway's code between
+  more requests. JSON, HTTP/2 and SigV4 did not change (13.9 and 13.4 µs, against 13.2 and 13.8), so the cost is per
+  request and not per iteration. Socket reads stayed at 4.9 µs, and pausing cost 0.7.
+- **Writing them only every 4 ms** while the loop lags (0f7d931) kept the half that had worked: with a forced period, writes fell from
+  6.2 to 2.9 µs. It was removed in 4703d41, because a busy node's 3 ms loop period then batched the same writes.
+
+## Other operations
+
+`--variant operations` used to run 256 clients, and so measured the fixed cost of nearly idle loops: 538 µs for a `GetItem`.
+It now adds clients until requests queue. These are single runs on new clusters of three one-loop nodes on three cores, so
+they include compilation. Figures are server µs per request over three sites.
+
+| operation | small, before; after e260fbd | large, before | large, after |
+| --- | --- | --- | --- |
+| `GetItem` | 38; 38 | 106 | 79 |
+| `BatchGetItem` | 61; 54 | 2,861 | 1,395 |
+| `TransactGetItems` | 48; 49 | 3,187 | 1,580 |
+| `Query` | 54; 63 | 3,210 | 1,451 |
+| `Scan` | 52; 58 | 2,881 | 1,611 |
+| `PutItem` | 19; 18 | 404 | 290 |
+| `UpdateItem` | 25; 22 | 248 | 244 |
+| `BatchWriteItem` | 64; 62 | 6,807 | 6,806 |
+| `TransactWriteItems` | 76; 76 | 7,923 | 7,878 |
+| `DeleteItem` | 13; 13 | 20 | 15 |
+| `DescribeTransaction` | 9; 8 | | |
+| `CancelTransaction` | 14; 12 | | |
+
+Large reads were the worst for their work. Jackson's Base64 encoder was the largest method on the loops, and the response's
+buffer grew by doubling. Commit e260fbd uses the JDK's encoder and reserves the buffer once. It does not touch writes, so their
+columns show the noise.
+
+- A small `GetItem` cost twice a replicated `PutItem`. It ran first, during compilation and the fill's checkpoints, which is
+  the likely cause. A discarded pass now precedes it; the figure was not measured again.
+- A `Query` or `Scan` spends most of its time in RocksDB's seek through the sorted runs.
+- Most large `DeleteItem` requests find their item already deleted.
+- Dropping two tables whose 210,000 items had been deleted took 11.6 s of CPU, because the test for an empty range walked the
+  tombstones.
+
 ## What went wrong
 
 - Backpressure stopped reading whenever a channel was not writable. A channel whose output is shut down is never

@@ -106,3 +106,33 @@ that remains is S − R × 1 µs / c, which is about 2,000/s less than S here.
 These clients follow the retry hint, and drop a refused request whose retry would start after their 1 s timeout. Clients
 that ignore the hint were not measured on the full machine. The generator dropped up to 3,600 of 4,900,000 requests in the
 runs of 941bb2b.
+
+## Latency after a burst
+
+After three times 70,000/s, refusals ended within 1 s, but latency was normal only after 5.4 s. The suspects were backed-off
+retries, a checkpoint and an oscillation of the limit. The timeline showed no errors after 0.4 s, but a dip every 1.75 s, which
+is the interval of the leader's young collections. A pause of about 35 ms is enough to fail the criterion for its 100 ms. The
+collector's logs of a small cluster showed two ways in which a burst lengthens later pauses:
+
+1. **The in-flight tables never shrank.** Each insertion then dirtied its own card: 45,000 cards per pause instead of 10,000, until
+   a restart. Pauses went from 12 to 26 ms before the burst to 18 to 42 ms after it.
+2. **Evacuation failures.** Humongous arrays took up to 185 MB of a 614 MB heap, of which half was a fixed young generation. One
+   series of failures stalled the leader for 284 ms, two seconds after the burst.
+
+These are consecutive 12 s bursts of three times 15,000/s, on three one-loop nodes that share three cores of a busy machine.
+
+| change | normal after, s | cards per later pause | evacuation failures on the leader | goodput in the burst, 1,000/s |
+| --- | --- | --- | --- | --- |
+| none | 1.4, 3.9, 8.7 | 43,000 | not counted | 23, 26, 30 |
+| tables shrink (6477208) | 1.4, 2.7, 2.8 | 9,000 | some | 19, 25, 32 |
+| with `SurvivorRatio=2` | 5.0, 9.9, 1.4 | 9,000 | 54 | 23, 30, 29 |
+| with a young generation of 25 to 50%, and `G1ReservePercent=25` | 1.6, 2.2, 2.2 | 9,000 | 11 | 21, 31, 29 |
+| the same, and 4 MB regions | 0.6, 4.4, 4.3 | 9,000 | 1 | 28, 30, 32 |
+| **that young generation and 4 MB regions, default reserve** (c8b8c5c) | 1.7, 2.4 | not read | 2 | 27, 33 |
+
+Larger survivor spaces were meant to stop the promotion of transactions in flight, and did not prevent the failures. The larger
+reserve was dropped because it started a marking cycle at every third collection under normal load.
+
+The counts of cards and failures are clear, but the recovery times are too noisy to rank the rows, and 2 s is not met
+reliably. The first pause after a burst still copies about twice the usual amount, and pauses with equal work took from 13 to 46 ms
+on these shared cores. Only a leader that keeps fewer objects per transaction in flight would shorten them.
