@@ -110,8 +110,9 @@ final class ContentionTracker {
      * @param retryTravelMillis the least time until the writer's retry can be here
      * @param writerId equal for a transaction and its retries under new tokens
      * @param deferralMillis for how long the rejected Prepare was deferred
+     * @param hotItem the first hot item of the Prepare, which records the holds of all its items
      */
-    int assignSlot(ItemKey key, long markNanos, int retryTravelMillis, int writerId, double deferralMillis) {
+    int assignSlot(ItemKey key, long markNanos, int retryTravelMillis, int writerId, double deferralMillis, @Nullable Contention hotItem) {
         Contention contention = contentionByKey.size() < MAX_TRACKED_ITEMS
                 ? contentionByKey.computeIfAbsent(key, _ -> new Contention())
                 : contentionByKey.getOrDefault(key, new Contention());
@@ -123,7 +124,7 @@ final class ContentionTracker {
         // A slot is the time of an evaluation, which follows the retry's arrival by a deferral.
         double plannedMillis = getPlannedDeferralMillis();
         double travelMillis = retryTravelMillis + plannedMillis;
-        Hold hold = computeHold(contention);
+        Hold hold = computeHold(hotItem == null ? contention : hotItem);
         double slotMillis = contention.schedule.assignSlot(
                 new RetrySchedule.Conflict(writerId, nowMillis, markNanos / 1e6, travelMillis), hold, plannedMillis);
         return Double.isNaN(slotMillis)

@@ -211,7 +211,7 @@ final class Participant {
             services.contention.recordDeferral(deferralMillis);
         }
         if (!yes) {
-            vote.slotDelayMillis = assignSlot(leader, prepare, reasons, deferralMillis);
+            vote.slotDelayMillis = assignSlot(leader, prepare, reasons, deferralMillis, hotItem);
         }
         votes.addEntry(vote);
         reporter.reportWhenDurable(vote);
@@ -219,7 +219,7 @@ final class Participant {
         return vote;
     }
 
-    private int assignSlot(ShardLeader leader, Message.Prepare prepare, List<Reason> reasons, double deferralMillis) {
+    private int assignSlot(ShardLeader leader, Message.Prepare prepare, List<Reason> reasons, double deferralMillis, @Nullable Contention hotItem) {
         int delayMillis = 0;
         for (int index = 0; index < reasons.size(); index++) {
             if (reasons.get(index).code() == Reason.Code.CONFLICT) {
@@ -230,8 +230,7 @@ final class Participant {
                                 new ItemKey(key),
                                 Objects.requireNonNull(items.findMark(leader, key)).createdNanos,
                                 prepare.retryTravelMillis(),
-                                prepare.writerId(),
-                                deferralMillis));
+                                prepare.writerId(), deferralMillis, hotItem));
             }
         }
         return delayMillis;

@@ -154,7 +154,7 @@ class ContentionTrackerTest {
 
     /** The conflict is with a mark that has just been created. */
     private int assignSlot(int writerId, int retryTravelMillis) {
-        return tracker.assignSlot(new ItemKey(KEY), clock.nowNanos, retryTravelMillis, writerId, 0);
+        return tracker.assignSlot(new ItemKey(KEY), clock.nowNanos, retryTravelMillis, writerId, 0, null);
     }
 
     private int[] assignSlots(int count, int retryTravelMillis) {

@@ -55,9 +55,11 @@ final class HotItemLoad {
         startNanos = scheduler.getNanos() + WARM_UP_NANOS;
         endNanos = startNanos + durationNanos;
         for (int index = 0; index < hotItemCount; index++) {
-            scheduleArrival(createKey());
+            String name = "hot-" + index;
+            // A purchase writes a merchant's counter and checks its status, on one shard.
+            scheduleArrival(IntStream.range(0, 2).mapToObj(sortIndex -> simulation.client.model.addKey(table, name, sortIndex)).toList());
             // Most transactions are ordinary, so they decide the nodes' estimates.
-            Stream.generate(() -> (String) null).limit(3).forEach(this::scheduleArrival);
+            Stream.generate(List::<String>of).limit(3).forEach(this::scheduleArrival);
         }
         scheduler.runFor(endNanos + CLIENT_DEADLINE_NANOS + 2 * SECOND - scheduler.getNanos());
         List<Long> sorted = latenciesNanos.stream().sorted().toList();
@@ -68,17 +70,17 @@ final class HotItemLoad {
                 (double) attemptCount / sorted.size());
     }
 
-    /** A null {@code hotKey} stands for ordinary transactions, which are not measured. */
-    private void scheduleArrival(String hotKey) {
+    /** Empty {@code hotKeys} stand for ordinary transactions, which are not measured. */
+    private void scheduleArrival(List<String> hotKeys) {
         long gapNanos = (long) (scheduler.random.nextExponential() * MEAN_GAP_NANOS);
         simulation.cluster.connectClient(gapNanos, SimulatedCluster.ANY_MACHINE, loop -> {
             if (scheduler.getNanos() < endNanos) {
                 // A check takes the same mark as a write, and its item does not grow.
-                List<Mutation> checks = Stream.of(createKey(), hotKey == null ? createKey() : hotKey)
+                List<Mutation> checks = Stream.concat(Stream.of(createKey()), hotKeys.isEmpty() ? Stream.of(createKey()) : hotKeys.stream())
                         .map(key -> Mutation.createCheck(key, new Condition.Absent()))
                         .toList();
-                sendAttempt(loop, checks, scheduler.getNanos(), hotKey != null && scheduler.getNanos() >= startNanos);
-                scheduleArrival(hotKey);
+                sendAttempt(loop, checks, scheduler.getNanos(), !hotKeys.isEmpty() && scheduler.getNanos() >= startNanos);
+                scheduleArrival(hotKeys);
             }
         });
     }
