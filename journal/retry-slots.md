@@ -46,7 +46,7 @@ These ran in a variant of the model, partly with the hold times and arrival erro
 | A writer with a distant slot also tries just after an earlier one, in case that is early | 97.9 to 98.2%, against 98.2% |
 | Never serve a late writer | 98.3% against 98.2%, and 1.7% instead of 0.6% never finish |
 | A margin that grows with the jitter | 93.4% against 97.8% at a hold of 70 ms. The margin now ends at 3 ms, and the jitter term at a twelfth of the hold. That last limit gains 0.3 to 1.3 points with the traced jitter scaled up, and loses 0.3 with the jitter of the table above |
-| Prepare the hot item last, and send its `Commit` before its vote is durable | Not built. It takes an in-site round trip off the hold and adds one to each attempt. Estimate: 14 ms less p99 on one machine; with 15 ms inside a site, 99.2% instead of 98.2% at a hold of 66 ms, and 95% instead of 91% at 76. It is the next step if in-site round trips stay that long |
+| Prepare the hot item last, and send its `Commit` before its vote is durable | Built later: [below](#preparing-the-hot-item-last). The estimate of 14 ms less p99 on one machine was wrong |
 | Apply the hot item's write without a mark, after the other votes are durable | Not built. It has no conflicts at all, but overlapping transactions then both commit, and a condition sees an uncommitted value |
 
 ## On a cluster
@@ -84,3 +84,63 @@ A hint fits one path, and the paths through b and c differ by 40 ms. The Java cl
 The target of 98% is not met in these runs. On `far`, which reached it, the hold's p99 was 85 ms. With one follower left,
 each stall of its disk or process lengthens every hold, and an item that is 87% busy drains such a backlog slowly. A replay
 of the trace with other windows and outlier limits for the estimate saved at most 1 ms per slot, so they are unchanged.
+
+## Preparing the hot item last
+
+On real machines a message inside a site takes 5 to 45 ms, and each hold contained two: the durable vote and `Commit`.
+[The protocol](../docs/protocol.md#hot-items) now has a `Deferral` and a `ConditionalCommit`. The model was changed first.
+
+| choice | reason |
+| --- | --- |
+| The participant decides what is hot | It sees every conflict, and one of 768 coordinators sees few. Its `Deferral` takes the very round trip that the coordinator would have waited, so nothing has to be spread |
+| The message names a vote id | Without one, a duplicate `Prepare` and a duplicate of the message apply a token twice (`CONDITIONAL_VOTE_ID`). The cost is that a hold is no shorter than an in-site round trip |
+| It is not an early `Commit` | That releases a vote with another id, with which the attempt can still commit (`CONDITIONAL_KEEPS_OTHER_VOTE`) |
+| No timer at the participant | Keeping a `Prepare` until its slot would remove the jitter, but is a queue |
+
+### In the simulator
+
+`HotItemLoad` in the simulator's tests runs the production classes without CPU cost: 24 hot items, six nodes per site, 30 s.
+An in-site message takes 0.5 to 1.5 times the stated delay. Each cell is the mean share within 1 s of three seeds, which
+differ by up to 1.6 points. Transactions had one hot item here.
+
+| in-site delay, condition | before | deferral (`f81c3bd`) | median hold, margin by deferral (`663bf56`) | mean near the median (`e8bb3c0`) | no deferral under 2 ms (`82facc4`) |
+| --- | --- | --- | --- | --- | --- |
+| 0.5 ms: p99 in ms, all within 1 s | 284 | 273 | 291 | 279 | 272 |
+| 8 ms | 99.0 | 99.8 | 99.8 | 99.9 | 99.85 |
+| 15 ms | 82.8 | 97.2 | 97.4 | 97.4 | 97.6 |
+| 35 ms | 32.7 | 43.1 | 48.0 | 48.3 | 47.6 |
+| 0.5 ms, `far` | 97.6 | 97.7 | 97.2 | 97.1 | 97.4 |
+| 0.5 ms, one leader of two dead | 95.3 | 93.7 | 97.4 | 97.8 | 98.1 |
+| 0.5 ms, one leader of six dead | 97.9 | 98.5 | 99.2 | 99.2 | 99.1 |
+| 8 ms, one leader of six dead | 87.6 | 93.4 | 94.3 | 94.6 | 94.4 |
+
+- At 8 ms the p99 fell from 1,057 to 701 ms. At 35 ms an attempt takes about 250 ms, and the target is out of reach.
+- With a dead node a hold is 40 or 80 ms, depending on the attempt's other shards. The first estimate took each short hold
+  for the end of a stall. The dead node's own shards hold every mark for 80 ms, until they are repaired.
+- `experiments/hot-counter/SlotModel.java` searched 15 parameters of the schedule. Only a margin that grows with the in-site
+  delay mattered: 99.3 to 99.6% at 8 ms, with a quorum of 55 ms. Overlapping slots lose (96.7%). Rejecting a writer instead
+  of deferring it changes under half a point.
+- Not built: a deferral longer by one or two in-site delays. In that model it takes an item on a healthy shard from 98.3 to
+  99.2 or 99.5% while one node of six is dead, and gains at most 0.5 points in a healthy cluster.
+
+### On a cluster, and a regression
+
+Three two-loop nodes shared three cores of a busy machine, with the patched generator above. Two clusters alternated, for
+20 s each after a first run. Every audit passed. No cluster ran with an in-site delay or a dead node.
+
+| | before | `e8bb3c0` | `82facc4` |
+| --- | --- | --- | --- |
+| `standard`: hot p99 (ms) | 307, 314, 302 | not run | 295, 287, 293 |
+| `far`: within 1 s (%) | 98.6, 95.5, 96.8, and 97.4, 98.7, 98.1 | 90.9, 93.0, 95.1 | 90.8, 94.6, 90.2 |
+
+The first guess for the loss on `far` was the deferral, which there saved 0.2 ms of the hold. Limiting it to round trips of
+2 ms or more did not help. The cause was that a purchase has two hot items, the counter and the status. Only the first
+recorded holds, the second was planned from the last 16 ordinary ones, and the hint is the later of the two slots. Now the
+first item's holds plan both, and `HotItemLoad` has two hot items. One seed; this last change has not run on a cluster:
+
+| | before | `82facc4` | one estimate for both |
+| --- | --- | --- | --- |
+| 8 ms | 98.6 | 99.5 | 99.8 |
+| 15 ms | 81.5 | 95.5 | 97.4 |
+| `far` | 97.8 | 92.3 | 97.5 |
+| one leader of two dead | 96.5 | 95.0 | 97.8 |

@@ -177,3 +177,8 @@ Commit 1b87b39, with watermarks, the second read rule, forwarding and the starve
 minutes on 32 cores. 58 of its 59 mutations were run again and caught, 50 on 0ae9309 and 8 on 1b87b39;
 `NO_INFERENCE_WHILE_RECOVERING` was not run. No seed had found the lost entries that 1b87b39 fixes
 ([promise-check.md](promise-check.md)), so a scripted test covers them.
+
+Commit 82facc4 has the conditional commit, which 1,500 seeds installed 23,451 times. Seeds 127, 54 and 38 catch
+`CONDITIONAL_AFTER_BEGIN_COMMITS`, `CONDITIONAL_AFTER_DURABLE_VOTES` and `NO_ABANDON_AFTER_CONDITIONAL`, and
+`ConditionalCommitTest` its other five mutations. `LOG_TAIL_EXTENDS_THE_LOG`, for the fix of 1b87b39, and
+`NO_INFERENCE_WHILE_RECOVERING` were run on that commit, and their tests caught them.

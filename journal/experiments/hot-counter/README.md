@@ -19,4 +19,5 @@ The hold time decides; no retry policy rescues a long one. Exponential backoff w
 by the item's leader keep the counter busy. The simulation has one hot item, so it omits mutual aborts between two.
 
 `python3 simulate_retry_slots.py` (two minutes) adds jitter, and clients that retry for 5 s.
-[retry-slots.md](../../retry-slots.md) has its results.
+`java SlotModel.java 200000 MARGIN_ARRIVAL=0 MARGIN_ARRIVAL=0.4` draws every message of a deferred attempt.
+[retry-slots.md](../../retry-slots.md) has the results of both.
