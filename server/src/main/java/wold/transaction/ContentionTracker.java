@@ -112,7 +112,13 @@ final class ContentionTracker {
      * @param deferralMillis for how long the rejected Prepare was deferred
      * @param hotItem the first hot item of the Prepare, which records the holds of all its items
      */
-    int assignSlot(ItemKey key, long markNanos, int retryTravelMillis, int writerId, double deferralMillis, @Nullable Contention hotItem) {
+    int assignSlot(
+            ItemKey key,
+            long markNanos,
+            int retryTravelMillis,
+            int writerId,
+            double deferralMillis,
+            @Nullable Contention hotItem) {
         Contention contention = contentionByKey.size() < MAX_TRACKED_ITEMS
                 ? contentionByKey.computeIfAbsent(key, _ -> new Contention())
                 : contentionByKey.getOrDefault(key, new Contention());

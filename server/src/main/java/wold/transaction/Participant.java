@@ -219,7 +219,12 @@ final class Participant {
         return vote;
     }
 
-    private int assignSlot(ShardLeader leader, Message.Prepare prepare, List<Reason> reasons, double deferralMillis, @Nullable Contention hotItem) {
+    private int assignSlot(
+            ShardLeader leader,
+            Message.Prepare prepare,
+            List<Reason> reasons,
+            double deferralMillis,
+            @Nullable Contention hotItem) {
         int delayMillis = 0;
         for (int index = 0; index < reasons.size(); index++) {
             if (reasons.get(index).code() == Reason.Code.CONFLICT) {
@@ -230,7 +235,9 @@ final class Participant {
                                 new ItemKey(key),
                                 Objects.requireNonNull(items.findMark(leader, key)).createdNanos,
                                 prepare.retryTravelMillis(),
-                                prepare.writerId(), deferralMillis, hotItem));
+                                prepare.writerId(),
+                                deferralMillis,
+                                hotItem));
             }
         }
         return delayMillis;

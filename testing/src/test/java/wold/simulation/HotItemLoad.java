@@ -57,7 +57,9 @@ final class HotItemLoad {
         for (int index = 0; index < hotItemCount; index++) {
             String name = "hot-" + index;
             // A purchase writes a merchant's counter and checks its status, on one shard.
-            scheduleArrival(IntStream.range(0, 2).mapToObj(sortIndex -> simulation.client.model.addKey(table, name, sortIndex)).toList());
+            scheduleArrival(IntStream.range(0, 2)
+                    .mapToObj(sortIndex -> simulation.client.model.addKey(table, name, sortIndex))
+                    .toList());
             // Most transactions are ordinary, so they decide the nodes' estimates.
             Stream.generate(List::<String>of).limit(3).forEach(this::scheduleArrival);
         }
@@ -76,10 +78,12 @@ final class HotItemLoad {
         simulation.cluster.connectClient(gapNanos, SimulatedCluster.ANY_MACHINE, loop -> {
             if (scheduler.getNanos() < endNanos) {
                 // A check takes the same mark as a write, and its item does not grow.
-                List<Mutation> checks = Stream.concat(Stream.of(createKey()), hotKeys.isEmpty() ? Stream.of(createKey()) : hotKeys.stream())
+                List<Mutation> checks = Stream.concat(
+                                Stream.of(createKey()), hotKeys.isEmpty() ? Stream.of(createKey()) : hotKeys.stream())
                         .map(key -> Mutation.createCheck(key, new Condition.Absent()))
                         .toList();
-                sendAttempt(loop, checks, scheduler.getNanos(), !hotKeys.isEmpty() && scheduler.getNanos() >= startNanos);
+                sendAttempt(
+                        loop, checks, scheduler.getNanos(), !hotKeys.isEmpty() && scheduler.getNanos() >= startNanos);
                 scheduleArrival(hotKeys);
             }
         });
