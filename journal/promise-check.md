@@ -114,3 +114,76 @@ The maintainers then ran 1b87b39 on otherwise idle 6-core machines. The four nam
 site and seed 55102 passed, with 272,695 replies. The slowest probe took 3.2 s, so the 10 to 21 s above were probably the
 shared cores. The API cases passed in 18 of 18 runs right after a first start, six of them during the warm-up and eight with every
 core contended. The one failure above remains unexplained.
+
+## Third check: conditional commits, retained entries, shared commit positions and the filtered cache
+
+A tester who wrote none of the changes from 30a8e1f to 6f17da2 read their diff and repeated the runs. The reading covered the
+commit protocol, the row cache and its preloader, the checkpoint's rewrite in pieces, Raft, forwarding, the loop's sleep, header
+parsing and signatures. It left out the compaction policy, `RetrySchedule`, `ConcurrencyLimit` and most of the pacing and sizing
+code. It found no bug, and no run had a violation. 6f17da2 differs from c44832f only in the retry hints.
+
+Each run was `./wold check --schedule NAME` or `--seed N --seconds 130`, with a new seed. Two ran side by side on a busy machine.
+
+| schedule | commit | nodes per site | cores | `--rate` | replies | commits | reads | replayed outcomes | conflicts |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `old-disk` | 6f17da2 | 2 | 4 | 500 | 36,525 | 2,785 | 4,004 | 1,658 | 2,422 |
+| `empty-disk` | 6f17da2 | 2 | 4 | 500 | 39,194 | 2,811 | 3,822 | 1,665 | 2,724 |
+| `coordinator-crash` | 6f17da2 | 2 | 4 | 500 | 14,636 | 3,291 | 5,123 | 1,605 | 1,581 |
+| `full-restart` | 6f17da2 | 2 | 6 | 500 | 36,337 | 2,380 | 3,256 | 1,620 | 2,716 |
+| seed 614561 | 6f17da2 | 4 | 6 | 600 | 128,062 | 15,426 | 24,566 | 9,190 | 10,743 |
+| seed 725663 | 6f17da2 | 2 | 6 | 600 | 147,413 | 19,461 | 31,368 | 11,323 | 11,535 |
+| seed 836767 | 6f17da2 | 1 | 4 | 800 | 180,101 | 27,307 | 47,811 | 16,108 | 14,517 |
+| `old-disk` | c44832f | 2 | 4 | 500 | 41,706 | 3,859 | 5,321 | 2,167 | 2,618 |
+| `empty-disk` | c44832f | 2 | 4 | 500 | 43,131 | 3,575 | 5,187 | 2,120 | 2,746 |
+| `coordinator-crash` | c44832f | 2 | 4 | 500 | 15,931 | 3,599 | 5,389 | 1,862 | 1,731 |
+| `full-restart` | c44832f | 2 | 6 | 500 | 39,478 | 2,537 | 2,799 | 1,651 | 2,597 |
+| seed 381247 | c44832f | 4 | 6 | 600 | 117,299 | 19,011 | 31,429 | 10,804 | 10,359 |
+| seed 503459 | c44832f | 2 | 6 | 600 | 137,021 | 19,452 | 31,703 | 10,989 | 10,844 |
+| seed 492353 | c44832f | 1 | 4 | 800 | 193,976 | 24,086 | 38,511 | 14,810 | 15,699 |
+| seed 270161, 90 s | c67f71c | 2 | 10 | 600 | 99,924 | 14,584 | 23,773 | 7,865 | 6,647 |
+
+On 6f17da2, the ten API cases passed three times of three on a new six-node cluster, and
+`./wold simulate --first-seed=7100000 --seeds=4000` passed.
+
+The probe transactions took 12.0 and 12.6 s in the first fault of the two runs with four nodes per site, 2 s into the load of twelve
+new JVMs on six cores. Other first faults took up to 7.1 s, and later ones at most 3.3 s. The second check saw the same; the cause is
+still not isolated.
+
+### The load reaches the hot item path
+
+The runner counts conflicts, but cannot see a `Deferral`. So JFR counted method calls in the running nodes, with
+`jcmd PID JFR.start` and the event `jdk.MethodTiming`:
+
+| seed | seconds | `startAttempt` | `handleDeferral` | `handleConditionalCommit` | `installVote` | `Watermarks.isCommitted` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 614561 | 6 | 1,311 | 176 | 29 | 29 | 9,633 |
+| 836767 | 6 | 1,543 | 76 | 100 | 100 | 7,688 |
+| 381247 | 8 | 1,718 | 292 | 68 | 68 | 19,051 |
+| 270161 | 12 | 2,540 | 88 | 104 | 104 | 36,534 |
+
+A coordinator that orders several hot participants itself sends `ConditionalCommit` without a `Deferral`. Four other samples had no data or
+at most 17 attempts; a killed node loses its recording.
+
+### Changed tests
+
+No fault test became less strict, no test case of a fault and no mutation was deleted, and the history checker and the fault runner
+did not change. On c67f71c all 70 mutations matched the source, and the 15 below were caught. The others were not rerun.
+
+| mutations | caught by |
+| --- | --- |
+| `RESOLVE_ONCE`, `DECIDED_WATERMARK`, `RESOLVED_WATERMARK`, `READ_WAITS_FOR_COMMIT`, in their new form | seeds 2, 4, 1 and 2,489 |
+| `CONDITIONAL_AFTER_BEGIN_COMMITS`, `CONDITIONAL_AFTER_DURABLE_VOTES`, `NO_ABANDON_AFTER_CONDITIONAL` | seeds 127, 54 and 38 |
+| `SHARED_COMMIT_EXACT_TERM`, `SHARED_COMMIT_INDEX` | seeds 29 and 2, the second by a timeout |
+| the other five for `ConditionalCommit`, and `LOG_TAIL_EXTENDS_THE_LOG` | their scripted tests |
+
+Two tests of pacing follow changed settings. `ElectionTest` expects 1 to 5 transfers after 0.4 s instead of 2 to 5 after 1 s, with the
+same final deadline. `ConcurrencyLimitTest` allows 50 and 85 ticks instead of 20 and 30 before the limit must have fallen. The simulator
+now also draws an in-site delay, which moves every seed, those in `failed-seeds.csv` too, to another schedule.
+
+### Gaps
+
+- The runner's in-site round trip is short, so only 2 to 7% of the sampled attempts ended with a conditional install. The simulator covers
+  longer ones.
+- No run had relays, which start at 17 nodes per site. `WatermarkExchange` and `RelayGrid` were only read, apart from what the simulator reaches.
+- 1,500 seeds would not have caught `READ_WAITS_FOR_COMMIT`. It has no scripted test.
+- These runs did not check the token window, power loss, five replicas, TLS, the warm-up under faults or a load near the limit.
