@@ -54,6 +54,7 @@ Seeds refer to the commit before each fix.
 | 3974 | Shards waited for good for a node that was listed as removed | A leader with an older cluster map reversed a finished move; the node was switched off, and a reboot made its term necessary. A configuration now records the map version that led to it, and an older map changes no member |
 | 1403 | A request applied after it was refused | A duplicated frame arrived after the disk had space again. A refusal is not recorded, so it needs a transport without duplicates, like a write without a request id. TCP is one. A refusal now counts as unknown if a frame was duplicated during the call |
 | 22948 | A node stopped with an index out of bounds | A leader that was deposed in the same iteration still prefetched its last written entry, which the successor had truncated |
+| 54363 | With five replicas, a removal never finished | The plan gave a shard's first slot to the site's only free node, and did not start that move because the shard was moving. The second slot's repair then had no target, in every later plan too. `RebalancerTest` has the case |
 
 The first two were found at the same time by reading the code and by a test on real storage. Seeds 1392 and 2534 passed on
 the unchanged code: mutants failed there for reasons that had nothing to do with them. So the reason for each caught

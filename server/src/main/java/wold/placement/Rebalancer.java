@@ -91,10 +91,10 @@ final class Rebalancer {
             // A site's two slots give up opposite ends, because a receiver cannot hold both replicas of a shard.
             int shard = slot < Topology.SITE_COUNT ? groupCount - 1 - index : index;
             int ownerId = plannedReplicas[shard][slot];
-            if (excessByNodeId.get(ownerId) <= 0) {
+            boolean isRepair = !topology.hasState(ownerId, State.ACTIVE);
+            if (excessByNodeId.get(ownerId) <= 0 || (!isRepair && needsRepair(shard, slot))) {
                 continue;
             }
-            boolean isRepair = !topology.hasState(ownerId, State.ACTIVE);
             IntPredicate isEligible = id -> canHold(shard, slot, id);
             int targetId = Arrays.stream(receiverIds)
                     .filter(id -> excessByNodeId.get(id) < 0 && isEligible.test(id))
@@ -133,6 +133,13 @@ final class Rebalancer {
             excessByNodeId.addAndGet(fullestFirst.get(rank), -(plannedReplicas.length / nodeIds.length + remainder));
         }
         return excessByNodeId;
+    }
+
+    /** Returns whether the site's other replica awaits a repair, whose only target a balancing move could take. */
+    private boolean needsRepair(int shard, int slot) {
+        int otherSlot = slot + Topology.SITE_COUNT;
+        return otherSlot < topology.getSlotCount()
+                && !topology.hasState(topology.getReplicas(shard)[otherSlot], State.ACTIVE);
     }
 
     /** The site's other slot must not hold the node, whether or not its own reassignment starts in this step. */

@@ -50,6 +50,21 @@ class RebalancerTest {
     }
 
     @Test
+    void repairsSecondSlotAlthoughFirstSlotCouldTakeTheOnlyTarget() {
+        Topology topology = addNode(addNode(createTopology(2, 2, 5), "a", 2), "a", 3);
+        int[] siteIds = topology.getActiveNodeIds("a");
+        int[][] replicas = topology.copyReplicas();
+        for (int[] nodeIds : replicas) {
+            nodeIds[0] = siteIds[2];
+            nodeIds[3] = siteIds[3];
+        }
+        replicas[2][3] = siteIds[1];
+        topology = topology.withAssignment(replicas, List.of(new Move(2, 3, siteIds[0], 0)));
+        topology = setState(setState(topology, siteIds[0], State.DEAD), siteIds[1], State.DEAD);
+        assertThat(startMoves(topology).getReplicas(2)[3]).isEqualTo(siteIds[3]);
+    }
+
+    @Test
     void limitsMovesPerTargetAndRepairsFirst() {
         Topology topology = setState(addNode(addNode(createTopology(2, 1024, 3), "a", 2), "a", 3), 1, State.DEAD);
         Topology moving = startMoves(topology);
