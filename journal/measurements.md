@@ -3,6 +3,137 @@
 [The manual](../docs/benchmarks.md) has the current figures. This page has their remaining details, and then the figures
 that they replaced.
 
+## The third round of tuning: comparisons, variants and bursts
+
+These are the details of the manual's runs of `c44832f` and `6f17da2`. They used three idle 32-vCPU guests, with the servers on cores
+0-11, the generator on 12-27, 1,000,000 members, 300,000 merchants and `-Xlog:gc`. The warm-up was 27 s, of which 8 s are at the
+full rate; `baseline` had 40 s. Every audit passed, and no node stopped.
+
+| commit, rate | server cores | p99 (ms) | hot within 1 s (%) | hot p99 (ms) | leader's median pause (ms) |
+| --- | --- | --- | --- | --- | --- |
+| `1b87b39`, 80,000 | 8.7, 9.7, 10.1 | 5,001, 135, 167 | 71.1, 100, 99.83 | 5,001, 373, 692 | 28, 20, 22 |
+| `c44832f`, 80,000 | 8.2, 7.0, 6.5 | 602, 146, 165 | 98.75, 99.997, 99.80 | 1,085, 416, 665 | 19, 17, 19 |
+| `baseline`, 30,000 | 10.1, 5.6, 5.8 | 5,444, 1,361, 1,387 | 0.01, 43.7, 42.4 | over 5,000 | 24, 24, 24 |
+| `6f17da2`, 100,000 | 6.1, 7.2, 6.3 | 183, 195, 182 | 99.91, 99.79, 99.88 | 657, 736, 663 | 21, 23, 21 |
+
+- At 80,000/s the median CPU fell from 127 to 87 µs, by 31%, and the ranges do not overlap. In the two undisturbed pairs, p50 rose
+  by 2 to 4 ms at site a and by 5 ms at sites b and c.
+- The vCPUs waited 251 s for the host in the first run of `1b87b39`, and at most 15 s on any other cluster. The first run of
+  `baseline` collapsed on a quiet host.
+- Each cluster of `c44832f` continued with other workloads: 25 items and `operations`; HTTP/1.1, number and binary keys;
+  `single-table` and 2 KB items. Each cluster of `6f17da2` at 100,000/s continued with the two bursts.
+- 25 items collapsed at 16,000/s, and again at 13,600/s on the same cluster, with 248,000 and 342,000 refusals, 4.6 to 5.0 cores
+  on the leader, and no pause over 85 ms. That cluster directly followed the contended run. A new cluster of `6f17da2` on another guest
+  held 14,000/s, with 1.36 attempts per ordinary commit, against 1.22 at 11,666/s. Retries after conflicts may feed the overload; we did
+  not isolate the cause. `operations` ran on the cluster that had collapsed.
+- `single-table` at 95,000/s had 319,000 refusals, with 5.1 cores on a leader that has five loops.
+- 2 KB items had 17,752 and 10,947 refusals. In the first run site b had six evacuation failures and a full collection, and in the
+  second the leader had four and one.
+- The variants followed a first run of 5 s at the same rate, which met every latency target: p50 44.6, 43.9 and 63.9 ms, p99
+  127 ms, and hot p99 281 ms. The 40 s runs used 6.4 to 8.3 cores. In the first standard run only site c was slow, by 7 ms, which
+  fits one node with the long loop period. No pause exceeded 29 ms in the 40 s runs.
+- On `far`, hot transactions took 2.9 and 2.7 attempts per commit. The simulator's 97.5% for the corrected hints
+  ([retry-slots.md](retry-slots.md)) did not carry over to these clusters, which gave 91.5 and 94.8%.
+- At `--rate 2000` there are four hot counters, so reads of ten were not measured again.
+
+The G1 options of `c8b8c5c` had only been tried with small heaps. On 12 GiB nodes they do not prevent evacuation failures in a
+threefold burst. Each cell is one run, over the three nodes:
+
+| burst | longest pause (ms) | evacuation failures | full collections | goodput in the first and second 3 s (1,000/s) | dropped by the generator | its p99 lag (ms) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1.3 | 78, 53, 35 | 0, 0, 0 | 0, 0, 0 | 115, 116; 115, 111; 115, 117 | 0, 0, 0 | 2, 2, 1 |
+| 3 | 231, 127, 94 | 5, 4, 0 | 1, 1, 0 | 20, 56; 56, 108; 30, 96 | 24,756, 59,388, 8,896 | 219, 24, 21 |
+
+Recovery is judged on p90. After a threefold burst, the worst p99 of a 100 ms interval was still 1.4 to 1.5 s in the second
+second, and at most 210 ms in the fourth.
+
+## Comparisons, variants and bursts before the third round
+
+Commit `1b87b39`, unless another is named.
+
+### Against the baseline
+
+The first working version, tagged `baseline`, and `0ae9309` ran alternately on another, idle machine of the same kind,
+three times each. With 1,000,000 members and runs too short for a compaction, rates are higher than above.
+
+| commit | offered per second | seconds | within 1 s | CPU µs | p50 at site a (ms) |
+| --- | --- | --- | --- | --- | --- |
+| `baseline` | 30,000 | 20 | 17.8%, 98.3%, 20.1% | 1,809, 215, 1,598 | 5,001, 165, 5,001 |
+| `baseline`, next on the same cluster | 35,000 | 10 | 98.7%, 98.8%, 98.6% | 182, 184, 189 | 187, 175, 202 |
+| `0ae9309` | 80,000 | 20 | 100% in each | 123, 125, 121 | 47, 48, 47 |
+| `0ae9309`, next on the same cluster | 100,000 | 10 | 100.000% in each | 106, 105, 107 | 51, 51, 51 |
+
+### Variants at half the rate
+
+One run of 15 s each at 35,000/s, with 1,000,000 members and `--tick-micros 250`. Fewer members cause more conflicts than
+above. The first run on a cluster is marked *.
+
+| variant | within 1 s | p50 at a, b, c (ms) | p99: all, ordinary (ms) | hot within 1 s, p99 (ms) | target for hot | CPU µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| target | 99.9% | 45, 45, 65 | 130 | | | |
+| standard* | 100% | 45.1, 44.5, 64.5 | 158, 133 | 99.98%, 436 | 99.9%, 300 | 238 |
+| `--variant skewed-hot` | 99.2% | 44.7, 44.2, 64.3 | 290, 89 | 60.1% | | 231 |
+| `--variant no-jitter` | 100% | 45.1, 44.6, 64.6 | 101, 89 | 99.98%, 453 | 99% | 230 |
+| `--variant single-table` | 99.999% | 48.1, 47.0, 67.0 | 153, 134 | 99.93%, 538 | 99% | 249 |
+| cluster with `--profile far`* | 99.84% | 87.9, 87.3, 127.2 | 477, 252 | 92.2% | 98% | 229 |
+
+- Strong reads in the standard run had a p50 of 43.5, 43.3 and 63.4 ms, against the same targets.
+- `skewed-hot` may move the p99 of ordinary transactions by 10%. It equals that of the next run, which has no skew, and
+  is below that of the standard run.
+- `--variant single-counter`, 1,000 clients without jitter on one item, commits 22.8 per second, against a target of 20.
+
+### Other workloads
+
+One run of 8 s each, with 1,000,000 members, on the same cluster.
+
+| options | rate | within 1 s | p50 at a, b, c (ms) | p99 (ms) | CPU µs |
+| --- | --- | --- | --- | --- | --- |
+| standard, HTTP/2 | 70,000 | 99.999% | 54, 51, 71 | 155 | 132 |
+| `--http 1.1` | 70,000 | 100% | 50, 49, 69 | 142 | 148 |
+| `--http 1.1` | 85,000 | 99.96% | 67, 57, 77 | 384 | 128 |
+| `--key-type number` | 70,000 | 100% | 50, 48, 68 | 140 | 144 |
+| `--key-type binary` | 70,000 | 100% | 48, 47, 67 | 135 | 136 |
+| `--items 25`, which is 5.5 times the mean | 11,666 | 100% | 47, 46, 66 | 200 | 735 |
+| `--item-bytes 2048`, 300,000 members | 23,333 | 99.08% | 53, 52, 72 | 965 | 383 |
+
+[sizing.md](../docs/sizing.md#data-five-times-the-memory) has a data set of five times the memory.
+
+### Bursts
+
+`--variant burst --rate 70000 --burst-seconds 30 --seconds 40 --threads 12`, with 1,000,000 members, one run each.
+
+| factor | goodput during it | target | refusals | latency normal after | target |
+| --- | --- | --- | --- | --- | --- |
+| 1.3 | 82,816/s | 63,000/s | 22,617/s | 1.0 s | 2 s |
+| 3 | 95,854/s | 62,000/s | 155,021/s | 5.4 s | 2 s |
+
+The second target is 90% of the sustained rate that remains if a refusal costs 1 µs. After the threefold burst, refusals
+ended within 1 s and p99 was 132 ms in the next second. A brief rise of latency in the sixth second sets the 5.4 s.
+
+### Other operations
+
+One run of `--variant operations --rate 5000 --clients 256 --operation-seconds 1` with 1,000,000 members. Latency is the
+median over all sites. These closed-loop rates are far below saturation, so they say little about CPU cost.
+
+| operation | p50, small (ms) | p50, large (ms) |
+| --- | --- | --- |
+| `GetItem` | 42 | 41 |
+| `Query` | 43 | 85 |
+| `BatchGetItem`, `TransactGetItems`, `Scan` | 82 to 84 | 84 to 86 |
+| `PutItem`, `UpdateItem`, `DeleteItem` | 43 | 42 |
+| `BatchWriteItem` | 43 | 46 |
+| `TransactWriteItems` | 44 | 47 |
+| `DescribeTransaction`, `CancelTransaction` | 42, 43 | |
+| `DescribeTable`, `CreateTable`, `DeleteTable` | 61, 86, 388 | |
+
+Reads of counters that each get 10 purchases/s at the same time all succeeded, and returned every item:
+
+| read | p50, p99 (ms) |
+| --- | --- |
+| `GetItem`, `Query` | 62 to 63, 109 |
+| `Scan` page | 87, 115 |
+| `BatchGetItem` or `TransactGetItems` of 2, 4, 10 | 87, 116; 89, 119; 90, 123 |
+
 ## The second round of tuning, in total
 
 `6ad1f28`, from before that round, and `1b87b39` ran alternately on an idle 32-vCPU guest, three times each: 70,000/s,
