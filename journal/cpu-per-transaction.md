@@ -55,41 +55,57 @@ gain and the failures: [commit-path-cpu.md](commit-path-cpu.md), [gateway.md](ga
 and [event-loop.md](event-loop.md). In alternating runs at 70,000/s, the round took the median from 150.6 to 136.5 µs
 ([measurements.md](measurements.md)). At 100,000/s, for 10 s and with 1,000,000 members, the result is 105 to 107 µs.
 
+A profile of 0ae9309, with 80,000/s offered during a compaction and a goodput of 72,200/s, summed to 133.5 µs. That was
+above the best peer's 97 µs, and the stages that are paid per loop iteration (wake-up, both kinds of sockets, the log) took 34 µs.
+
+## The third round
+
+[loop-period.md](loop-period.md), [commit-path-cpu.md](commit-path-cpu.md), [gateway.md](gateway.md) and
+[item-store.md](item-store.md) have each change. The sustained rate for three minutes went from 70,000/s at 139 µs to
+110,000/s at 79 µs. The longer loop period on busy cores gave the most: by itself it took 125 µs to 85 at 80,000/s, and added
+about 13 ms to the median latency. Below its threshold the cost hardly changed: 191 µs at 40,000/s, against 196.
+
 ## Where the time goes
 
-Commit 0ae9309 on one machine, with 6,000,000 members, sampled every 4 ms for 40 s and grouped by
-[`summarize_stages.py`](experiments/summarize_stages.py). 80,000/s were offered during a compaction, and the goodput was
-72,200/s, so the figures include refused work. The column for d4fc8ff is one profile
-at 70,000/s, hours earlier; differences under 20% may be the host's. The limit is the warm unit cost from the roofline, or
-from the stage's own microbenchmark, where there is one.
+Commit 6f17da2 on one machine at 110,000/s, with 6,000,000 members, sampled every 4 ms for 30 s and grouped by
+[`summarize_stages.py`](experiments/summarize_stages.py). A compaction ran for 21 to 28 s of that time, depending on the
+site, so the total is above the 79 µs of a whole run. The columns for earlier commits are one profile each, at 80,000/s
+and 70,000/s and hours apart; differences under 20% may be the host's. The limit is the warm unit cost from the roofline, or
+from the stage's own microbenchmark, where there is one. Stages at twice their limit or more are bold.
 
-| stage | site a | site b | site c | total µs | at d4fc8ff | warm limit |
-| --- | --- | --- | --- | --- | --- | --- |
-| commit protocol | 18.4 | 4.3 | 4.3 | 27.0 | 32.5 | 5.5, by microbenchmark ([commit-path-cpu.md](commit-path-cpu.md)) |
-| checkpoint and compaction | 7.9 | 6.2 | 7.5 | 21.7 | 17.5 | 17 to 23 with RocksDB ([item-store.md](item-store.md)) |
-| loop wake-up, poll and socket reads | 3.4 | 5.9 | 6.0 | 15.3 | 14.8 | falls with the batch size |
-| Raft | 5.5 | 2.7 | 2.4 | 10.6 | 15.0 | 3.9 ([raft-core.md](raft-core.md)) |
-| row cache and write buffer | 4.3 | 2.1 | 2.2 | 8.6 | 6.8 | not measured |
-| client sockets | 1.5 | 2.8 | 2.8 | 7.2 | 8.3 | falls with the batch size |
-| peer sockets | 2.1 | 2.3 | 2.2 | 6.6 | 7.1 | falls with the batch size |
-| JSON and validation | 1.6 | 2.3 | 2.4 | 6.4 | 8.5 | 2.9 |
-| peer frames | 2.6 | 1.6 | 1.6 | 5.7 | 8.0 | not measured |
-| items and expressions | 2.6 | 1.3 | 1.3 | 5.2 | 7.3 | 1.0 ([item-encoding.md](item-encoding.md)) |
-| HTTP/2 framing | 1.5 | 1.8 | 1.8 | 5.1 | 5.8 | not measured |
-| log write and sync | 1.5 | 1.5 | 1.5 | 4.4 | 5.8 | 2.1 at one sync per millisecond |
-| SigV4 | 1.2 | 1.6 | 1.6 | 4.4 | 3.6 | 2.1 |
-| collector and compiler | 2.4 | 0.2 | 0.2 | 2.9 | 2.6 | |
-| ledger | 1.4 | 0.5 | 0.5 | 2.4 | 2.9 | 1.0 |
-| total | 58.0 | 37.1 | 38.4 | 133.5 | 146.5 | |
+| stage | site a | site b | site c | total µs | at 0ae9309 | at d4fc8ff | warm limit |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| commit protocol | 15.1 | 2.4 | 2.2 | **19.6** | 27.0 | 32.5 | 5.5 ([commit-path-cpu.md](commit-path-cpu.md#the-warm-limit)) |
+| checkpoint and compaction | 5.3 | 5.7 | 6.2 | 17.2 | 21.7 | 17.5 | none; RocksDB's steady cost is 14 to 20 ([item-store.md](item-store.md#third-round-cpu)) |
+| Raft | 4.3 | 2.0 | 1.9 | **8.1** | 10.6 | 15.0 | 3.9 ([raft-core.md](raft-core.md)) |
+| row cache and write buffer | 3.3 | 1.3 | 1.6 | 6.3 | 8.6 | 6.8 | not measured |
+| loop wake-up, poll and socket reads | 1.7 | 2.1 | 2.1 | 5.9 | 15.3 | 14.8 | falls with the batch size |
+| items and expressions | 2.4 | 0.9 | 0.9 | **4.2** | 5.2 | 7.3 | 2.0 ([gateway.md](gateway.md#limits-for-equal-work)) |
+| JSON and validation | 1.3 | 1.2 | 1.2 | 3.7 | 6.4 | 8.5 | 3.5 (the same page) |
+| SigV4 | 1.1 | 1.0 | 1.0 | 3.1 | 4.4 | 3.6 | 2.5 (the same page) |
+| peer frames | 1.8 | 0.6 | 0.7 | 3.0 | 5.7 | 8.0 | not measured |
+| collector and compiler | 2.5 | 0.1 | 0.2 | 2.8 | 2.9 | 2.6 | |
+| client sockets | 1.0 | 0.9 | 0.9 | 2.8 | 7.2 | 8.3 | falls with the batch size |
+| peer sockets | 1.4 | 0.7 | 0.7 | 2.8 | 6.6 | 7.1 | falls with the batch size |
+| HTTP/2 framing | 0.8 | 0.7 | 0.7 | 2.2 | 5.1 | 5.8 | not measured |
+| log write and sync | 0.7 | 0.7 | 0.7 | 2.1 | 4.4 | 5.8 | 2.1 at one sync per millisecond; it now syncs less often |
+| ledger | 1.0 | 0.3 | 0.3 | **1.6** | 2.4 | 2.9 | 0.7 ([commit-path-cpu.md](commit-path-cpu.md#the-warm-limit)) |
+| total | 43.6 | 20.7 | 21.3 | 85.5 | 133.5 | 146.5 | |
 
-Peer frames are compressed only between machines, which would add 3.6 µs on the leader and 1 µs on each follower.
+The limits for JSON, SigV4 and items were 2.9, 2.1 and 1.0 in earlier tables, for one purchase instead of the workload's mean
+transaction. Peer frames are compressed only between machines, which would add 3.6 µs on the leader and 1 µs on each follower.
 
-The total is above 97 µs, the best peer's figure, and six stages are above twice their limit: Raft, JSON, items, the log,
-SigV4 and the ledger. So this work is not finished. Those six would give back 20 µs at their limits, which is not enough
-either. The largest remaining costs:
+## Conclusions
 
-1. The four stages that are paid per loop iteration (wake-up, both kinds of sockets, the log) sum to 34 µs. Longer
-   iterations shrink them, but they also lengthen marks, and hot merchants are what fails first.
-2. The commit protocol takes 18 µs on the leader.
-3. 80,000/s held without a compaction, and failed during one. Rows that are rewritten in every checkpoint could stay dirty for longer, at
-   the price of a longer log.
+The cost at the sustained rate is now below 97 µs, the best peer's figure. **The targets of 48 µs and 140,000/s are missed.**
+
+1. Four stages are at twice their limit or more. At their limits they would give back 21 µs, which leaves 64 µs of this
+   profile. So tuning these stages cannot reach 48 µs.
+2. The commit protocol is the largest gap, with 14 µs. Its profile is flat: the largest method, a lookup in the in-flight
+   tables, has 1.5 µs. [Removing whole parts](commit-path-cpu.md#what-removing-a-part-would-save) saved at most 13% each on the leader.
+3. Checkpoints and compactions take 17 µs, of which 11 are RocksDB's compaction threads and 3.8 its file writer. No option
+   reduced that cost per row. A compaction no longer causes an overload.
+4. The stages that are paid per loop iteration fell from 34 to 14 µs. A period above 3 ms would shrink them further, but hot
+   merchants already fall to 99.6% within 1 s at this rate.
+5. The nodes use 8.7 of the 12 cores at 110,000/s, and the leader's five loops use 3.6 to 4.0 of their five. Those loops are
+   the resource nearest to saturation. No higher rate was run for three minutes.
