@@ -3,6 +3,56 @@
 [The manual](../docs/benchmarks.md) has the current figures. This page has their remaining details, and then the figures
 that they replaced.
 
+## The third round of tuning: sustained rate and twenty minutes
+
+- The warm-up was 34 s, of which 10 s are at the full rate. Each system ran alone, except that the next cluster's start overlapped
+  the previous one's audit, and at most the last 3 s of PostgreSQL's measured period.
+- The third run lasted 212 s so that the profile would follow the three minutes. Its first 180 s had 99.992% within 1 s (hot 99.59%), and
+  the rest, with the profiler and a second compaction, 99.955% (hot 97.8%) and all 51 refusals. That cluster had `-XX:+DebugNonSafepoints`.
+  The other two runs had no refusal. Site a used 40 to 42 µs per transaction, and each other site 19 to 20.
+- PostgreSQL had only been run for 30 s before. The guess after two failures was a checkpoint at `max_wal_size`, or tables that outgrew
+  `shared_buffers`. The third run had 40 GB for the first, and 8 GB on the primary and 6 GB on the standbys for the second. Its log shows no
+  checkpoint, and it still failed, so the guess was at best incomplete. The primary used 6.5 to 7.1 cores in all three. The driver has no
+  timeline, so the time of the failure is unknown. No lower rate was tried.
+- The HTTP/1.1 run began during a compaction, on a cluster with a nearly full ledger. The leader's loops were 86 to 88% busy, and it often
+  did not answer `/metrics` within 2 s. The nodes together still answered about 170,000 requests/s with success, resends included,
+  while the generator queued requests behind its 16,000 connections. So the collapse is at least partly the generator's. There was no
+  election, and no mark remained. Another cluster started on the same cores while the generator settled its unknown outcomes,
+  and site b was still answering 73,000 of those requests per second at the timeout.
+- In the run of twenty minutes the leader made about 15,000 loop iterations per second, and 4,400 to 7,700 in parts of seconds 20 to 130
+  and 960 to 985. Two log syncs per node on disk took 50 to 59 ms, at second 1,116. No loop stalled for 100 ms, and there was no election.
+  Sites a, b and c used 86, 57 and 48 µs per transaction.
+- The restart followed the audit, 80 s after the load, so an eighth of the tokens had expired. PostgreSQL's setup used the same cores for
+  its first 3 s. The node admitted clients after 4 s, and then all its loops stalled for 5 s; what they did was not profiled. The earlier
+  figure was 7.5 s, and each is one run.
+- No metric has the block cache's size. An agent, attached before the run, called `Cache.getUsage` every 5 s. Rates of growth are least-squares
+  slopes over the last ten minutes: 17.4, 14.9 and 10.9 MiB per minute resident, and 10.0, 11.8 and 9.8 in the cache. Each compaction
+  returns some of the cache. The ledger added 30 MiB in the last two minutes.
+
+| minute | a: resident MiB | block cache | b: resident | block cache | c: resident | block cache | ledger on a |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 | 5,593 | 17 | 5,579 | 17 | 5,539 | 18 | 24 |
+| 1 | 5,696 | 36 | 5,679 | 34 | 5,673 | 34 | 136 |
+| 2 | 5,860 | 52 | 5,838 | 50 | 5,842 | 51 | 264 |
+| 3 | 5,953 | 68 | 5,935 | 68 | 5,936 | 68 | 358 |
+| 4 | 6,111 | 89 | 6,086 | 88 | 6,091 | 88 | 459 |
+| 5 | 6,272 | 106 | 6,251 | 104 | 6,253 | 104 | 610 |
+| 6 | 6,344 | 99 | 6,336 | 100 | 6,355 | 99 | 704 |
+| 7 | 6,448 | 117 | 6,446 | 116 | 6,459 | 115 | 798 |
+| 8 | 6,569 | 134 | 6,548 | 132 | 6,569 | 132 | 892 |
+| 9 | 6,840 | 150 | 6,832 | 152 | 6,846 | 149 | 1,120 |
+| 10 | 6,957 | 171 | 6,933 | 165 | 6,969 | 166 | 1,209 |
+| 11 | 6,973 | 189 | 6,949 | 183 | 7,013 | 187 | 1,212 |
+| 12 | 6,998 | 205 | 7,042 | 168 | 7,040 | 218 | 1,210 |
+| 13 | 6,953 | 188 | 6,934 | 189 | 6,984 | 187 | 1,210 |
+| 14 | 6,998 | 209 | 6,974 | 202 | 7,023 | 203 | 1,211 |
+| 15 | 7,020 | 225 | 7,001 | 223 | 7,045 | 224 | 1,210 |
+| 16 | 7,050 | 242 | 7,014 | 237 | 7,060 | 237 | 1,210 |
+| 17 | 7,020 | 229 | 7,025 | 254 | 7,032 | 224 | 1,211 |
+| 18 | 7,056 | 247 | 7,050 | 274 | 7,050 | 244 | 1,211 |
+| 19 | 7,111 | 267 | 6,996 | 254 | 7,083 | 261 | 1,214 |
+| 20 | 7,157 | 280 | 7,071 | 269 | 7,132 | 273 | 1,240 |
+
 ## The third round of tuning: comparisons, variants and bursts
 
 These are the details of the manual's runs of `c44832f` and `6f17da2`. They used three idle 32-vCPU guests, with the servers on cores
@@ -148,7 +198,77 @@ The median CPU fell by 9%, which is less than the sum of the gains that the sing
 busy iterates more often, so some saved time probably returns as the cost of iterations: the same code takes 137 µs at
 70,000/s, 123 at 80,000/s and 106 at 100,000/s, on 9.6, 9.8 and 10.6 cores.
 
-## Details of the current figures
+## Sustained rate, twenty minutes and failovers before the third round
+
+The nodes had six loops.
+
+### Sustained rate of `0ae9309`
+
+6,000,000 members and 1,000,000 merchants. The rows ran in this order, and the system that was not being measured stayed
+up without load. [PostgreSQL's configuration and driver](peers/README.md) are in the journal.
+
+| system | offered per second | seconds | within 1 s | CPU µs | p50 at sites a, b, c (ms) |
+| --- | --- | --- | --- | --- | --- |
+| target | 140,000 | | 99.9% | 48 | |
+| Wold | 80,000 | 8 | 99.985% | 122 | 68, 59, 79 |
+| Wold | 90,000 | 8 | 81.5% | 131 | 122, 80, 97 |
+| PostgreSQL 18.6, pipelined | 52,000 | 30 | 86.2% | 227 | 246, 269, 289 |
+| Wold | 80,000 | 60 | 99.997% | 119 | 52, 49, 69 |
+| PostgreSQL | 52,000 | 30 | 19.8% | 1,033 | 3,207, 1,473, 1,176 |
+| Wold, during a compaction, and profiled for 40 s | 80,000 | 60 | 93.2% | 135 | 90, 69, 89 |
+| PostgreSQL | 45,000 | 30 | 100% | 189 | 55, 95, 115 |
+| **Wold**, new cluster, PostgreSQL stopped | **70,000** | 180 | **100.000%** | **139** | 49, 47, 67 |
+
+The last row had no refusal, a p99 of 110 ms, and a compaction in its last 45 s. 80,000/s held only without one.
+
+PostgreSQL has done better on such machines: 52,000/s at 146 to 169 µs in earlier runs, and 70,000/s at 97 µs on
+another day. Wold has not matched that CPU figure.
+
+### Twenty minutes at 40,000/s, with `1b87b39`
+
+A new cluster with 6,000,000 members, and `--rate 40000 --seconds 1200 --threads 4 --tick-micros 250`. That is 57% of the
+sustained rate, so this run is also the main measurement of latency. Site c kept its files on tmpfs, to save disk space; a
+commit waits only for sites a and b. In the first eight minutes, fault runs used 16 other cores and the same disk.
+
+| measure | result | target |
+| --- | --- | --- |
+| Within 1 s | 100.000% of 48 million, with no refusal or error | 99.9% |
+| CPU per transaction | 196 µs; 202 µs in the last ten minutes, with a full and expiring ledger | |
+| p50 at sites a, b, c: transactions | 44.6, 44.2, 64.0 ms | 45, 45, 65 |
+| p50 at sites a, b, c: strong reads | 43.1, 43.0, 63.0 ms | 45, 45, 65 |
+| p99 | 89 ms | 130 |
+| Hot merchants | 100.000% within 1 s, p99 283 ms | 99.9%, 300 |
+| p99.9 | 197 ms; 126 ms for ordinary transactions, whose maximum was 238 ms | no stall |
+| Median p99.9 of the 100 ms intervals | 197 ms during the four compactions, 192 ms outside them | no stall |
+| Resident memory of the leader | **7.47 to 7.92 GB in the last ten minutes, still rising**, of 12.9 GB configured | flat |
+| Ledger | 24.5 million tokens at 53 bytes each | 64 bytes |
+| Disk | at most about 19 GB per site | |
+| Restart of the leader after `kill -9`, with 21 million tokens | ready in 7.5 s, on shared cores | 10 s |
+
+### Failovers of `1b87b39`
+
+Commit `1b87b39`. Six nodes share 12 cores of a 32-vCPU KVM guest, with round trips of 40, 60 and 80 ms, 1,024 shards and
+1,000,000 members, at 40,000/s. That is 73% of the 55,000/s that an earlier commit held for 8 s with six nodes, so
+less than the target's 80%. Each fault ran ten times, for 3 s, and every audit passed. The table has the worst value of each column.
+
+| fault | commits resumed (ms) | marks gone (ms) | within 1 s while down: all, hot | leaders back (s) | errors before the return, during it |
+| --- | --- | --- | --- | --- | --- |
+| target | 1,000 | 1,500 | 99.9%, 98% | | 0 during it |
+| kill a node | 801 | 1,047 | 95.4%, 56% | 29 | 4,044; 244,634 |
+| kill the site | 821 | 1,125 | 98.3%, 78% | 35 | 148,268; 493,407 |
+| pause a node | 849 | 1,007 | 98.9%, 46% | 6.7 | 5,952; 0 |
+| pause the site | 894 | 1,099 | 99.4%, 68% | 6.6 | 383; 0 |
+| isolate a node | 889 | 1,145 | 99.0%, 53% | 6.4 | 0; 0 |
+| isolate the site | 992 | 1,170 | 99.4%, 72% | 6.4 | 0; 0 |
+| the four first failovers among these | 825 | 1,125 | 98.3%, 46% | | |
+
+Both time targets held in all 60 runs. The shares within 1 s missed their targets in all but one run, which reached 99.9%
+overall, and 14 of the 20 returns after a kill throttled clients. The "while down" period is only the last 1.5 s of each fault.
+
+The pauses and isolations ran while another cluster served 40,000/s on the machine's other cores and the same disk. The
+first two kills overlapped with that cluster's audit and restart.
+
+### Details of these figures and the variants
 
 - The plan was three runs of 60 s at the sustained rate. The second failed at 80,000/s, so the third ran at 70,000/s and
   for 180 s. The headline therefore rests on one run, and rates between the two were not tried. The failed run had its first
