@@ -115,3 +115,12 @@ no violation in 194,767 replies, and the audit of 598,811 commits passed. The ma
 
 The two sites' joint power loss and the replay at 570 s were not repeated. The membership run of [scaling.md](scaling.md)
 destroyed a node and a site, and replayed 2,415 tokens at 300 s.
+
+## Failovers and bursts on 6f17da2
+
+[docs/failover.md](../docs/failover.md#on-separate-machines) and [docs/scale.md](../docs/scale.md#latency-on-separate-machines) have the figures.
+
+- Four seconds before the leader site was paused, one loop of a node that had just restarted and taken its leaders back stalled for 2 s. No
+  collection explains it, and the cause was not isolated. That fault's gap of 2.7 s follows it.
+- The first two burst runs are void. Three generators with four threads on four cores fell behind by 230 and 570 ms at p99, and one of them
+  timed out on an idle node. Nine generators repeated both.

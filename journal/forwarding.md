@@ -47,6 +47,9 @@ run could show.
 | The existing monitors, with relayed pings | Their idle pings alone would be 10 million messages per second |
 | **A ping only when a caller asks and nothing was heard** | No timer and no idle traffic. A cut-off site is noticed at once through its entry nodes. For a single dead node, each sender loses one message first |
 
+With relays, that ping proved to be most of the traffic, and the last relay's report replaced it
+([thousand-machines.md](thousand-machines.md#the-second-design)).
+
 Next hops and replica peers get a third of the pings while they send data.
 
 ## A paused relay must not replay old requests

@@ -148,3 +148,22 @@ The build before 72d4b6d, 500 s at 2,000/s on one cluster. Latencies are medians
 Three steps are now at 2.05 to 2.35 times the usual p99, and the replacement fell from 8.7 to 4 times. The third site's clients knew only
 its destroyed machines, so from the rebuild on they crossed to another site: the p99 was 150 ms after the last step.
 The new nodes' warm-up takes one of their two cores. No other design was tried.
+
+## With deferred votes and fewer relayed messages
+
+Commit 6f17da2 has the figures of [docs/scale.md](../docs/scale.md). Against 604655a, on other machines:
+
+| machines, offered/s | within 1 s: before, after | hot: before, after | p50 ms: before, after |
+| --- | --- | --- | --- |
+| 24, 12,000 | 99.95, 99.98 | 97, 99.2 | 86, 80 |
+| 24, 24,000 | 99.81, 99.92 | 91, 96.2 | 100, 98 |
+| 96, 24,000 | 99.76, 99.86 | 88, 93.1 | 110, 138 |
+| 96, 48,000 | 99.19, 99.42 | 59, 70.7 | 141, 175 |
+| 96, 96,000 | 70.3, 95.3 | 20, 35.5 | 357, 295 |
+
+The 96 machines have relays, and so no notices any more. That raised their highest goodput from 67,500 to 91,400/s, and
+their median at low rates by 30 ms. Notices that turn on while the relays have time to spare were not tried.
+
+The membership steps now use the p99 of all of a step's transactions, where the table above has medians over intervals. The steady
+p99 was 132 ms, and the steps had 182, 281, 185 and 229 ms. Only the replacement is above twice the usual value, at 2.1 times.
+Joining nodes now warm up before they get leaders or clients, and hot marks are shorter ([dead-node.md](dead-node.md), [retry-slots.md](retry-slots.md)).

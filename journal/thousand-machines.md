@@ -103,7 +103,7 @@ loss of one machine per site failed 2 transactions, against 1,814 at 200/s in th
 
 One-core KVM guests on a tunnelled network, three nodes each, TLS, round trips of 40, 60 and 80 ms. Rates and shard counts
 are scaled so that a machine has the load of the full run: 500 transactions/s per host of a site. Every figure is one run.
-**Neither rehearsal reached 99.9%, and the larger one did not carry its rate, so the run on 1,000 machines was not made.**
+The first two did not carry their rates, which led to [the second design](#the-second-design).
 
 ### 30 machines
 
@@ -145,7 +145,7 @@ generator's dead gateways. The site cut that followed halved goodput, which had 
 stuck attempts may explain that, but it was not isolated. A shard also waits for all three founders before its first election, so no
 founder may be missing at the start.
 
-### Why it is slow, and the next design
+### Why it was slow, and the plan
 
 A transaction passes about 14 machines, each of which adds half of a 15 ms period and a wait for its one core. That is 300 ms,
 close to the 400 ms after which messages are resent, and it makes a mark last longer than the 100 ms between purchases at a hot
@@ -158,3 +158,51 @@ A relay is limited by frames: 31 links cost it most of a core at a fifth of the 
 3. Relays with the optimizing compiler, and without compression inside the site, which was 21% of a saturated relay's profile.
 4. Shares by speed. One slow relay of four limited every transaction.
 5. A direct path for the attempts on hot items, without which 99.9% is out of reach.
+
+## The second design
+
+Reading the code for what a transaction sends among 768 leader nodes found more than the plan had. Each pair of nodes then
+exchanges a message every second or two, and three mechanisms that are free between busy pairs cost messages for each
+transaction. The counts are derived, not measured.
+
+| mechanism | messages per transaction | replacement (f947c0e) |
+| --- | --- | --- |
+| The protocol itself | 9 | |
+| An end-to-end ping for a node not heard for 200 ms, repeated by every sweep until `End` | 10 to 40 | The last relay answers a message for a silent node with a report |
+| Watermarks to each waiting node. At 400/s a round takes 2 s, so most attempts fell back on `Finalize` | about 6 | A tree of collectors: 10 messages per node and second |
+| Notices: tentative votes, the notice, and a watch for each position | about 6 | None. At 35 ms per in-site message they also arrive later than the reply |
+
+With them came timeouts that follow the measured round trip, a grid of relays, and the optimizing compiler on relays. These
+six were not measured apart. Relays still compress: LZ4 is 23% of a relay's profile, but its process uses 0.13 core and the
+tunnel 0.4. Other layouts were rejected by arithmetic, at 1,500 frames/s for a machine:
+
+| layout | links per relay | mean wait per in-site message |
+| --- | --- | --- |
+| 25 relays, all connected | 57 | 56 ms |
+| 60 relays, all connected | 71 | 53 ms |
+| **A grid of 7 by 7 or 8 by 8** | 25 to 28 | about 31 ms |
+| One process per machine that gathers for the other two, and 25 relays | 35 | 45 ms |
+| Every machine relays, in a grid of 17 by 17 | 32 | 60 ms |
+
+### Rehearsals
+
+Each machine with shards had the full run's load: four shards and 586 transactions/s. Every row is one run, and every audit passed.
+
+| machines, rate | build | undisturbed: within 1 s, hot, p50 | finding |
+| --- | --- | --- | --- |
+| 84, 12,300/s | f947c0e | 98.4%, 24%, 320 ms | The rate is carried. Leaders are the limit, and half of their core goes to the tunnel and its steal time |
+| The same machines | 2b312a2 | 49 to 98.7% in periods of 30 s | One relay stalled for up to 2.5 s, and each time most transactions failed. Period limits of 25 and 10 ms were tried in this run, and that noise hid their effect |
+| 183, 27,500/s | with the change 74aed5c | 98.7%, 37%, 295 ms | Goodput fell by two thirds for 3 s when dead nodes were marked, and once during the ramp |
+| 84, 12,300/s | after ea47ce0 | 98.8%, 43%, 265 ms | No collapse in the ramp. Marking the dead cost a fifth of the goodput for 8 s |
+
+- **A leader machine sent 1,250 packets/s,** of which 570 were peer data and 390 pings. A shared core now pings half as often, and
+  each generator uses one node per machine; that left about 1,000. Admission there ignores 50 ms of lag, since long iterations only batch more.
+- **A slow relay was never avoided,** because the suspicion timeout adapts to its stalls. Changing a relay is harmless, unlike changing a
+  leader. So each node now leaves at a delay of its own, between 50 and 150 ms, and the substitutes are spread over the column.
+- **One death gave every node 35 new connections.** Gossip neighbors and counterparts were chosen by rank among the active nodes, so all of them
+  shifted, and cold TLS handshakes ran on the loops. Ranks now count all nodes, and handshakes have a thread (ea47ce0). Wrong guesses, in order:
+  a swap of the site order, snapshots, and decoding the map. The sampled connection counts showed the cause.
+- **The slow recovery after a site cut** was seen once more, with shards that had lost one replica 40 s earlier; most likely their repair was
+  unfinished. With 80 s or more between the faults it did not recur.
+- **Hot merchants** rose from 24 to 43% with [deferred votes](retry-slots.md). A direct path for them was not built: with 35 ms per in-site message,
+  only two or three attempts fit in a second.
