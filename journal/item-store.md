@@ -221,3 +221,42 @@ Both are mostly RocksDB's work per row, and no option changed them. Stored items
 shorter encoding could drop. A purpose-built merge tree was drafted and dropped before it ever ran, because the store should
 stay on a maintained library. Ledger chunks are a tenth of the bytes and almost none of the rows, so moving them to files of
 their own was not tried.
+
+## Sizing figures before 6f17da2
+
+With 100 million items in 4 GiB:
+
+| measure | value |
+| --- | --- |
+| store on disk | 9.7 GB, or 97 bytes per item |
+| peak resident memory of the leader | 2.3 GiB |
+| loading | 202,000 items/s |
+| sustained, clients in the leader site, 90 s | 5,500/s: 100.000% within 1 s, p50 52 ms, p99 95 ms |
+| goodput with 7,000/s offered | 6,770/s |
+| goodput with 8,000/s offered, 2 minutes after a restart | 4,200/s |
+| cache misses | 3.8 per transaction, at 87 µs of CPU each |
+| CPU per transaction at 5,500/s: leader, followers | 698 µs; 155 and 140 µs |
+
+With data five times the memory:
+
+One node per site held 48 million accounts and 2 million merchant rows. Each node ran in its own memory cgroup of 900 MiB,
+page cache included, with `memory_mib = 560` and one loop. The nodes and the generator shared four cores and one disk,
+without TLS. The data was loaded with more memory; then the nodes were restarted in their cgroups, with their files
+dropped from the page cache, and rebuilt their key filters. The hypervisor may have cached the disk.
+
+```sh
+./wold bench --cluster cluster.json --members 48000000 --merchants 1000000 --rate 2500 --warmup-seconds 50 --seconds 120
+```
+
+| measure | value |
+| --- | --- |
+| store on disk | 4,630 MiB per node, or 5.1 times its memory |
+| process and page cache | 643 MiB and 244 MiB |
+| key filter complete after the start | in about 55 s |
+| at 2,500/s, audited | 99.994% within 1 s; p50 46, 46 and 66 ms at sites a, b and c; p99 153 ms |
+| cache misses | 3.2 per transaction, at 85 to 100 µs of CPU and 6 KB from the disk each |
+| CPU per transaction: leader, followers | 523 µs, of which 295 are the misses; 128 and 127 µs |
+
+The highest rate was not searched for. At this low rate the followers' figure is mostly the fixed cost of their loops.
+About 50 µs of a miss is the kernel's work for one read from this virtual disk. Budget one core in each of the first two
+sites for every 10,000 misses per second.

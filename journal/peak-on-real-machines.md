@@ -119,3 +119,14 @@ when a machine slowed down. Twice the nodes also cost more CPU, 300 µs against 
 
 In the last run, 43 elections followed the start in site b, and the count did not change between seconds 700 and 1,180. The site
 loss left no shard without a leader. The hot merchants had 48% within 1 s while it lasted.
+
+## With deferred votes
+
+| nodes per site, cores each | commit | result |
+| --- | --- | --- |
+| 4, 8 | 982878c | 96.5, 99.55 and 99.87% in successive 30 s, with hot merchants at 92, 96.5 and 98.2%. Not audited. Each leader's tunnel process used 91 to 97% of a core, and Wold 3.3 |
+| 6, 8 | 6f17da2 | **99.909% for 20 minutes**, at the first attempt and with no machine exchanged. Ordinary transactions had 99.999% and hot ones 95.5% |
+
+The run before, on 148 cores, had 99.89%, with 94.8% for hot merchants, so the gain is within what hosts vary by. During the first and worst
+five minutes, about 400 further cores of other experiments were busy on the same pool of hosts. Two more leaders per site did not relieve
+the tunnel, whose process still used 70 to 95% of a core: the frame budget is per node, so smaller frames replace fewer bytes.

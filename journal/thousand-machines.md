@@ -206,3 +206,18 @@ Each machine with shards had the full run's load: four shards and 586 transactio
   unfinished. With 80 s or more between the faults it did not recur.
 - **Hot merchants** rose from 24 to 43% with [deferred votes](retry-slots.md). A direct path for them was not built: with 35 ms per in-site message,
   only two or three attempts fit in a second.
+
+## The run on 1,000 machines
+
+[docs/scale.md](../docs/scale.md#1000-one-core-machines) has the figures. There was one run, of 89e1cd1. Starting the machines took 10.5 of the 26 minutes
+that could be paid for, and copying the build 2.6, which left 15 s for filler rows.
+
+- **The rehearsals predicted it.** Five successive minutes had 98.43, 98.69, 98.76, 98.78 and 98.76%, against 98.7% on 183 machines.
+  Without the hot merchants that is about 99.87%. A transaction took 4.0 frames.
+- **The repair cost more than the fault.** Goodput fell twice for 6 to 7 s, beginning when the dead nodes were marked. Relay machines of the leader
+  site went from 62 to 82% busy, steal included, and the CPU of their two idle nodes doubled; machines with shards stayed at 68%. The likely cause
+  is that three processes on a relay's core each decode, and compile the code for, eight maps of 2,745 nodes. It was not profiled. The next
+  step is to give only the relaying node the optimizing compiler, and to send maps as differences.
+- **The site cut** used blackhole routes that all of site a's servers added within 0.2 s. No goodput for 5 s is longer than the 3 s on 84 and 183 machines.
+  The second site's nodes had never run the leader's code, and have no warm-up on a shared core.
+- **To reach 99.9%,** hot merchants need 95%. That takes in-site messages of 15 ms or less ([retry-slots.md](retry-slots.md)), so fewer and larger leader machines.
