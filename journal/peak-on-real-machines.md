@@ -129,4 +129,4 @@ loss left no shard without a leader. The hot merchants had 48% within 1 s while 
 
 The run before, on 148 cores, had 99.89%, with 94.8% for hot merchants, so the gain is within what hosts vary by. During the first and worst
 five minutes, about 400 further cores of other experiments were busy on the same pool of hosts. Two more leaders per site did not relieve
-the tunnel, whose process still used 70 to 95% of a core: the frame budget is per node, so smaller frames replace fewer bytes.
+the tunnel, whose process still used 75 to 95% of a core, probably because each node has the same budget of frames.

@@ -185,4 +185,4 @@ Commit 82facc4 has the conditional commit, which 1,500 seeds installed 23,451 ti
 `NO_INFERENCE_WHILE_RECOVERING` were run on that commit, and their tests caught them.
 
 Commit 6f17da2 failed one of seeds 1 to 100,032, seed 54363 above. With its fix, 89e1cd1 passes seeds 1 to 100,020. A new random draw has
-given every seed another schedule, so the older entries of `failed-seeds.csv` no longer replay their bugs; mutations and unit tests cover those.
+given every seed another schedule, so the older entries of `failed-seeds.csv` no longer replay their bugs.
