@@ -53,6 +53,18 @@ that they replaced.
 | 19 | 7,111 | 267 | 6,996 | 254 | 7,083 | 261 | 1,214 |
 | 20 | 7,157 | 280 | 7,071 | 269 | 7,132 | 273 | 1,240 |
 
+## The third round of tuning: failovers
+
+- Six nodes had 99.952%, 99.996% and 99.983% within 1 s at 70,000, 85,000 and 100,000/s, in this order on one cluster, at 101, 101 and 91 µs.
+  Hot merchants had 97.6%, 99.8% and 99.2%. Those 10 s had no compaction, so 80,000/s may be more than 80% of what six nodes hold for minutes.
+- A kill and its return took 33 to 83 s, against the expected 28, so the first cluster fitted only five. The other two ran pauses and isolations.
+  No lower rate was run, so these figures do not show whether the round's [changes against throttling](failover.md#throttling-after-a-failover-and-during-a-return)
+  fixed the returns at 40,000/s.
+- The restarted nodes warmed up in 12 to 18 s, and snapshots took the rest of each return. In the slowest, the count of installed snapshots stayed
+  at about 20 for 24 s while the loops of sites a and b did not lag. We did not isolate that pause.
+- The clusters with pauses and isolations answered 308,000 and 162,000 requests with a server error, and the cluster with kills none.
+  Over the whole load, 92.8% and 84.5% were final within 1 s on the first two clusters.
+
 ## The third round of tuning: comparisons, variants and bursts
 
 These are the details of the manual's runs of `c44832f` and `6f17da2`. They used three idle 32-vCPU guests, with the servers on cores
