@@ -65,6 +65,36 @@ that they replaced.
 - The clusters with pauses and isolations answered 308,000 and 162,000 requests with a server error, and the cluster with kills none.
   Over the whole load, 92.8% and 84.5% were final within 1 s on the first two clusters.
 
+## The final commit against the baseline
+
+`baseline` at 30,000/s and `89e1cd1` at 110,000/s ran alternately on an idle 32-vCPU guest, each run on a new cluster. The warm-up was
+30 s with `--threads 4` for `baseline`, and 27 s with `--threads 12` for `89e1cd1`. Every audit passed.
+
+    CLIENT_CORES=12-27 scripts/benchmark-one-machine.sh data --members 1000000 --merchants 300000 --seconds 30 \
+      --rate 110000 --warmup-seconds 27 --threads 12
+
+| commit | goodput (/s) | within 1 s (%): all; hot | at a, b, c (%) | p99 (ms) | refusals | cores: all, site a | vCPU wait for the host (s) |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `baseline` | 38 | 0.1; 0.03 | 0.1, 0.2, 0.1 | 5,866 | 1,547,699 | 10.3, 4.4 | 9 |
+| `89e1cd1` | 101,052 | 92.0; 66.1 | 77.8, 99.1, 99.0 | 5,001 | 670,088 | 9.4, 5.4 | 10 |
+| `baseline` | 29,587 | 98.7; 38.5 | 98.8, 98.7, 98.6 | 1,697 | 0 | 6.2, 3.2 | 0.3 |
+| `89e1cd1` | 88,840 | 80.8; 49.2 | 45.2, 98.7, 98.5 | 5,001 | 935,384 | 9.9, 5.4 | 76 |
+| `baseline` | 173 | 0.6; 0.04 | 0.6, 0.6, 0.5 | 5,464 | 1,635,302 | 10.6, 4.3 | 1 |
+| `89e1cd1` | 109,917 | 99.899; 98.3 | 99.76, 99.97, 99.97 | 308 | 25,459 | 7.3, 4.1 | 0.6 |
+
+We expected 110,000/s to hold, as it had for three minutes with 6,000,000 members and a 34 s warm-up. It did not hold in any run. The goodput
+falls with the wait for the host, and 5.4 cores suggest that the leader's five loops were saturated. The effects of the host, the
+smaller data set and the shorter warm-up were not separated. `baseline` had 10 s less warm-up than in the earlier comparison, which may
+explain its second collapse.
+
+That earlier comparison ran the same way on another guest; [the next section](#the-third-round-of-tuning-comparisons-variants-and-bursts)
+has its details. `baseline` missed 99.9% because only 43% of its hot transactions finished within 1 s.
+
+| commit | offered per second | seconds | within 1 s (%) | CPU µs | p50 at site a (ms) |
+| --- | --- | --- | --- | --- | --- |
+| `baseline` | 30,000 | 30 | 0.1, 98.8, 98.8 | collapsed, 187, 194 | 5,001, 156, 159 |
+| `6f17da2` | 100,000 | 30 | 99.998, 99.996, 99.998 | 61, 72, 63 | 63, 66, 64 |
+
 ## The third round of tuning: comparisons, variants and bursts
 
 These are the details of the manual's runs of `c44832f` and `6f17da2`. They used three idle 32-vCPU guests, with the servers on cores
