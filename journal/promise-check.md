@@ -187,3 +187,13 @@ now also draws an in-site delay, which moves every seed, those in `failed-seeds.
 - No run had relays, which start at 17 nodes per site. `WatermarkExchange` and `RelayGrid` were only read, apart from what the simulator reaches.
 - 1,500 seeds would not have caught `READ_WAITS_FOR_COMMIT`. It has no scripted test.
 - These runs did not check the token window, power loss, five replicas, TLS, the warm-up under faults or a load near the limit.
+
+## Fourth check: the final commit
+
+89e1cd1 differs from 6f17da2 by one rule in `Rebalancer`: a site's first replica is not balanced while its second awaits a repair. A tester
+who wrote none of the code read the diff and found no bug. Its new test fails on 6f17da2 and passes on 89e1cd1. The four named schedules and
+three new seeds of 130 s (541868, 270942 and 334471, with 1, 2 and 4 nodes per site) ran once each, five at a time on 24 busy cores. No run had a
+violation, in 535,044 replies and 77,103 commits. The simulator passed seed 54363 and 1,500 seeds from 8200000. With four nodes per site,
+the probe transactions again were slow in the first fault, 2 s into the load: 14.9 s while one node was isolated, against at most 5.7 s in
+later faults. The cause is still not isolated. The runner has three replicas, with which the new rule never applies, so only the unit test and
+the simulator cover it. These runs did not check the token window, power loss, TLS or a load near the limit either.
