@@ -169,3 +169,9 @@ and 8,200/s, in alternating runs.
   the whole site caused 72,000 errors before any leader moved, and the return took 66 s. Hence `--spare-cores`.
 - **Two cores.** Six nodes and the generator on two cores, shared with other jobs, held no election in 43 s at 300/s. During
   the bulk load before it, one starved node was suspected, and about 550 needless elections followed ([since fixed](stable-leadership.md)).
+
+## 40,000/s again, on 89e1cd1
+
+Twelve faults at the rate of the earlier sixty had no error during the return, against errors in 14 of 20 returns after a kill on 1b87b39.
+Commits resumed within 825 ms. So the misses at 80,000/s belong to the load: tuning raised the sustained rate from 55,000 to 100,000/s,
+partly by lengthening the loop period, and a failover at 80% of that has less time to spare. The next step is a profile of the new leaders' stalls.
