@@ -97,3 +97,6 @@ measures these steps on separate machines.
 In the first 6 s, three replicas had 63% of the hot purchases within 1 s, and five had 99.6%. The simulator had given 98 and 99.9% for the
 steady state, with medians of 43 and 84 ms when healthy. Three stay the default: they are 35 ms faster in the median at all other times,
 and a dead node is replaced after 30 s. Five are the better choice where hot items must stay within 1 s during a failure.
+
+On one machine and commit 89e1cd1, with the same load and one run each, three replicas had a median of 43 ms when healthy. With the node dead they had
+83 ms, and 99.96% of all transactions and 98.2% of the hot ones within 1 s. Five had 83 ms and 100% in both states. Both audits passed.
