@@ -6,9 +6,9 @@ import io.netty.handler.ssl.SslContext;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.api.Api;
 import wold.gateway.http.HttpServer;
-import wold.placement.Catalog;
+import wold.placement.catalog.Catalog;
 import wold.runtime.LoopContext;
-import wold.transaction.Database;
+import wold.transaction.client.Database;
 
 /** The DynamoDB API on one event loop. Only that loop calls it, and its connections are registered with that loop. */
 public final class Gateway {

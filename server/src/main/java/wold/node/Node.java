@@ -6,14 +6,14 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
-import wold.placement.ClusterMap;
-import wold.placement.MapCache;
-import wold.placement.MapFiles;
+import wold.placement.map.ClusterMap;
+import wold.placement.map.MapCache;
+import wold.placement.map.MapFiles;
 import wold.raft.ReplicaStatus;
 import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
 import wold.storage.NodeStorage;
-import wold.transaction.Watermarks;
+import wold.transaction.loop.Watermarks;
 import wold.transport.Transport;
 
 /**

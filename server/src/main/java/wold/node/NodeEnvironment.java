@@ -3,7 +3,7 @@ package wold.node;
 import java.util.List;
 import wold.runtime.LoopContext;
 import wold.runtime.Network;
-import wold.storage.StorageEnvironment;
+import wold.storage.environment.StorageEnvironment;
 
 /**
  * Everything that a node uses of the outside, real or simulated.

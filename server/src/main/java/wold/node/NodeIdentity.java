@@ -1,9 +1,9 @@
 package wold.node;
 
 import java.util.List;
-import wold.placement.AccessKey;
-import wold.placement.ClusterMap;
-import wold.placement.Seed;
+import wold.placement.map.AccessKey;
+import wold.placement.map.ClusterMap;
+import wold.placement.map.Seed;
 import wold.routing.Member;
 import wold.routing.Topology;
 

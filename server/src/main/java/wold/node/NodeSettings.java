@@ -1,10 +1,10 @@
 package wold.node;
 
-import wold.placement.PlacementSettings;
+import wold.placement.map.PlacementSettings;
 import wold.raft.RaftSettings;
 import wold.routing.ForwardingSettings;
-import wold.storage.StorageSettings;
-import wold.transaction.TransactionSettings;
+import wold.storage.environment.StorageSettings;
+import wold.transaction.support.TransactionSettings;
 import wold.transport.TransportSettings;
 
 /** The timeouts and limits of each part of a node. They may differ between nodes and between starts. */

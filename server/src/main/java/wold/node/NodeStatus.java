@@ -2,7 +2,7 @@ package wold.node;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import wold.placement.ClusterMap;
+import wold.placement.map.ClusterMap;
 import wold.raft.RaftStatistics;
 import wold.raft.ReplicaStatus;
 import wold.routing.Member;
@@ -10,7 +10,7 @@ import wold.routing.NodeEntry;
 import wold.routing.Topology;
 import wold.runtime.LoopStorage;
 import wold.storage.StorageStatistics;
-import wold.transaction.TransactionStatistics;
+import wold.transaction.support.TransactionStatistics;
 
 /**
  * A snapshot of one node, for the command line, metrics and the status page.

@@ -4,8 +4,10 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wold.placement.ControlMessage.Join;
-import wold.placement.ControlMessage.JoinRefusal;
+import wold.placement.map.ControlContext;
+import wold.placement.map.ControlMessage.Join;
+import wold.placement.map.ControlMessage.JoinRefusal;
+import wold.placement.map.MetadataClient;
 import wold.routing.Member;
 
 /** A node that its map does not list as configured asks seeds to add it; any member can act as a seed. */

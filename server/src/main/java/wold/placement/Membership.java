@@ -1,6 +1,8 @@
 package wold.placement;
 
 import java.util.function.Consumer;
+import wold.placement.catalog.Catalog;
+import wold.placement.map.ClusterMap;
 
 /** The nodes of the cluster as one loop sees them. A node adds itself by starting. Callbacks run later on the loop. */
 public interface Membership {

@@ -6,6 +6,23 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.expression.ExpressionCompiler;
+import wold.placement.catalog.Catalog;
+import wold.placement.catalog.ItemExpiry;
+import wold.placement.catalog.MapCatalog;
+import wold.placement.catalog.TableDropper;
+import wold.placement.controller.Controller;
+import wold.placement.controller.LivenessTracker;
+import wold.placement.health.HeartbeatCollector;
+import wold.placement.health.ReadinessMonitor;
+import wold.placement.health.Reporter;
+import wold.placement.map.ClusterMap;
+import wold.placement.map.ControlContext;
+import wold.placement.map.ControlMessage;
+import wold.placement.map.MapCache;
+import wold.placement.map.MapGossip;
+import wold.placement.map.MetadataClient;
+import wold.placement.map.PlacementSettings;
+import wold.placement.map.Seed;
 import wold.raft.ReplicaStatus;
 import wold.routing.Member;
 import wold.routing.NodeEntry;
@@ -17,7 +34,7 @@ import wold.runtime.MessageHandler;
 import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
 import wold.runtime.TimerWheel;
-import wold.transaction.Database;
+import wold.transaction.client.Database;
 
 /**
  * The control plane of one loop. Every loop has a catalog, reports its finished moves and expires items. The control

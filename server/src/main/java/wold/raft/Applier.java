@@ -1,7 +1,9 @@
 package wold.raft;
 
 import org.jspecify.annotations.Nullable;
-import wold.raft.GroupStorage.AppliedState;
+import wold.raft.log.GroupStorage.AppliedState;
+import wold.raft.log.RaftLog;
+import wold.raft.membership.Configuration;
 import wold.runtime.ByteReader;
 import wold.runtime.DecodingException;
 import wold.runtime.Invariants;
@@ -11,7 +13,7 @@ import wold.runtime.PeerStatus;
  * Owns a group's state machine, and applies committed entries to it. They are applied in batches, so that the state
  * machine's cache misses are shared by many entries, unless something waits for them.
  */
-final class Applier {
+public final class Applier {
     /** A batch may have this many entries although the loop's budget for the iteration is used up. */
     private static final int MIN_BATCH_ENTRIES = 64;
     /** More committed entries, or more than {@code maxAppendBytes} of them, do not wait for the periodic batch. */
@@ -67,7 +69,7 @@ final class Applier {
                 : stateMachine.prefetchProgress();
     }
 
-    boolean hasBacklog() {
+    public boolean hasBacklog() {
         return hasBacklog;
     }
 
@@ -96,7 +98,7 @@ final class Applier {
     }
 
     /** Makes the store's rows a consistent image of the applied state. */
-    void saveState() {
+    public void saveState() {
         if (stateMachine != null && savedIndex != appliedIndex) {
             stateMachine.saveState();
             group.storage.writeRow(new AppliedState(log.getTerm(appliedIndex), appliedIndex, appliedConfiguration));
@@ -113,7 +115,7 @@ final class Applier {
         }
     }
 
-    void commitThrough(long index) {
+    public void commitThrough(long index) {
         if (index <= group.commitIndex) {
             return;
         }
@@ -140,7 +142,7 @@ final class Applier {
     }
 
     /** Applies the entries that are in the log now as soon as they are committed. Does not call the state machine. */
-    void expediteApply() {
+    public void expediteApply() {
         expeditedIndex = log.getLastIndex();
         queueCommittedEntries();
     }
@@ -165,14 +167,14 @@ final class Applier {
         applyEntries(isCatchingUp() ? CATCH_UP_BATCH_ENTRIES : getBudgetEntryCount());
     }
 
-    void notifyProgress() {
+    public void notifyProgress() {
         if (stateMachine != null) {
             requestedIndex = Long.MAX_VALUE;
             stateMachine.onProgress();
         }
     }
 
-    void notifyServing(boolean isServing) {
+    public void notifyServing(boolean isServing) {
         if (stateMachine != null && isServing) {
             stateMachine.onServingStarted();
         } else if (stateMachine != null) {

@@ -3,13 +3,15 @@ package wold.raft;
 import java.util.Collection;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
+import wold.raft.log.RaftLog;
+import wold.raft.replication.Leader;
 
 /**
  * Reads the objects of groups that are about to be visited, which are cold in the CPU cache. Java has no prefetch
  * instruction, but the misses of a short loop overlap, so each pass follows one more reference for all groups. See
  * journal/commit-path-cpu.md.
  */
-final class GroupPrefetcher {
+public final class GroupPrefetcher {
     /** Few enough that the first group is still in the cache when the last is visited. */
     private static final int CAPACITY = 128;
     /** A flush also reads entries, so it loads more lines for each group. */
@@ -35,7 +37,7 @@ final class GroupPrefetcher {
     }
 
     /** Accepts any shard that is not negative. */
-    void announceVisit(int shard, boolean isAppend) {
+    public void announceVisit(int shard, boolean isAppend) {
         if (shardCount == CAPACITY || shard >= groupsByShard.length) {
             return;
         }
@@ -47,7 +49,7 @@ final class GroupPrefetcher {
         }
     }
 
-    void prefetchAnnounced() {
+    public void prefetchAnnounced() {
         if (shardCount > 0) {
             prefetchSum += readGroups();
             shardCount = 0;

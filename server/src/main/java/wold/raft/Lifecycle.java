@@ -3,14 +3,19 @@ package wold.raft;
 import static wold.runtime.PeerStatus.NO_NODE;
 
 import org.jspecify.annotations.Nullable;
-import wold.raft.GroupStorage.AppliedState;
+import wold.raft.election.Recovery;
+import wold.raft.log.GroupStorage;
+import wold.raft.log.GroupStorage.AppliedState;
+import wold.raft.log.HardState;
+import wold.raft.log.RaftLog;
+import wold.raft.membership.Configuration;
 import wold.runtime.ShardStore;
 
 /**
  * Loads, checkpoints, replaces and removes a group's state. While the store is being read or replaced, the group is
  * not ready and drops its messages.
  */
-final class Lifecycle {
+public final class Lifecycle {
     private final RaftLoop loop;
     private final RaftGroup group;
     private boolean isStoreErased;
@@ -72,7 +77,7 @@ final class Lifecycle {
         loop.syncQueue.runAfterSync(this::eraseStore);
     }
 
-    void installSnapshot(ShardStore.SnapshotWriter writer, Runnable onInstalled) {
+    public void installSnapshot(ShardStore.SnapshotWriter writer, Runnable onInstalled) {
         closeState();
         loop.reachFaultPoint("raft.beforeSnapshotInstall");
         writer.commit(() -> {

@@ -1,5 +1,6 @@
 package wold.raft;
 
+import wold.raft.membership.Configuration;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.DecodingException;
@@ -8,7 +9,7 @@ import wold.runtime.DecodingException;
  * The messages off the hot path. Appends, acknowledgements and sync reports have no object: {@link Progress},
  * {@link Follower} and {@link SyncReports} encode them directly.
  */
-sealed interface Message {
+public sealed interface Message {
     int APPEND = 16;
     int ACKNOWLEDGEMENT = 17;
     int REJECTION = 18;

@@ -1,6 +1,9 @@
 package wold.raft;
 
 import org.jspecify.annotations.Nullable;
+import wold.raft.membership.Configuration;
+import wold.raft.replication.Leader;
+import wold.raft.replication.Progress;
 import wold.runtime.ByteReader;
 
 /** Passes a message to the role of a ready group that handles it. */

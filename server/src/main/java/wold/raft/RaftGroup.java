@@ -6,37 +6,44 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.raft.ReplicaStatus.Role;
 import wold.raft.ReplicaStatus.WaitReason;
+import wold.raft.election.Election;
+import wold.raft.election.Recovery;
+import wold.raft.log.GroupStorage;
+import wold.raft.log.HardState;
+import wold.raft.log.RaftLog;
+import wold.raft.membership.Configuration;
+import wold.raft.replication.Follower;
+import wold.raft.replication.Leader;
+import wold.raft.replication.Peer;
 import wold.runtime.ByteWriter;
 import wold.runtime.Invariants;
 
 /** This node's member of one Raft group: the state that its roles share, and the transitions between them. */
-final class RaftGroup implements Replica {
-    final RaftLoop loop;
-    final int shard;
-    final RaftLog log;
-    final GroupStorage storage;
-    final Applier applier;
-    final Follower follower;
-    final Election election;
-    final Lifecycle lifecycle;
+public final class RaftGroup implements Replica {
+    public final RaftLoop loop;
+    public final int shard;
+    public final RaftLog log;
+    public final GroupStorage storage;
+    public final Applier applier;
+    public final Follower follower;
+    public final Election election;
+    public final Lifecycle lifecycle;
 
-    @Nullable
-    Leader leader;
+    public @Nullable Leader leader;
     /** Not null while the replica may have lost state that it had acknowledged. */
-    @Nullable
-    Recovery recovery;
+    public @Nullable Recovery recovery;
     /** A copy of the hard state's term, for the hot path. */
-    long term;
+    public long term;
     /** The leader of {@code term}, unless it is unknown or presumed lost. */
-    int leaderId = NO_NODE;
+    public int leaderId = NO_NODE;
     /** Whether the state is loaded, and the replica is neither removed nor installing a snapshot. */
-    boolean isReady;
+    public boolean isReady;
     /** The newest configuration in the log. */
-    Configuration configuration;
+    public Configuration configuration;
     /** A copy of its index while the replica is ready, for the hot path. */
-    long configurationIndex;
+    public long configurationIndex;
     /** Only {@link Applier} changes it. */
-    long commitIndex;
+    public long commitIndex;
 
     private boolean isOneOfThreeWithLeader;
     private boolean isTicking;
@@ -145,11 +152,11 @@ final class RaftGroup implements Replica {
                 + (leader != null ? leader.prefetchFields() : follower.prefetchFields());
     }
 
-    void sendMessage(int targetId, Message message) {
+    public void sendMessage(int targetId, Message message) {
         loop.sendMessage(targetId, shard, message);
     }
 
-    void setLeaderId(int newLeaderId) {
+    public void setLeaderId(int newLeaderId) {
         leaderId = newLeaderId;
         loop.leaderListener.onLeaderChanged(shard, newLeaderId);
         isOneOfThreeWithLeader = configuration.voters().size() == 3
@@ -157,7 +164,7 @@ final class RaftGroup implements Replica {
                 && configuration.isVoter(leaderId);
     }
 
-    void refreshConfiguration() {
+    public void refreshConfiguration() {
         Configuration applied = applier.getAppliedConfiguration();
         Configuration logged = log.getLastConfiguration();
         configuration = logged != null && logged.index() > applied.index() ? logged : applied;
@@ -166,19 +173,19 @@ final class RaftGroup implements Replica {
         setLeaderId(leaderId);
     }
 
-    boolean isConfigurationCommitted() {
+    public boolean isConfigurationCommitted() {
         return configuration.index() <= commitIndex;
     }
 
     /** Moves to {@code observedTerm} if it is higher, and returns whether it is the current term. */
-    boolean observeTerm(long observedTerm) {
+    public boolean observeTerm(long observedTerm) {
         if (observedTerm > term) {
             enterTerm(observedTerm, HardState.NO_VOTE);
         }
         return observedTerm == term;
     }
 
-    void enterTerm(long newTerm, int votedFor) {
+    public void enterTerm(long newTerm, int votedFor) {
         stopLeading();
         term = newTerm;
         storage.writeHardState(storage.getHardState().withVote(newTerm, votedFor));
@@ -189,7 +196,7 @@ final class RaftGroup implements Replica {
     }
 
     /** Presumes the current leader, which may be this replica, to be gone. */
-    void forgetLeader() {
+    public void forgetLeader() {
         int lostLeaderId = leaderId;
         stopLeading();
         setLeaderId(NO_NODE);
@@ -209,7 +216,7 @@ final class RaftGroup implements Replica {
     }
 
     /** Tells {@code nodeId} to drop its replica, if this replica knows for certain that it is no member. */
-    void notifyIfRemoved(int nodeId) {
+    public void notifyIfRemoved(int nodeId) {
         if (leader != null && leader.isServing() && isConfigurationCommitted() && !configuration.isMember(nodeId)) {
             sendMessage(nodeId, new Message.Removal(term, commitIndex, configuration));
         }
@@ -223,7 +230,7 @@ final class RaftGroup implements Replica {
         }
     }
 
-    void requestTicks() {
+    public void requestTicks() {
         if (!isTicking) {
             isTicking = true;
             loop.tickingGroups.add(this);

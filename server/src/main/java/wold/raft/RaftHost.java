@@ -3,6 +3,7 @@ package wold.raft;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wold.raft.replication.Peer;
 import wold.runtime.ByteReader;
 import wold.runtime.DecodingException;
 import wold.runtime.LoopContext;

@@ -5,6 +5,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
+import wold.raft.log.SyncQueue;
+import wold.raft.membership.Configuration;
+import wold.raft.replication.LazyLeaders;
+import wold.raft.replication.Leader;
+import wold.raft.replication.Peer;
+import wold.raft.replication.SyncReports;
 import wold.runtime.ByteWriter;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
@@ -13,33 +19,33 @@ import wold.runtime.PeerStatus;
 import wold.runtime.TickMeter;
 
 /** The services, work queues and counters that the groups of one loop share. */
-final class RaftLoop {
+public final class RaftLoop {
     private static final int INITIAL_ENTRY_BYTES = 1024;
     /** Admission control keeps the iterations of a merely overloaded loop far shorter. */
     private static final long STARVED_TICK_NANOS = 50_000_000;
 
-    final LoopContext context;
-    final int nodeId;
-    final Outbox outbox;
-    final PeerStatus peerStatus;
-    final LoopStorage storage;
-    final ShardPlacement placement;
+    public final LoopContext context;
+    public final int nodeId;
+    public final Outbox outbox;
+    public final PeerStatus peerStatus;
+    public final LoopStorage storage;
+    public final ShardPlacement placement;
     final StateMachine.Factory stateMachines;
-    final RaftSettings settings;
+    public final RaftSettings settings;
     /** Distinguishes this loop's vote requests and WAL batch numbers from those of other loops and earlier processes. */
-    final long nonce;
+    public final long nonce;
 
-    final @Nullable RaftGroup[] groupsByShard;
-    final GroupPrefetcher prefetcher;
-    final SyncQueue syncQueue = new SyncQueue(this);
+    public final @Nullable RaftGroup[] groupsByShard;
+    public final GroupPrefetcher prefetcher;
+    public final SyncQueue syncQueue = new SyncQueue(this);
     final TickMeter tickMeter = new TickMeter();
-    final SyncReports syncReports = new SyncReports(this);
+    public final SyncReports syncReports = new SyncReports(this);
 
-    final List<Peer> peers = new ArrayList<>();
+    public final List<Peer> peers = new ArrayList<>();
     /** Leaders with urgent entries or confirmations to send at the end of this iteration. */
-    final ArrayDeque<Leader> dirtyLeaders = new ArrayDeque<>();
+    public final ArrayDeque<Leader> dirtyLeaders = new ArrayDeque<>();
 
-    final LazyLeaders lazyLeaders = new LazyLeaders();
+    public final LazyLeaders lazyLeaders = new LazyLeaders();
     /** Groups in an election, a recovery or a transfer, which need every tick. */
     final ArrayDeque<RaftGroup> tickingGroups = new ArrayDeque<>();
     /** Groups whose committed entries are due to be applied. */
@@ -48,21 +54,21 @@ final class RaftLoop {
     private final Int2ObjectHashMap<Peer> peersById = new Int2ObjectHashMap<>();
 
     /** Advances at ticks only, and omits pauses of the loop, so that a pause alone causes no timeout. */
-    long nowNanos;
+    public long nowNanos;
 
     RaftHost.LeaderListener leaderListener = (_, _) -> {};
-    ByteWriter entryWriter = new ByteWriter(INITIAL_ENTRY_BYTES);
+    public ByteWriter entryWriter = new ByteWriter(INITIAL_ENTRY_BYTES);
     long laggingUntilNanos;
-    int groupCount;
+    public int groupCount;
     long remainingApplyCount;
     boolean isDiskTrusted;
-    boolean isShuttingDown;
-    boolean isWarmingUp;
-    boolean isDiskStalled;
+    public boolean isShuttingDown;
+    public boolean isWarmingUp;
+    public boolean isDiskStalled;
     long logBytes;
-    long electionCount;
-    long retransmissionCount;
-    long sentSnapshotCount;
+    public long electionCount;
+    public long retransmissionCount;
+    public long sentSnapshotCount;
     long installedSnapshotCount;
 
     RaftLoop(
@@ -88,7 +94,7 @@ final class RaftLoop {
     }
 
     /** Returns the peer, and keeps it monitored. */
-    Peer getPeer(int peerId) {
+    public Peer getPeer(int peerId) {
         Peer peer = peersById.get(peerId);
         if (peer == null) {
             peer = new Peer(this, peerId);
@@ -99,12 +105,12 @@ final class RaftLoop {
         return peer;
     }
 
-    boolean isLagging() {
+    public boolean isLagging() {
         return nowNanos < laggingUntilNanos;
     }
 
     /** Returns whether the loop is so slow that it should get no leaders that another voter can take. */
-    boolean isStarved() {
+    public boolean isStarved() {
         return tickMeter.getMeanNanos() > STARVED_TICK_NANOS;
     }
 
@@ -118,7 +124,7 @@ final class RaftLoop {
     }
 
     /** Returns the empty writer for the body of the next entry of any group. */
-    ByteWriter beginEntry() {
+    public ByteWriter beginEntry() {
         prefetcher.prefetchAnnounced();
         if (entryWriter.getArray().length > settings.maxUncommittedBytes()) {
             entryWriter = new ByteWriter(INITIAL_ENTRY_BYTES);
@@ -126,11 +132,11 @@ final class RaftLoop {
         return entryWriter.truncate(0);
     }
 
-    void reachFaultPoint(String faultPoint) {
+    public void reachFaultPoint(String faultPoint) {
         context.faults().reachFaultPoint(faultPoint);
     }
 
-    Configuration getInitialConfiguration(int shard) {
+    public Configuration getInitialConfiguration(int shard) {
         return Configuration.createInitial(placement.getInitialVoters(shard));
     }
 }

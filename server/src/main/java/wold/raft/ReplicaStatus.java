@@ -1,6 +1,7 @@
 package wold.raft;
 
 import java.util.List;
+import wold.raft.membership.Configuration;
 
 /**
  * One replica's state, for routing, placement and operators.

@@ -10,6 +10,8 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import wold.storage.environment.StorageEnvironment;
+import wold.storage.environment.StorageSettings;
 import wold.storage.file.AnonymousMemory;
 import wold.storage.file.FileDisk;
 import wold.storage.file.Libc;

@@ -5,6 +5,14 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import wold.runtime.KeyValueEngine;
 import wold.runtime.LoopContext;
+import wold.storage.buffer.LookupKey;
+import wold.storage.buffer.PagePool;
+import wold.storage.buffer.WriteBuffer;
+import wold.storage.cache.FilteredCache;
+import wold.storage.cache.KeyFilter;
+import wold.storage.cache.RowCache;
+import wold.storage.environment.StorageContext;
+import wold.storage.environment.TaskBarrier;
 
 /**
  * What the stores of one loop share. A row's current value is in the cache, else in the active write buffer, else in the
@@ -14,14 +22,14 @@ import wold.runtime.LoopContext;
  * after the tasks that started before the freeze, so none of them sees a later write. Its pages are reused only after
  * the tasks that started before it entered the engine.
  */
-final class LoopRows {
-    final StorageContext context;
-    final Executor loopExecutor;
-    final KeyValueEngine engine;
-    final KeyFilter filter;
-    final FilteredCache cache;
-    final LookupKey lookupKey;
-    final TaskBarrier barrier = new TaskBarrier();
+public final class LoopRows {
+    public final StorageContext context;
+    public final Executor loopExecutor;
+    public final KeyValueEngine engine;
+    public final KeyFilter filter;
+    public final FilteredCache cache;
+    public final LookupKey lookupKey;
+    public final TaskBarrier barrier = new TaskBarrier();
     final CachePreloader preloader = new CachePreloader(this);
     private final PagePool pool;
     private WriteBuffer activeBuffer;
@@ -56,7 +64,7 @@ final class LoopRows {
     }
 
     /** Runs {@code task} on {@code executor}, then {@code onResult} on the loop. */
-    <T> void submitTask(Executor executor, Supplier<T> task, Consumer<T> onResult) {
+    public <T> void submitTask(Executor executor, Supplier<T> task, Consumer<T> onResult) {
         TaskBarrier.Epoch epoch = barrier.startTask();
         context.monitor().submitTask(executor, () -> {
             T result = task.get();

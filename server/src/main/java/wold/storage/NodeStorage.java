@@ -6,6 +6,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
+import wold.storage.buffer.PagePool;
+import wold.storage.cache.KeyFilter;
+import wold.storage.checkpoint.Checkpointer;
+import wold.storage.checkpoint.InstallCommitter;
+import wold.storage.environment.DiskMonitor;
+import wold.storage.environment.StorageContext;
+import wold.storage.environment.StorageEnvironment;
+import wold.storage.environment.StorageSettings;
+import wold.storage.format.EngineLayout;
+import wold.storage.wal.WriteAheadLog;
 
 /** One node's write-ahead log and item store. It starts no threads; see {@link StorageEnvironment}. */
 public final class NodeStorage implements AutoCloseable {

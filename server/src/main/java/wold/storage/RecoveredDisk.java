@@ -11,10 +11,19 @@ import wold.runtime.KeyValueEngine;
 import wold.runtime.LoopContext;
 import wold.runtime.Marker;
 import wold.runtime.StorageException;
-import wold.storage.EngineLayout.Checkpoint;
+import wold.storage.environment.OwnerFile;
+import wold.storage.environment.StorageContext;
+import wold.storage.environment.StorageSettings;
+import wold.storage.format.EngineLayout;
+import wold.storage.format.EngineLayout.Checkpoint;
+import wold.storage.format.FrameHeader;
+import wold.storage.wal.FrameWriter;
+import wold.storage.wal.LogSegments;
+import wold.storage.wal.RecoveredLog;
+import wold.storage.wal.WriteAheadLog;
 
 /** A store and a log that belong together, under an identity that the marker covers. */
-record RecoveredDisk(
+public record RecoveredDisk(
         KeyValueEngine engine,
         LogSegments segments,
         RecoveredLog recoveredLog,

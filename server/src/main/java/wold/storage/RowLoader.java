@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.Clock;
 import wold.runtime.ShardStore;
+import wold.storage.format.EngineLayout;
 
 /** Reads the cold rows of one loop in batches, so that one wake-up serves the loads of a whole loop iteration. */
 @SuppressWarnings("ReferenceEquality") // NOT_CACHED is a sentinel.

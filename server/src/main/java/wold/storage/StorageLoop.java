@@ -11,9 +11,13 @@ import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.ShardStore;
 import wold.runtime.StorageException;
+import wold.storage.buffer.WriteBuffer;
+import wold.storage.checkpoint.Checkpointer;
+import wold.storage.checkpoint.InstallCommitter;
+import wold.storage.format.EngineLayout;
 
 /** One loop's log batches and stores. A record is its length (four bytes), its shard (a varint) and its body. */
-final class StorageLoop implements LoopStorage {
+public final class StorageLoop implements LoopStorage {
     private static final int INITIAL_BATCH_BYTES = 256;
     private static final int MAX_POOLED_BATCH_BYTES = 1 << 20;
     private static final int MAX_POOLED_BATCH_COUNT = 32;
@@ -47,7 +51,7 @@ final class StorageLoop implements LoopStorage {
         this.loader = new RowLoader(rows, loop.clock());
     }
 
-    LoopRows getRows() {
+    public LoopRows getRows() {
         return rows;
     }
 
@@ -140,7 +144,7 @@ final class StorageLoop implements LoopStorage {
     }
 
     /** Any thread may call it. */
-    void requestFreeze() {
+    public void requestFreeze() {
         loop.executor().execute(() -> {
             isRewritingLog = true;
             Objects.requireNonNull(listener).prepareCheckpoint();
@@ -154,7 +158,7 @@ final class StorageLoop implements LoopStorage {
     }
 
     /** Any thread may call it, once the frozen buffer is in the engine. */
-    void requestRelease() {
+    public void requestRelease() {
         loop.executor().execute(() -> {
             WriteBuffer buffer = Objects.requireNonNull(frozenBuffer);
             frozenBuffer = null;

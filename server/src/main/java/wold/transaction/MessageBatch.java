@@ -1,6 +1,9 @@
 package wold.transaction;
 
 import java.util.Arrays;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.Message;
+import wold.transaction.replica.ShardLeader;
 
 /** Messages for serving leaders, handled a few dozen at a time so that {@link MessagePrefetcher} can read ahead. */
 final class MessageBatch {

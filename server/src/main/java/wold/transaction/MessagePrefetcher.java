@@ -1,5 +1,13 @@
 package wold.transaction;
 
+import wold.transaction.coordinator.Attempt;
+import wold.transaction.coordinator.AttemptTable;
+import wold.transaction.participant.Participant;
+import wold.transaction.participant.TailItems;
+import wold.transaction.protocol.Message;
+import wold.transaction.protocol.Request;
+import wold.transaction.replica.ShardLeader;
+
 /**
  * Reads the state that a batch of messages will need, which is cold in the CPU cache. Java has no prefetch instruction,
  * but the misses of a short loop overlap. So the messages are sorted by kind, and each loop follows one more reference

@@ -10,6 +10,11 @@ import wold.runtime.ByteReader;
 import wold.runtime.DecodingException;
 import wold.runtime.PeerStatus;
 import wold.runtime.ShardStore;
+import wold.transaction.loop.CommitWatches;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.Message;
+import wold.transaction.replica.ShardLeader;
+import wold.transaction.replica.ShardState;
 
 /** The state machine of one replica: applies commands, and passes messages to the leader's roles while it serves. */
 final class ShardReplica implements StateMachine {

@@ -2,6 +2,12 @@ package wold.transaction;
 
 import java.util.ArrayList;
 import java.util.List;
+import wold.transaction.coordinator.Attempt;
+import wold.transaction.coordinator.Coordinator;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.participant.Mark;
+import wold.transaction.participant.Participant;
+import wold.transaction.replica.ShardLeader;
 
 /**
  * Sweeps the marks and attempts of each leader that has any. Those are cold in the CPU cache and one shard has only a

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static wold.gateway.GatewayFixture.parseJson;
 
 import org.junit.jupiter.api.Test;
-import wold.placement.AccessKey;
+import wold.placement.map.AccessKey;
 
 class AdminApiTest {
     private static final String CREATE =

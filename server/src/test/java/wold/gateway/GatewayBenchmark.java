@@ -21,9 +21,9 @@ import wold.gateway.http.HttpSettings;
 import wold.gateway.signature.RequestSigner;
 import wold.gateway.signature.SignatureHeaders;
 import wold.item.Digest;
-import wold.transaction.Operation;
-import wold.transaction.Reason;
-import wold.transaction.Result;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.Result;
 
 /**
  * Measures the gateway's CPU time and allocation for one purchase, without sockets or a database. Arguments: the HTTP

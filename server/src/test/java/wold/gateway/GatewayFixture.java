@@ -17,7 +17,7 @@ import wold.gateway.http.Response;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.item.TableDefinition.KeyType;
-import wold.placement.AccessKey;
+import wold.placement.map.AccessKey;
 import wold.runtime.Clock;
 import wold.runtime.LoopContext;
 

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wold.gateway.http.HttpSettings;
 import wold.gateway.signature.RequestSigner;
-import wold.placement.AccessKey;
+import wold.placement.map.AccessKey;
 import wold.runtime.ConcurrencyLimit;
 
 @Timeout(30)

@@ -38,7 +38,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import wold.transaction.Result;
+import wold.transaction.protocol.Result;
 
 /** Netty's full HTTP/2 stack is the client, so it checks the server's framing, HPACK and flow control. */
 @Timeout(30)

@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import wold.item.KeyLayout;
 import wold.item.TableDefinition;
-import wold.placement.AccessKey;
-import wold.placement.Catalog;
+import wold.placement.catalog.Catalog;
+import wold.placement.map.AccessKey;
 
 /** A catalog whose cache follows its stored state only at a refresh or at a change through this instance. */
 final class InMemoryCatalog implements Catalog {

@@ -16,10 +16,10 @@ import wold.expression.WriteEvaluator;
 import wold.item.Digest;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
-import wold.transaction.Database;
-import wold.transaction.Operation;
-import wold.transaction.Reason;
-import wold.transaction.Result;
+import wold.transaction.client.Database;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.Result;
 
 /** A sorted map without a ledger. A test can script results, and hold answers back. */
 class InMemoryDatabase implements Database {

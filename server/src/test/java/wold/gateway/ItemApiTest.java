@@ -14,9 +14,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import wold.gateway.GatewayFixture.Reply;
-import wold.placement.AccessKey;
-import wold.transaction.Reason;
-import wold.transaction.Result;
+import wold.placement.map.AccessKey;
+import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.Result;
 
 class ItemApiTest {
     private static final String KEY = "{'member_id':{'S':'m'}}";

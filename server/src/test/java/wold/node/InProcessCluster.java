@@ -19,7 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import wold.placement.AccessKey;
+import wold.placement.map.AccessKey;
 import wold.routing.Member;
 import wold.routing.Topologies;
 import wold.runtime.Clock;

@@ -20,11 +20,11 @@ import wold.item.Digest;
 import wold.item.Items;
 import wold.item.KeySchema;
 import wold.item.TableDefinition;
-import wold.placement.Catalog.Status;
+import wold.placement.catalog.Catalog.Status;
 import wold.routing.NodeEntry;
-import wold.transaction.Operation;
-import wold.transaction.Reason;
-import wold.transaction.Result;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.Result;
 
 /** Every layer below the gateway together, on real storage. The founders a0, b0 and c0 have the ids 1, 2 and 3. */
 class NodeTest {

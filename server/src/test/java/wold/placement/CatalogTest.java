@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import wold.item.TableDefinition;
-import wold.placement.Catalog.Status;
+import wold.placement.catalog.Catalog;
+import wold.placement.catalog.Catalog.Status;
+import wold.placement.map.AccessKey;
 import wold.routing.Topologies;
 
 class CatalogTest {

@@ -18,10 +18,10 @@ import wold.expression.WriteEvaluator;
 import wold.item.Digest;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
-import wold.transaction.Database;
-import wold.transaction.Operation;
-import wold.transaction.Reason;
-import wold.transaction.Result;
+import wold.transaction.client.Database;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.Result;
 
 /** One unreplicated store for all nodes of a {@link ControlPlaneCluster}. */
 final class FakeDatabase implements Database {

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import wold.item.Items;
 import wold.item.KeySchema;
+import wold.placement.catalog.Catalog;
 
 class ItemExpiryTest {
     private static final long START_SECONDS = ControlPlaneCluster.START_WALL_MILLIS / 1000;

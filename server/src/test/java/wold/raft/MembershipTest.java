@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import wold.raft.membership.Configuration;
 
 class MembershipTest {
     private final TestCluster cluster = TestCluster.startCluster(3, 6, 2, RaftSettings.DEFAULT);

@@ -27,6 +27,7 @@ import wold.runtime.LoopStorage.Pressure;
 import wold.runtime.Row;
 import wold.runtime.ShardStore;
 import wold.runtime.StorageException;
+import wold.storage.environment.StorageSettings;
 import wold.storage.file.FileDisk;
 
 class DiskFaultTest {

@@ -26,6 +26,8 @@ import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.ShardStore;
 import wold.runtime.StorageException;
+import wold.storage.environment.StorageEnvironment;
+import wold.storage.environment.StorageSettings;
 import wold.storage.file.FileDisk;
 
 /** Runs the production environment, with its threads and native memory; the test's thread is the loop. */

@@ -23,6 +23,7 @@ import wold.runtime.ByteWriter;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
 import wold.runtime.ShardStore;
+import wold.storage.environment.StorageSettings;
 
 /** Compares the stores with sorted maps under random operations, task orders, memory sizes and crashes. */
 @SuppressWarnings("ReferenceEquality")

@@ -19,11 +19,13 @@ import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.Row;
 import wold.runtime.ShardStore;
+import wold.storage.environment.StorageEnvironment;
+import wold.storage.environment.StorageSettings;
 import wold.storage.file.FileDisk;
 import wold.storage.file.MappedMarker;
 
 /** Storage on real files and RocksDB, whose tasks run on the test's thread in a seeded order. Closing it is a crash. */
-final class TestNode implements AutoCloseable, Clock {
+public final class TestNode implements AutoCloseable, Clock {
     static final StorageSettings SETTINGS =
             new StorageSettings(1 << 20, 1 << 20, TimeUnit.HOURS.toNanos(1), 1 << 16, 64, 1 << 20, false);
     static final KeyRange ALL_KEYS = new KeyRange(new byte[0], new byte[] {-1});
@@ -44,7 +46,7 @@ final class TestNode implements AutoCloseable, Clock {
 
     static final class Crash extends Error {}
 
-    TestNode(Path root, long seed) {
+    public TestNode(Path root, long seed) {
         this(root, SETTINGS, "cluster", 1, seed);
     }
 
@@ -83,11 +85,11 @@ final class TestNode implements AutoCloseable, Clock {
         return 0;
     }
 
-    LoopStorage getLoop(int shard) {
+    public LoopStorage getLoop(int shard) {
         return storage.getLoopStorage(shard % syncedBatches.length);
     }
 
-    ShardStore getStore(int shard) {
+    public ShardStore getStore(int shard) {
         return getLoop(shard).getStore(shard);
     }
 

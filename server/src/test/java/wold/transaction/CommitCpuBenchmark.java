@@ -22,6 +22,10 @@ import wold.runtime.ManualClock;
 import wold.runtime.Outbox;
 import wold.runtime.Row;
 import wold.runtime.ShardStore;
+import wold.transaction.loop.Watermarks;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Result;
+import wold.transaction.support.TransactionSettings;
 
 /**
  * Prints the time that the commit protocol and the ledger take per transaction on a leader and two followers. One thread

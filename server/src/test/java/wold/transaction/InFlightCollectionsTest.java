@@ -11,6 +11,10 @@ import org.junit.jupiter.api.Test;
 import wold.item.KeyLayout;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.OperationList;
+import wold.transaction.replica.RetainedEntries;
+import wold.transaction.support.SweepList;
 
 class InFlightCollectionsTest {
     @Test

@@ -11,10 +11,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
-import wold.placement.ClusterMap;
+import wold.placement.map.ClusterMap;
 import wold.raft.ReplicaStatus;
 import wold.routing.NodeEntry;
-import wold.transaction.TransactionStatistics;
+import wold.transaction.support.TransactionStatistics;
 
 /** Looks into the running nodes, without changing them: to check invariants, to aim faults and to detect the end. */
 final class ClusterInspector {

@@ -23,7 +23,7 @@ import wold.item.TableDefinition.KeyAttribute;
 import wold.item.TableDefinition.KeyType;
 import wold.item.Value;
 import wold.runtime.KeyRange;
-import wold.transaction.Operation;
+import wold.transaction.protocol.Operation;
 
 /** Translates between the history's list-append model and items, keys and write programs. */
 final class ItemModel {

@@ -13,7 +13,7 @@ import wold.history.Mutation;
 import wold.history.WriteRequest;
 import wold.item.TableDefinition;
 import wold.simulation.RecordingClient.Write;
-import wold.transaction.Result;
+import wold.transaction.protocol.Result;
 
 /** Clients that call random nodes with random operations on a few keys, retry hard, and resend old tokens. */
 final class RandomWorkload {

@@ -20,10 +20,10 @@ import wold.history.WriteRequest;
 import wold.item.Digest;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
-import wold.transaction.Database;
-import wold.transaction.Operation;
-import wold.transaction.Reason;
-import wold.transaction.Result;
+import wold.transaction.client.Database;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.Result;
 
 /** Calls a loop's {@link Database}, records each call in the history, and checks what one answer alone can show. */
 final class RecordingClient {

@@ -11,8 +11,8 @@ import wold.history.Mutation;
 import wold.history.WriteRequest;
 import wold.item.TableDefinition;
 import wold.routing.Topology;
-import wold.transaction.Result;
-import wold.transaction.TransactionStatistics;
+import wold.transaction.protocol.Result;
+import wold.transaction.support.TransactionStatistics;
 
 /** One seed: a safety phase under random faults, then a liveness phase without them, then the audit. */
 final class SeedRunner {

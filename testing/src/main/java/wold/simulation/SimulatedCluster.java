@@ -13,13 +13,13 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import wold.item.TableDefinition;
 import wold.node.NodeIdentity;
-import wold.placement.AccessKey;
-import wold.placement.Catalog;
-import wold.placement.Seed;
+import wold.placement.catalog.Catalog;
+import wold.placement.map.AccessKey;
+import wold.placement.map.Seed;
 import wold.raft.RaftStatistics;
 import wold.routing.Member;
 import wold.routing.Topology;
-import wold.transaction.TransactionStatistics;
+import wold.transaction.support.TransactionStatistics;
 
 /** Three sites of machines that run the production node, and the network between them. */
 final class SimulatedCluster {

@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import wold.node.NodeLoop;
-import wold.transaction.Database;
+import wold.transaction.client.Database;
 
 /** Drives one {@link NodeLoop} as its thread does in production: tasks, a tick when one is due, then the flush. */
 final class SimulatedLoop implements Executor {

@@ -5,7 +5,7 @@ import static wold.simulation.SimulatedCluster.ANY_MACHINE;
 
 import java.util.ArrayList;
 import java.util.List;
-import wold.placement.Catalog;
+import wold.placement.catalog.Catalog;
 import wold.routing.NodeEntry;
 
 /** An operator who adds, removes and replaces nodes, and switches a machine off once the map lists it as removed. */

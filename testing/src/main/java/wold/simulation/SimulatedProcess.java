@@ -19,7 +19,7 @@ import wold.node.NodeSettings;
 import wold.runtime.Clock;
 import wold.runtime.LoopContext;
 import wold.runtime.StorageException;
-import wold.storage.StorageEnvironment;
+import wold.storage.environment.StorageEnvironment;
 
 /** One run of a production {@link Node}, from its start to its crash, with scheduler events in place of threads. */
 final class SimulatedProcess {

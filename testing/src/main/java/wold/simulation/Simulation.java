@@ -16,7 +16,7 @@ import wold.history.HistoryChecker;
 import wold.history.Violation;
 import wold.item.TableDefinition;
 import wold.runtime.Row;
-import wold.transaction.Result;
+import wold.transaction.protocol.Result;
 
 /** A started cluster with one table and a recording client, and the audit that every seed and scenario ends with. */
 final class Simulation {

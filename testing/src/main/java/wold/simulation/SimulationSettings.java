@@ -8,11 +8,11 @@ import java.util.Collections;
 import java.util.List;
 import wold.node.NodeLoop;
 import wold.node.NodeSettings;
-import wold.placement.PlacementSettings;
+import wold.placement.map.PlacementSettings;
 import wold.raft.RaftSettings;
 import wold.routing.ForwardingSettings;
-import wold.storage.StorageSettings;
-import wold.transaction.TransactionSettings;
+import wold.storage.environment.StorageSettings;
+import wold.transaction.support.TransactionSettings;
 import wold.transport.TransportSettings;
 
 /**

@@ -12,8 +12,8 @@ import wold.history.Condition;
 import wold.history.Mutation;
 import wold.history.WriteRequest;
 import wold.item.TableDefinition;
-import wold.placement.Catalog;
-import wold.transaction.Result;
+import wold.placement.catalog.Catalog;
+import wold.transaction.protocol.Result;
 
 /**
  * Creates and deletes tables while transactions write to them and to the main table at once. The history checks that

@@ -22,8 +22,8 @@ import wold.history.Condition;
 import wold.history.Mutation;
 import wold.simulation.RecordingClient.Write;
 import wold.simulation.SimulatedNetwork.MessageFilter;
-import wold.transaction.Result;
-import wold.transaction.TransactionStatistics;
+import wold.transaction.protocol.Result;
+import wold.transaction.support.TransactionStatistics;
 
 /** A transaction with a hot item on another node than its coordinator. Its client is in site a, so it gets no notice. */
 class ConditionalCommitTest {

@@ -23,8 +23,8 @@ import wold.history.Condition;
 import wold.history.Mutation;
 import wold.simulation.RecordingClient.Write;
 import wold.simulation.SimulatedNetwork.MessageFilter;
-import wold.transaction.Result;
-import wold.transaction.TransactionStatistics;
+import wold.transaction.protocol.Result;
+import wold.transaction.support.TransactionStatistics;
 
 /** Rules against a leader that serves but can no longer commit. Random schedules rarely reach them. */
 class DeposedLeaderTest {

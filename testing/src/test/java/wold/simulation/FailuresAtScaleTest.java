@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import wold.simulation.RecordingClient.Write;
-import wold.transaction.Result;
+import wold.transaction.protocol.Result;
 
 /** Conflict storms, token expiry and coordinator crashes. Times are virtual. */
 class FailuresAtScaleTest {

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import wold.simulation.RecordingClient.Write;
 import wold.simulation.SimulatedNetwork.MessageFilter;
-import wold.transaction.Result;
+import wold.transaction.protocol.Result;
 
 /** Reads of items that are never free of marks together. Times are virtual. */
 class HotReadTest {

@@ -16,7 +16,7 @@ import wold.node.Node;
 import wold.routing.NodeEntry;
 import wold.routing.Topology;
 import wold.simulation.RecordingClient.Write;
-import wold.transaction.Result;
+import wold.transaction.protocol.Result;
 
 /**
  * Forms a large cluster, loads it, takes the power from 1% of its machines and cuts off its leader site. Times are virtual.

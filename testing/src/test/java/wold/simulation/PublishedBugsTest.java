@@ -17,8 +17,8 @@ import wold.history.Mutation;
 import wold.raft.RaftHost;
 import wold.simulation.RecordingClient.Write;
 import wold.simulation.SimulatedNetwork.MessageFilter;
-import wold.transaction.Reason;
-import wold.transaction.Result;
+import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.Result;
 
 /** Schedules under which other transactional stores have lost data or given wrong answers. */
 class PublishedBugsTest {

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wold.simulation.RecordingClient.Write;
-import wold.transaction.Result;
+import wold.transaction.protocol.Result;
 
 class SiteFailureTest {
     private final Scenario scenario = new Scenario();

@@ -7,7 +7,7 @@ import static wold.simulation.Scheduler.SECOND;
 
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import wold.transaction.TransactionStatistics;
+import wold.transaction.support.TransactionStatistics;
 
 /** How a committed transaction's votes and attempt are removed. Times are virtual. */
 class WatermarkTest {

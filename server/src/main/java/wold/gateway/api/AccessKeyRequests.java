@@ -5,8 +5,8 @@ import wold.gateway.http.Response;
 import wold.gateway.json.JsonReader;
 import wold.gateway.signature.AccessKeys;
 import wold.item.ValidationException;
-import wold.placement.AccessKey;
-import wold.placement.Catalog;
+import wold.placement.catalog.Catalog;
+import wold.placement.map.AccessKey;
 
 /** CreateAccessKey, ListAccessKeys and DeleteAccessKey. Only the response to the creation holds the secret. */
 final class AccessKeyRequests {

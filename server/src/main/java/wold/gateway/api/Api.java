@@ -10,10 +10,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.http.Response;
 import wold.gateway.signature.SignatureHeaders;
-import wold.placement.AccessKey;
-import wold.placement.Catalog;
+import wold.placement.catalog.Catalog;
+import wold.placement.map.AccessKey;
 import wold.runtime.LoopContext;
-import wold.transaction.Database;
+import wold.transaction.client.Database;
 
 /** The operations of the API for authenticated requests, independent of HTTP. One loop uses an instance. */
 public final class Api {

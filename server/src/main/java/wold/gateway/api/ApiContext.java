@@ -2,9 +2,9 @@ package wold.gateway.api;
 
 import wold.expression.ExpressionCompiler;
 import wold.gateway.json.JsonReader;
-import wold.placement.Catalog;
+import wold.placement.catalog.Catalog;
 import wold.runtime.LoopContext;
-import wold.transaction.Database;
+import wold.transaction.client.Database;
 
 /** What the operations of one loop share. */
 record ApiContext(

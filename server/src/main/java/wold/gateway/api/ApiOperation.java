@@ -2,7 +2,7 @@ package wold.gateway.api;
 
 import java.util.List;
 import java.util.function.Function;
-import wold.placement.AccessKey;
+import wold.placement.map.AccessKey;
 
 /**
  * An operation of the API.

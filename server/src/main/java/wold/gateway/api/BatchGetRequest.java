@@ -14,7 +14,7 @@ import wold.gateway.json.Json;
 import wold.gateway.json.JsonReader;
 import wold.item.KeySchema;
 import wold.item.ValidationException;
-import wold.transaction.Result;
+import wold.transaction.protocol.Result;
 
 /** BatchGetItem. The items of one response are one atomic read; the other keys come back as unprocessed. */
 final class BatchGetRequest implements Runnable {

@@ -11,8 +11,8 @@ import tools.jackson.core.JsonGenerator;
 import wold.gateway.json.Json;
 import wold.gateway.json.JsonReader;
 import wold.item.ValidationException;
-import wold.transaction.Operation;
-import wold.transaction.Result;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Result;
 
 /** BatchWriteItem: independent plain writes. Those that definitely applied nothing come back as unprocessed. */
 final class BatchWriteRequest implements Runnable {

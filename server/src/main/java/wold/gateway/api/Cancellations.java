@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import wold.gateway.http.Response;
 import wold.gateway.json.Json;
-import wold.transaction.Reason;
-import wold.transaction.Result;
+import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.Result;
 
 /** Describes why a write applied nothing. Clients compare DynamoDB's texts, so they come first and unchanged. */
 final class Cancellations {

@@ -8,7 +8,7 @@ import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.item.TableDefinition.KeyType;
 import wold.item.ValidationException;
-import wold.placement.Catalog;
+import wold.placement.catalog.Catalog;
 
 /** CreateTable. The table serves as soon as the call returns. */
 final class CreateTableRequest implements Runnable {

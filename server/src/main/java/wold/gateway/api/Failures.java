@@ -1,9 +1,9 @@
 package wold.gateway.api;
 
 import wold.gateway.http.Response;
-import wold.placement.Catalog;
+import wold.placement.catalog.Catalog;
 import wold.runtime.Invariants;
-import wold.transaction.Result;
+import wold.transaction.protocol.Result;
 
 /** The error responses that several operations share. Each says whether the request may have had an effect. */
 public final class Failures {

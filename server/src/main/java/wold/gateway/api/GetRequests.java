@@ -14,7 +14,7 @@ import wold.item.Items;
 import wold.item.KeySchema;
 import wold.item.KeySchemaException;
 import wold.item.ScalarList;
-import wold.transaction.Result;
+import wold.transaction.protocol.Result;
 
 /** GetItem and TransactGetItems. */
 final class GetRequests {

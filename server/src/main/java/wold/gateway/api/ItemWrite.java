@@ -7,7 +7,7 @@ import wold.expression.WriteAction;
 import wold.item.ItemWriter;
 import wold.item.KeySchema;
 import wold.item.ScalarList;
-import wold.transaction.Operation;
+import wold.transaction.protocol.Operation;
 
 /** A validated write to one item. */
 record ItemWrite(KeySchema schema, WriteAction action, Operation operation) {

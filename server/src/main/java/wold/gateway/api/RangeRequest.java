@@ -14,7 +14,7 @@ import wold.item.KeySchemaException;
 import wold.item.ValidationException;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
-import wold.transaction.Result;
+import wold.transaction.protocol.Result;
 
 /** Query and Scan: one page of a key range, filtered and projected here. */
 final class RangeRequest {

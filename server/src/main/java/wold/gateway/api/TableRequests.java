@@ -10,7 +10,7 @@ import tools.jackson.core.JsonGenerator;
 import wold.gateway.json.JsonReader;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
-import wold.placement.Catalog;
+import wold.placement.catalog.Catalog;
 
 /** DescribeTable, ListTables, UpdateTable and DeleteTable. */
 final class TableRequests {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import wold.item.KeySchema;
 import wold.item.TableDefinition;
 import wold.item.ValidationException;
-import wold.placement.Catalog;
+import wold.placement.catalog.Catalog;
 
 /** Resolves table names and ARNs to key schemas through the catalog's cache. */
 final class Tables {

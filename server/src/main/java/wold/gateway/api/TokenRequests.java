@@ -2,7 +2,7 @@ package wold.gateway.api;
 
 import java.util.List;
 import wold.item.Digest;
-import wold.transaction.Result;
+import wold.transaction.protocol.Result;
 
 /** DescribeTransaction and CancelTransaction. */
 final class TokenRequests {

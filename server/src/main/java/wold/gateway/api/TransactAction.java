@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import wold.gateway.json.JsonReader;
 import wold.item.KeySchema;
 import wold.item.ScalarList;
-import wold.transaction.Operation;
+import wold.transaction.protocol.Operation;
 
 /** One element of the list of TransactWriteItems, as it was read. */
 sealed interface TransactAction {

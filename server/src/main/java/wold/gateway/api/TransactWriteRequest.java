@@ -12,8 +12,8 @@ import wold.item.Digest;
 import wold.item.KeySchema;
 import wold.item.KeySchemaException;
 import wold.item.ValidationException;
-import wold.transaction.Operation;
-import wold.transaction.Result;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Result;
 
 /** TransactWriteItems. While it waits for the result, it keeps only its operations and their schemas. */
 final class TransactWriteRequest implements Runnable, Consumer<Result> {

@@ -7,8 +7,8 @@ import wold.gateway.json.Json;
 import wold.gateway.json.JsonReader;
 import wold.item.Items;
 import wold.item.ScalarList;
-import wold.transaction.Operation;
-import wold.transaction.Result;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Result;
 
 /** PutItem, UpdateItem and DeleteItem. */
 final class WriteItemRequest implements Runnable {

@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import wold.node.NodeIdentity;
-import wold.placement.AccessKey;
-import wold.placement.PlacementSettings;
+import wold.placement.map.AccessKey;
+import wold.placement.map.PlacementSettings;
 import wold.routing.Member;
 import wold.routing.Topology;
 

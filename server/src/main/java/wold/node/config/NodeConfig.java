@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wold.node.NodeIdentity;
 import wold.node.warmup.WarmUp;
-import wold.placement.Seed;
+import wold.placement.map.Seed;
 import wold.routing.Member;
 import wold.transport.Transport;
 import wold.transport.netty.HostAndPort;

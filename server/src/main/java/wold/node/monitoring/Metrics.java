@@ -22,7 +22,7 @@ import wold.node.NodeStatus;
 import wold.raft.RaftStatistics;
 import wold.runtime.LoopStorage;
 import wold.storage.StorageStatistics;
-import wold.transaction.TransactionStatistics;
+import wold.transaction.support.TransactionStatistics;
 import wold.transport.TransportCounters;
 
 /** One scrape in the Prometheus text format. It needs no signature, so it holds no table name and no key. */

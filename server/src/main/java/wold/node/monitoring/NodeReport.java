@@ -14,7 +14,7 @@ import wold.item.KeySchema;
 import wold.node.NodeStatus;
 import wold.raft.ReplicaStatus;
 import wold.runtime.LoopStorage;
-import wold.transaction.TransactionStatistics;
+import wold.transaction.support.TransactionStatistics;
 
 /**
  * The response of {@code DescribeNode}. Counts run from {@code startMillis}, the start of the process.

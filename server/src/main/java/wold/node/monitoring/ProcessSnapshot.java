@@ -10,7 +10,7 @@ import wold.raft.RaftStatistics;
 import wold.raft.ReplicaStatus;
 import wold.routing.NodeEntry;
 import wold.runtime.LoopStorage;
-import wold.transaction.TransactionStatistics;
+import wold.transaction.support.TransactionStatistics;
 import wold.transport.TransportCounters;
 
 /** The state of a node's process at one moment. */

@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import wold.node.NodeIdentity;
 import wold.node.NodeSettings;
-import wold.placement.AccessKey;
+import wold.placement.map.AccessKey;
 import wold.routing.Member;
 import wold.runtime.Clock;
-import wold.storage.StorageSettings;
+import wold.storage.environment.StorageSettings;
 
 /**
  * Six nodes with their own clock, network and disks, all in memory and on one thread. It holds no reference to a real

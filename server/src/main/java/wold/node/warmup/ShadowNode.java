@@ -12,7 +12,7 @@ import wold.node.NodeIdentity;
 import wold.node.NodeLoop;
 import wold.runtime.LoopContext;
 import wold.runtime.Network;
-import wold.storage.StorageEnvironment;
+import wold.storage.environment.StorageEnvironment;
 import wold.storage.file.AnonymousMemory;
 
 /** One incarnation of a node of the {@link ShadowCluster}: the production classes, driven by the calling thread. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import wold.gateway.signature.AccessKeys;
 import wold.node.config.ClusterConfig;
 import wold.node.config.FoundersFile;
-import wold.placement.AccessKey;
+import wold.placement.map.AccessKey;
 import wold.routing.Member;
 import wold.routing.Topology;
 import wold.transport.netty.HostAndPort;

@@ -1,0 +1,51 @@
+package wold.placement.catalog;
+
+import java.util.Collection;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import wold.item.TableDefinition;
+import wold.placement.map.AccessKey;
+
+/** Tables and access keys as one loop sees them. Getters read the node's cache; callbacks run later on the loop. */
+public interface Catalog {
+    @Nullable
+    TableDefinition getTable(String name);
+
+    /** Returns the tables in name order. */
+    Collection<TableDefinition> getTables();
+
+    @Nullable
+    AccessKey getAccessKey(String id);
+
+    Collection<AccessKey> getAccessKeys();
+
+    /** Brings the cache up to date with a strong read that starts after this call. Concurrent calls share reads. */
+    void refresh(Consumer<Status> callback);
+
+    /** Creates the table under a new id, ignoring {@code definition.id()}. */
+    void createTable(TableDefinition definition, Consumer<Status> callback);
+
+    /** Replaces the table's definition with the result of {@code change}, which may run several times. */
+    void updateTable(String name, UnaryOperator<TableDefinition> change, Consumer<Status> callback);
+
+    /** Deletes the table. Its name stays taken, with {@code deleting} set, until every shard rejects its id. */
+    void deleteTable(String name, Consumer<Status> callback);
+
+    void addAccessKey(AccessKey accessKey, Consumer<Status> callback);
+
+    void revokeAccessKey(String id, Consumer<Status> callback);
+
+    /** The end of a call. Except after UNAVAILABLE, the cache holds the state that the answer rests on. */
+    enum Status {
+        OK,
+        ALREADY_EXISTS,
+        NOT_FOUND,
+        /** The table has deletion protection, or the key is the last one with admin rights. */
+        PROTECTED,
+        /** The cluster map has no room for another table, key or node. */
+        LIMIT_EXCEEDED,
+        /** The metadata group did not answer; a change may or may not apply. */
+        UNAVAILABLE
+    }
+}

@@ -1,0 +1,157 @@
+package wold.placement.catalog;
+
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.math.BigDecimal;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import wold.expression.ExpressionCompiler;
+import wold.expression.WriteAction;
+import wold.item.Items;
+import wold.item.KeyLayout;
+import wold.item.KeySchema;
+import wold.item.TableDefinition;
+import wold.item.Value;
+import wold.item.ValueType;
+import wold.placement.map.ControlContext;
+import wold.runtime.KeyRange;
+import wold.runtime.Row;
+import wold.transaction.client.Database;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Result;
+
+/**
+ * Deletes expired items of the shards that this loop leads. A delete is an ordinary write, conditional on the expiry
+ * time that was scanned, so it loses against a mark or a newer value; the next pass retries whatever failed.
+ */
+public final class ItemExpiry {
+    private static final int MAX_CONCURRENT_PAGES = 8;
+    private static final int PAGE_ROWS = 128;
+
+    /** What the read of a page costs, in rows, even if it is empty. */
+    private static final int PAGE_OVERHEAD_ROWS = 8;
+
+    /** Older times are taken for values in another unit, and never expire. */
+    private static final long MAX_AGE_SECONDS = DAYS.toSeconds(5 * 365 + 1);
+
+    /** The part of a shard that a pass has not scanned yet. */
+    private record Scan(TableDefinition table, String attribute, int shard, KeyRange range) {}
+
+    private final ControlContext context;
+    private final Database database;
+    private final ExpressionCompiler compiler;
+    private final IntPredicate isLeader;
+    private final ArrayDeque<Scan> scans = new ArrayDeque<>();
+    private int activePageCount;
+    private long nextPassNanos;
+    private long nextPageNanos;
+    private long deletedCount;
+
+    public ItemExpiry(ControlContext context, Database database, ExpressionCompiler compiler, IntPredicate isLeader) {
+        this.context = context;
+        this.database = database;
+        this.compiler = compiler;
+        this.isLeader = isLeader;
+    }
+
+    public long getDeletedCount() {
+        return deletedCount;
+    }
+
+    public void tick() {
+        long nowNanos = context.getNanos();
+        if (scans.isEmpty() && activePageCount == 0 && nowNanos >= nextPassNanos) {
+            nextPassNanos = nowNanos + context.settings().expiryPassIntervalNanos();
+            context.getMap().tables().values().forEach(this::enqueueScans);
+        }
+        while (!scans.isEmpty() && activePageCount < MAX_CONCURRENT_PAGES && nowNanos >= nextPageNanos) {
+            Scan scan = scans.remove();
+            if (isEnabled(scan) && isLeader.test(scan.shard())) {
+                activePageCount++;
+                database.readRange(scan.range(), false, PAGE_ROWS, result -> handlePage(scan, result));
+            }
+        }
+    }
+
+    private void enqueueScans(TableDefinition table) {
+        String attribute = table.timeToLiveAttribute();
+        int shardCount = context.getTopology().getShardCount();
+        for (int shard = 0; attribute != null && shard < shardCount; shard++) {
+            if (isLeader.test(shard)) {
+                KeyRange range = new KeyRange(
+                        KeyLayout.createBound(table.id(), shard, shardCount),
+                        KeyLayout.createBound(table.id(), shard + 1, shardCount));
+                scans.add(new Scan(table, attribute, shard, range));
+            }
+        }
+    }
+
+    private boolean isEnabled(Scan scan) {
+        TableDefinition table = context.getMap().tables().get(scan.table().name());
+        return table != null
+                && table.id() == scan.table().id()
+                && !table.deleting()
+                && scan.attribute().equals(table.timeToLiveAttribute());
+    }
+
+    private void handlePage(Scan scan, Result result) {
+        if (!(result instanceof Result.Page page) || !isEnabled(scan)) {
+            activePageCount--;
+            return;
+        }
+        List<Operation> deletes = createDeletes(scan, page.rows());
+        // Only fruitless rows are throttled, so a backlog of expired items is deleted as fast as the window allows.
+        int chargedRowCount = PAGE_OVERHEAD_ROWS + page.rows().size() - deletes.size();
+        nextPageNanos = Math.max(nextPageNanos, context.getNanos())
+                + SECONDS.toNanos(chargedRowCount) / context.settings().expiryRowsPerSecond();
+        if (deletes.isEmpty()) {
+            finishPage(scan, page);
+        }
+        int[] remainingCount = {deletes.size()};
+        for (Operation delete : deletes) {
+            database.writeItem(null, delete, deleteResult -> {
+                deletedCount += deleteResult instanceof Result.Written ? 1 : 0;
+                if (--remainingCount[0] == 0) {
+                    finishPage(scan, page);
+                }
+            });
+        }
+    }
+
+    private List<Operation> createDeletes(Scan scan, List<Row> rows) {
+        long nowSeconds = context.loop().clock().getWallMillis() / 1000;
+        BigDecimal latest = BigDecimal.valueOf(nowSeconds);
+        BigDecimal earliest = BigDecimal.valueOf(nowSeconds - MAX_AGE_SECONDS);
+        KeySchema schema = new KeySchema(scan.table());
+        List<Operation> deletes = new ArrayList<>();
+        for (Row row : rows) {
+            Value time = Value.wrap(row.value()).findMember(scan.attribute());
+            if (time == null || time.getType() != ValueType.N) {
+                continue;
+            }
+            BigDecimal seconds = time.getDecimal();
+            if (seconds.compareTo(latest) < 0 && seconds.compareTo(earliest) >= 0) {
+                WriteAction action = WriteAction.createDelete(schema.extractKeyAttributes(row.value()))
+                        .setCondition("#expiry = :scanned")
+                        .setNames(Items.encode(Map.of("#expiry", scan.attribute())))
+                        .setValues(Items.encode(Map.of(":scanned", time)));
+                deletes.add(new Operation(row.key(), compiler.compileWrite(schema, action)));
+            }
+        }
+        return deletes;
+    }
+
+    private void finishPage(Scan scan, Result.Page page) {
+        activePageCount--;
+        if (!page.exhausted()) {
+            KeyRange rest = new KeyRange(
+                    KeyRange.getSuccessor(page.rows().getLast().key()),
+                    scan.range().end());
+            scans.add(new Scan(scan.table(), scan.attribute(), scan.shard(), rest));
+        }
+    }
+}

@@ -1,0 +1,139 @@
+package wold.placement.catalog;
+
+import java.util.Collection;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import wold.item.TableDefinition;
+import wold.placement.map.AccessKey;
+import wold.placement.map.ClusterMap;
+import wold.placement.map.MapCache;
+import wold.placement.map.MapChange.Outcome;
+import wold.placement.map.MetadataClient;
+
+/** The catalog as changes of the cluster map. */
+public final class MapCatalog implements Catalog {
+    /** Tables and keys stop here, so that nodes and moves always fit the 400 KiB item. */
+    private static final int MAX_MAP_BYTES = 256 << 10;
+
+    private final MapCache cache;
+    private final MetadataClient metadata;
+    private final TableDropper dropper;
+
+    public MapCatalog(MapCache cache, MetadataClient metadata, TableDropper dropper) {
+        this.cache = cache;
+        this.metadata = metadata;
+        this.dropper = dropper;
+    }
+
+    @Override
+    public @Nullable TableDefinition getTable(String name) {
+        return cache.getMap().tables().get(name);
+    }
+
+    @Override
+    public Collection<TableDefinition> getTables() {
+        return cache.getMap().tables().values();
+    }
+
+    @Override
+    public @Nullable AccessKey getAccessKey(String id) {
+        return cache.getMap().accessKeys().get(id);
+    }
+
+    @Override
+    public Collection<AccessKey> getAccessKeys() {
+        return cache.getMap().accessKeys().values();
+    }
+
+    @Override
+    public void refresh(Consumer<Status> callback) {
+        metadata.refreshMap(callback);
+    }
+
+    @Override
+    public void createTable(TableDefinition definition, Consumer<Status> callback) {
+        metadata.updateMap(
+                map -> map.tables().containsKey(definition.name())
+                        ? new Outcome(map, Status.ALREADY_EXISTS)
+                        : Outcome.acceptIfSmallerThan(
+                                MAX_MAP_BYTES, map, map.withTable(copyTable(definition, map.nextTableId(), false))),
+                callback);
+    }
+
+    @Override
+    public void updateTable(String name, UnaryOperator<TableDefinition> change, Consumer<Status> callback) {
+        metadata.updateMap(
+                map -> {
+                    TableDefinition table = map.tables().get(name);
+                    if (table == null || table.deleting()) {
+                        return new Outcome(map, Status.NOT_FOUND);
+                    }
+                    TableDefinition changed = change.apply(table);
+                    // Only a new attribute name grows the map, and a full map must still allow clearing the protection.
+                    return table.timeToLiveAttribute() == null && changed.timeToLiveAttribute() != null
+                            ? Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withTable(changed))
+                            : Outcome.accept(map.withTable(changed));
+                },
+                callback);
+    }
+
+    @Override
+    public void deleteTable(String name, Consumer<Status> callback) {
+        metadata.updateMap(map -> markDeleting(map, name), status -> {
+            TableDefinition table = getTable(name);
+            // Another node may have finished the deletion, and even created a new table of that name.
+            if (status == Status.OK && table != null && table.deleting()) {
+                dropper.dropTable(table, callback);
+            } else {
+                callback.accept(status);
+            }
+        });
+    }
+
+    @Override
+    public void addAccessKey(AccessKey accessKey, Consumer<Status> callback) {
+        metadata.updateMap(
+                map -> map.accessKeys().containsKey(accessKey.id())
+                        ? new Outcome(map, Status.ALREADY_EXISTS)
+                        : Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withAccessKey(accessKey)),
+                callback);
+    }
+
+    @Override
+    public void revokeAccessKey(String id, Consumer<Status> callback) {
+        metadata.updateMap(
+                map -> {
+                    if (!map.accessKeys().containsKey(id)) {
+                        return new Outcome(map, Status.NOT_FOUND);
+                    }
+                    ClusterMap changed = map.withoutAccessKey(id);
+                    return changed.accessKeys().values().stream().anyMatch(AccessKey::adminRights)
+                            ? Outcome.accept(changed)
+                            : new Outcome(map, Status.PROTECTED);
+                },
+                callback);
+    }
+
+    private static Outcome markDeleting(ClusterMap map, String name) {
+        TableDefinition table = map.tables().get(name);
+        if (table == null) {
+            return new Outcome(map, Status.NOT_FOUND);
+        }
+        return table.deletionProtected()
+                ? new Outcome(map, Status.PROTECTED)
+                : Outcome.accept(map.withTable(copyTable(table, table.id(), true)));
+    }
+
+    private static TableDefinition copyTable(TableDefinition table, int id, boolean deleting) {
+        return new TableDefinition(
+                id,
+                table.name(),
+                table.partitionKey(),
+                table.sortKey(),
+                table.creationMillis(),
+                table.deletionProtected(),
+                table.timeToLiveAttribute(),
+                deleting);
+    }
+}

@@ -1,0 +1,158 @@
+package wold.placement.controller;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.agrona.collections.IntHashSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wold.item.TableDefinition;
+import wold.placement.catalog.TableDropper;
+import wold.placement.map.ClusterMap;
+import wold.placement.map.ControlContext;
+import wold.placement.map.ControlMessage.FinishedMoves;
+import wold.placement.map.MapChange;
+import wold.placement.map.MetadataClient;
+import wold.routing.Move;
+import wold.routing.NodeEntry;
+import wold.routing.NodeEntry.State;
+import wold.routing.Topology;
+
+/**
+ * Repairs, rebalances and finishes deletions during one term of the metadata group's leader. It keeps no durable state,
+ * and changes the map like any other client, so a deposed controller can do no harm.
+ */
+public final class Controller {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
+
+    /** Beyond this count the entries of the removed nodes with the lowest ids are forgotten. */
+    private static final int MAX_REMOVED_NODES = 1000;
+
+    private final ControlContext context;
+    private final MetadataClient metadata;
+    private final TableDropper dropper;
+    private final long term;
+    private final LivenessTracker liveness;
+    private final LeaderSiteSelector siteSelector;
+    private final Set<Move> finishedMoves = new HashSet<>();
+    private long nextStepNanos = Long.MIN_VALUE;
+    private boolean updating;
+    private boolean dropping;
+
+    public Controller(
+            ControlContext context,
+            MetadataClient metadata,
+            TableDropper dropper,
+            LivenessTracker liveness,
+            long term) {
+        this.context = context;
+        this.metadata = metadata;
+        this.dropper = dropper;
+        this.term = term;
+        this.liveness = liveness;
+        // A report stands until the next heartbeat, so one report alone must not outlast the delay.
+        long heartbeatNanos = context.settings()
+                .getHeartbeatIntervalNanos(context.getTopology().getNodes().size());
+        siteSelector = new LeaderSiteSelector(context.settings().leaderSiteDelayNanos() + 2 * heartbeatNanos);
+        // The last writer may have stopped before it told any node of its map.
+        updateTopology();
+    }
+
+    public long getTerm() {
+        return term;
+    }
+
+    public void handleFinishedMoves(FinishedMoves report) {
+        finishedMoves.addAll(report.moves());
+    }
+
+    public void runStep() {
+        if (context.getNanos() < nextStepNanos) {
+            return;
+        }
+        nextStepNanos = context.getNanos()
+                + context.settings()
+                        .getMapIntervalNanos(context.getTopology().getNodes().size());
+        ClusterMap map = context.getMap();
+        finishedMoves.retainAll(new HashSet<>(map.topology().getMoves()));
+        if (!updating && !planTopology(map).equals(map.topology())) {
+            updateTopology();
+        }
+        if (!dropping) {
+            map.tables().values().stream()
+                    .filter(TableDefinition::deleting)
+                    .findFirst()
+                    .ifPresent(this::resumeDeletion);
+        }
+    }
+
+    private void updateTopology() {
+        updating = true;
+        Topology before = context.getTopology();
+        metadata.updateMap(map -> MapChange.Outcome.accept(map.withTopology(planTopology(map))), _ -> {
+            updating = false;
+            logChanges(before, context.getTopology());
+        });
+    }
+
+    private Topology planTopology(ClusterMap map) {
+        long nowNanos = context.getNanos();
+        Topology current = liveness.updateStates(removeFinishedMoves(map.topology()));
+        Topology topology = removeDrainedNodes(Rebalancer.startMoves(
+                current, liveness::isLive, context.settings().maxMovesPerNode(), map.version() + 1));
+        List<String> leaderSites = siteSelector.selectOrder(
+                topology.getLeaderSites(),
+                (site, otherSite) -> liveness.getRoundTripNanos(topology, site, otherSite),
+                site -> liveness.getUnavailableFraction(topology, site),
+                liveness.isSwapAllowed(),
+                nowNanos);
+        return leaderSites.equals(topology.getLeaderSites()) ? topology : topology.withLeaderSites(leaderSites);
+    }
+
+    private Topology removeFinishedMoves(Topology topology) {
+        List<Move> moves = new ArrayList<>(topology.getMoves());
+        return moves.removeIf(finishedMoves::contains) ? topology.withMoves(moves) : topology;
+    }
+
+    private static Topology removeDrainedNodes(Topology topology) {
+        IntHashSet holderIds = new IntHashSet();
+        for (int shard = 0; shard <= topology.getShardCount(); shard++) {
+            Arrays.stream(topology.getCandidates(shard)).forEach(holderIds::add);
+        }
+        List<NodeEntry> nodes = new ArrayList<>();
+        int removedCount = 0;
+        for (NodeEntry node : topology.getNodes().reversed()) {
+            if (node.state() == State.DRAINING && !holderIds.contains(node.getId())) {
+                nodes.add(node.withState(State.REMOVED));
+            } else if (node.state() != State.REMOVED || ++removedCount <= MAX_REMOVED_NODES) {
+                nodes.add(node);
+            }
+        }
+        return nodes.reversed().equals(topology.getNodes()) ? topology : topology.withNodes(nodes);
+    }
+
+    /** Waits first, because the node that marked the table normally finishes the deletion itself. */
+    private void resumeDeletion(TableDefinition table) {
+        dropping = true;
+        context.scheduleOnce(context.settings().updateTimeoutNanos(), () -> {
+            if (table.equals(context.getMap().tables().get(table.name()))) {
+                dropper.dropTable(table, _ -> dropping = false);
+            } else {
+                dropping = false;
+            }
+        });
+    }
+
+    private static void logChanges(Topology before, Topology after) {
+        for (NodeEntry node : after.getNodes()) {
+            if (!before.hasState(node.getId(), node.state())) {
+                LOGGER.info("node={} is {}", node.member().name(), node.state());
+            }
+        }
+        if (!before.getLeaderSites().equals(after.getLeaderSites())) {
+            LOGGER.info("leader site order is {}", after.getLeaderSites());
+        }
+    }
+}

@@ -1,0 +1,176 @@
+package wold.placement.controller;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import wold.placement.map.ControlMessage.Heartbeat;
+import wold.placement.map.PlacementSettings;
+import wold.routing.Move;
+import wold.routing.NodeEntry;
+import wold.routing.NodeEntry.State;
+import wold.routing.Topology;
+
+/**
+ * Which nodes run, judged by their heartbeats. Every replica of the metadata group tracks that, so that an election does
+ * not restart the replacement delay.
+ */
+public final class LivenessTracker {
+    /** A node counts as live until it has missed this many heartbeats. */
+    private static final int MAX_MISSED_HEARTBEATS = 4;
+
+    /** Shortens the delay for a node after whose last heartbeat a new one has joined its site, presumably to replace it. */
+    private static final int SUCCESSOR_SPEEDUP = 6;
+
+    private record Arrival(long firstNanos, long nanos, Heartbeat heartbeat) {}
+
+    private final PlacementSettings settings;
+    private final SlowNodeDetector slowNodes = new SlowNodeDetector();
+    private final SwapBackoff swapBackoff = new SwapBackoff();
+    private final Map<Integer, Arrival> arrivalByNodeId = new HashMap<>();
+
+    /** For how long a node has been silent while its site had a live node to take over. */
+    private final Map<Integer, Long> replaceableNanosByNodeId = new HashMap<>();
+
+    private long lastAdvanceNanos;
+    private long silenceNanos;
+    private long liveThresholdNanos = Long.MIN_VALUE;
+
+    public LivenessTracker(PlacementSettings settings, long startNanos) {
+        this.settings = settings;
+        this.lastAdvanceNanos = startNanos;
+    }
+
+    /**
+     * Returns the share of the shards that {@code site} could not lead. Missing heartbeats can keep leaders from moving
+     * to a site, but only a slow node or the reports of the shards' leaders make them leave one: a node whose
+     * heartbeats are lost on the way here may be serving normally.
+     */
+    double getUnavailableFraction(Topology topology, String site) {
+        int siteIndex = topology.getSites().indexOf(site);
+        int unreadyCount = arrivalByNodeId.values().stream()
+                .filter(arrival -> arrival.nanos() >= liveThresholdNanos)
+                .mapToInt(arrival ->
+                        arrival.heartbeat().readiness().unreadyCountBySite().get(siteIndex))
+                .sum();
+        boolean isFirstSite = site.equals(topology.getLeaderSites().getFirst());
+        int unfitCount = countShardsWithout(topology, site, id -> !slowNodes.isSlow(id) && (isFirstSite || isLive(id)));
+        return (double) Math.max(unreadyCount, unfitCount) / (topology.getShardCount() + 1);
+    }
+
+    /** Returns whether the first two sites may be swapped now. */
+    boolean isSwapAllowed() {
+        return swapBackoff.isSwapAllowed();
+    }
+
+    /** Counts the shards that have no voter in {@code site} that satisfies {@code isFit}. */
+    private static int countShardsWithout(Topology topology, String site, IntPredicate isFit) {
+        int[][] voterIdsByShard = topology.copyReplicas();
+        for (Move move : topology.getMoves().reversed()) {
+            voterIdsByShard[move.shard()][move.slot()] = move.sourceId();
+        }
+        int unavailableCount = 0;
+        for (int[] voterIds : voterIdsByShard) {
+            boolean available = false;
+            for (int slot = 0; slot < voterIds.length; slot++) {
+                available |= topology.getSlotSite(slot).equals(site) && isFit.test(voterIds[slot]);
+            }
+            unavailableCount += available ? 0 : 1;
+        }
+        return unavailableCount;
+    }
+
+    public void recordHeartbeat(int nodeId, Heartbeat heartbeat, long nowNanos) {
+        Arrival previous = arrivalByNodeId.get(nodeId);
+        arrivalByNodeId.put(
+                nodeId, new Arrival(previous == null ? nowNanos : previous.firstNanos(), nowNanos, heartbeat));
+        replaceableNanosByNodeId.remove(nodeId);
+    }
+
+    /** Answers as of the last call of {@link #advanceTime}. */
+    boolean isLive(int nodeId) {
+        Arrival arrival = arrivalByNodeId.get(nodeId);
+        return arrival != null && arrival.nanos() >= liveThresholdNanos;
+    }
+
+    /**
+     * Counts silence only while the node's site has a live node. Otherwise the first node of a site to return from an
+     * outage would receive the replicas of all the others, and a tracker that was cut off would find every node dead.
+     */
+    public void advanceTime(Topology topology, long nowNanos) {
+        silenceNanos = MAX_MISSED_HEARTBEATS
+                * settings.getHeartbeatIntervalNanos(topology.getNodes().size());
+        liveThresholdNanos = nowNanos - silenceNanos;
+        // After a pause of this process, the heartbeats that would end the silence may still be unread.
+        long elapsedNanos = Math.min(nowNanos - lastAdvanceNanos, silenceNanos / 2);
+        lastAdvanceNanos = nowNanos;
+        if (settings.avoidsSlowNodes()) {
+            slowNodes.advanceTime(topology, this::getTickMillis, nowNanos, elapsedNanos);
+        }
+        String firstSite = topology.getLeaderSites().getFirst();
+        double silentFraction =
+                (double) countShardsWithout(topology, firstSite, this::isLive) / (topology.getShardCount() + 1);
+        swapBackoff.advanceTime(firstSite, silentFraction > LeaderSiteSelector.MIN_UNAVAILABLE_FRACTION, nowNanos);
+        for (String site : topology.getSites()) {
+            Arrays.stream(topology.getHolderIds(site))
+                    .filter(this::isLive)
+                    .mapToLong(nodeId ->
+                            Objects.requireNonNull(arrivalByNodeId.get(nodeId)).firstNanos())
+                    .max()
+                    .ifPresent(joinNanos -> addSilence(topology.getActiveNodeIds(site), joinNanos, elapsedNanos));
+        }
+    }
+
+    /** {@code joinNanos} is when the site's newest live node was first heard. */
+    private void addSilence(int[] nodeIds, long joinNanos, long elapsedNanos) {
+        for (int nodeId : nodeIds) {
+            if (!isLive(nodeId)) {
+                Arrival arrival = arrivalByNodeId.get(nodeId);
+                int speedup = arrival != null && arrival.nanos() < joinNanos ? SUCCESSOR_SPEEDUP : 1;
+                replaceableNanosByNodeId.merge(nodeId, speedup * elapsedNanos, Long::sum);
+            }
+        }
+    }
+
+    private int getTickMillis(int nodeId) {
+        Arrival arrival = arrivalByNodeId.get(nodeId);
+        return arrival != null && isLive(nodeId)
+                ? arrival.heartbeat().readiness().tickMillis()
+                : 0;
+    }
+
+    /** Marks silent nodes DEAD and returned nodes ACTIVE. Returns {@code topology} itself if no state changes. */
+    Topology updateStates(Topology topology) {
+        long delayNanos = Math.max(silenceNanos, settings.replacementDelayNanos() - silenceNanos);
+        List<NodeEntry> nodes = new ArrayList<>();
+        for (NodeEntry node : topology.getNodes()) {
+            if (node.state() == State.DEAD && isLive(node.getId())) {
+                nodes.add(node.withState(State.ACTIVE));
+            } else if (node.state() == State.ACTIVE
+                    && replaceableNanosByNodeId.getOrDefault(node.getId(), 0L) > delayNanos) {
+                nodes.add(node.withState(State.DEAD));
+            } else {
+                nodes.add(node);
+            }
+        }
+        return nodes.equals(topology.getNodes()) ? topology : topology.withNodes(nodes);
+    }
+
+    /** Returns the median round trip between two sites that their live nodes report, or 0 if there is none. */
+    long getRoundTripNanos(Topology topology, String site, String otherSite) {
+        List<Long> samples = new ArrayList<>();
+        for (NodeEntry node : topology.getNodes()) {
+            Arrival arrival = arrivalByNodeId.get(node.getId());
+            boolean inPair = node.getSite().equals(site) || node.getSite().equals(otherSite);
+            if (arrival != null && inPair && isLive(node.getId())) {
+                int siteIndex = topology.getSites().indexOf(node.getSite().equals(site) ? otherSite : site);
+                samples.add(arrival.heartbeat().roundTripNanosBySite().get(siteIndex));
+            }
+        }
+        List<Long> known = samples.stream().filter(nanos -> nanos > 0).sorted().toList();
+        return known.isEmpty() ? 0 : known.get((known.size() - 1) / 2);
+    }
+}

@@ -1,0 +1,188 @@
+package wold.placement.controller;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.IntHashSet;
+import wold.routing.Move;
+import wold.routing.NodeEntry.State;
+import wold.routing.Topology;
+
+/**
+ * Starts the moves that empty the nodes that are not ACTIVE and give the others equal shares of each slot. It moves
+ * only a node's excess, from one end of its range, so ranges stay contiguous and nodes keep few replica peers.
+ */
+final class Rebalancer {
+    /** Bounds the size of the map. */
+    private static final int MAX_MOVES = 4096;
+
+    /**
+     * Divides {@code maxMovesPerNode} for a move whose source is live. Such a move restores no redundancy, but its
+     * snapshot and its leadership transfer delay transactions (journal/scaling.md).
+     */
+    private static final int LIVE_SOURCE_DIVISOR = 16;
+
+    private static final int GOLDEN_RATIO_MULTIPLIER = 0x9E3779B9;
+
+    private record Reassignment(int shard, int slot, int targetId, boolean isRepair) {}
+
+    private final Topology topology;
+
+    /** The assignment once all reassignments are done. */
+    private final int[][] plannedReplicas;
+
+    private final List<Reassignment> reassignments = new ArrayList<>();
+
+    private Rebalancer(Topology topology) {
+        this.topology = topology;
+        this.plannedReplicas = topology.copyReplicas();
+    }
+
+    /**
+     * Returns {@code topology} itself if there is nothing to change.
+     *
+     * @param isLive whether a node can be the target of a new move
+     * @param mapVersion the version of the map that will hold the result
+     */
+    static Topology startMoves(Topology topology, IntPredicate isLive, int maxMovesPerNode, long mapVersion) {
+        Rebalancer rebalancer = new Rebalancer(topology);
+        for (int slot = 0; slot < topology.getSlotCount(); slot++) {
+            rebalancer.planSlot(slot);
+        }
+        return rebalancer.reassignments.isEmpty() && topology.getMoves().isEmpty()
+                ? rebalancer.swapSlots()
+                : rebalancer.startReassignments(isLive, maxMovesPerNode, mapVersion);
+    }
+
+    /**
+     * Exchanges a site's two replicas of a shard where that balances the first slot, which leads. No move can do so if
+     * the node that lacks leaders already holds the second replicas, as always in a site of two nodes.
+     */
+    private Topology swapSlots() {
+        boolean swapped = false;
+        for (int slot = 0; slot + Topology.SITE_COUNT < topology.getSlotCount(); slot++) {
+            Int2IntCounterMap excessByNodeId = computeExcess(slot, topology.getHolderIds(topology.getSlotSite(slot)));
+            for (int[] replicas : plannedReplicas) {
+                int firstId = replicas[slot];
+                int secondId = replicas[slot + Topology.SITE_COUNT];
+                if (excessByNodeId.get(firstId) > 0 && excessByNodeId.get(secondId) < 0) {
+                    excessByNodeId.decrementAndGet(firstId);
+                    excessByNodeId.incrementAndGet(secondId);
+                    replicas[slot] = secondId;
+                    replicas[slot + Topology.SITE_COUNT] = firstId;
+                    swapped = true;
+                }
+            }
+        }
+        return swapped ? topology.withAssignment(plannedReplicas, List.of()) : topology;
+    }
+
+    private void planSlot(int slot) {
+        int[] nodeIds = topology.getHolderIds(topology.getSlotSite(slot));
+        Int2IntCounterMap excessByNodeId = computeExcess(slot, nodeIds);
+        int[] receiverIds =
+                Arrays.stream(nodeIds).filter(id -> excessByNodeId.get(id) < 0).toArray();
+        int groupCount = plannedReplicas.length;
+        for (int index = 0; index < groupCount; index++) {
+            // A site's two slots give up opposite ends, because a receiver cannot hold both replicas of a shard.
+            int shard = slot < Topology.SITE_COUNT ? groupCount - 1 - index : index;
+            int ownerId = plannedReplicas[shard][slot];
+            boolean isRepair = !topology.hasState(ownerId, State.ACTIVE);
+            if (excessByNodeId.get(ownerId) <= 0 || (!isRepair && needsRepair(shard, slot))) {
+                continue;
+            }
+            IntPredicate isEligible = id -> canHold(shard, slot, id);
+            int targetId = Arrays.stream(receiverIds)
+                    .filter(id -> excessByNodeId.get(id) < 0 && isEligible.test(id))
+                    .findFirst()
+                    .orElse(ownerId);
+            if (targetId == ownerId && isRepair) {
+                targetId = Arrays.stream(nodeIds)
+                        .filter(isEligible)
+                        .boxed()
+                        .min(Comparator.comparingInt(excessByNodeId::get))
+                        .orElse(ownerId);
+            }
+            if (targetId != ownerId) {
+                excessByNodeId.decrementAndGet(ownerId);
+                excessByNodeId.incrementAndGet(targetId);
+                plannedReplicas[shard][slot] = targetId;
+                reassignments.add(new Reassignment(shard, slot, targetId, isRepair));
+            }
+        }
+    }
+
+    /** Returns each node's replicas above its share. The fullest nodes get the larger shares, which saves moves. */
+    private Int2IntCounterMap computeExcess(int slot, int[] nodeIds) {
+        Int2IntCounterMap excessByNodeId = new Int2IntCounterMap(0);
+        for (int[] replicas : plannedReplicas) {
+            excessByNodeId.incrementAndGet(replicas[slot]);
+        }
+        List<Integer> fullestFirst = Arrays.stream(nodeIds)
+                .boxed()
+                .sorted(Comparator.<Integer>comparingInt(id -> -excessByNodeId.get(id))
+                        // Consecutive ids share a machine, which must not receive all the replicas of a dead one.
+                        .thenComparingInt(id -> id * GOLDEN_RATIO_MULTIPLIER))
+                .toList();
+        for (int rank = 0; rank < nodeIds.length; rank++) {
+            int remainder = rank < plannedReplicas.length % nodeIds.length ? 1 : 0;
+            excessByNodeId.addAndGet(fullestFirst.get(rank), -(plannedReplicas.length / nodeIds.length + remainder));
+        }
+        return excessByNodeId;
+    }
+
+    /** Returns whether the site's other replica awaits a repair, whose only target a balancing move could take. */
+    private boolean needsRepair(int shard, int slot) {
+        int otherSlot = slot + Topology.SITE_COUNT;
+        return otherSlot < topology.getSlotCount()
+                && !topology.hasState(topology.getReplicas(shard)[otherSlot], State.ACTIVE);
+    }
+
+    /** The site's other slot must not hold the node, whether or not its own reassignment starts in this step. */
+    private boolean canHold(int shard, int slot, int nodeId) {
+        int[] current = topology.getReplicas(shard);
+        return IntStream.range(0, current.length)
+                .noneMatch(other ->
+                        other != slot && (current[other] == nodeId || plannedReplicas[shard][other] == nodeId));
+    }
+
+    private Topology startReassignments(IntPredicate isLive, int maxMovesPerNode, long mapVersion) {
+        Int2IntCounterMap moveCountByTargetId = new Int2IntCounterMap(0);
+        IntHashSet movingShards = new IntHashSet();
+        for (Move move : topology.getMoves()) {
+            moveCountByTargetId.incrementAndGet(topology.getTargetId(move));
+            movingShards.add(move.shard());
+        }
+        int[][] replicas = topology.copyReplicas();
+        List<Move> moves = new ArrayList<>(topology.getMoves());
+        reassignments.sort(Comparator.comparing(reassignment -> !reassignment.isRepair()));
+        for (Reassignment next : reassignments) {
+            int maxMoveCount = isLive.test(replicas[next.shard()][next.slot()])
+                    ? Math.ceilDiv(maxMovesPerNode, LIVE_SOURCE_DIVISOR)
+                    : maxMovesPerNode;
+            if (isLive.test(next.targetId())
+                    && moveCountByTargetId.get(next.targetId()) < maxMoveCount
+                    && (movingShards.contains(next.shard()) ? next.isRepair() : moves.size() < MAX_MOVES)) {
+                if (!movingShards.add(next.shard())) {
+                    retargetMoves(moves, next, mapVersion);
+                }
+                moves.add(new Move(next.shard(), next.slot(), replicas[next.shard()][next.slot()], mapVersion));
+                replicas[next.shard()][next.slot()] = next.targetId();
+                moveCountByTargetId.incrementAndGet(next.targetId());
+            }
+        }
+        return moves.equals(topology.getMoves()) ? topology : topology.withAssignment(replicas, moves);
+    }
+
+    /** Ends a move away from the new target, and invalidates the reports that rest on the slot's old target. */
+    private static void retargetMoves(List<Move> moves, Reassignment next, long mapVersion) {
+        moves.removeIf(move -> move.shard() == next.shard() && move.sourceId() == next.targetId());
+        moves.replaceAll(move -> move.shard() == next.shard() && move.slot() == next.slot()
+                ? new Move(move.shard(), move.slot(), move.sourceId(), mapVersion)
+                : move);
+    }
+}

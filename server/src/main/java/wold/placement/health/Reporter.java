@@ -1,0 +1,104 @@
+package wold.placement.health;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import wold.placement.map.ControlContext;
+import wold.placement.map.ControlMessage.FinishedMoves;
+import wold.placement.map.ControlMessage.Heartbeat;
+import wold.placement.map.PlacementSettings;
+import wold.raft.ReplicaStatus;
+import wold.routing.Move;
+import wold.routing.NodeEntry;
+import wold.routing.ShardRouter;
+import wold.routing.Topology;
+import wold.runtime.PeerStatus;
+
+/**
+ * Tells the controller what it cannot see itself. Reports go to every replica of the metadata group, so they need no
+ * redirect, and a failure adds no traffic: the reports of a dead node just stop.
+ */
+public final class Reporter {
+    private final ControlContext context;
+    private final PeerStatus peers;
+    private final ShardRouter router;
+    private final IntFunction<@Nullable ReplicaStatus> getLeaderStatus;
+    private final Map<String, RoundTripWindow> windowBySite = new HashMap<>();
+
+    /** {@code getLeaderStatus} returns null unless this loop has the serving leader of the shard. */
+    public Reporter(
+            ControlContext context,
+            PeerStatus peers,
+            ShardRouter router,
+            IntFunction<@Nullable ReplicaStatus> getLeaderStatus) {
+        this.context = context;
+        this.peers = peers;
+        this.router = router;
+        this.getLeaderStatus = getLeaderStatus;
+        context.scheduleWithJitter(context.settings().controlIntervalNanos(), this::reportFinishedMoves);
+    }
+
+    /** Called on one loop of the node. */
+    public void startHeartbeats(HeartbeatCollector collector, ReadinessMonitor readiness) {
+        context.scheduleWithJitter(
+                context.settings().heartbeatIntervalNanos(), () -> sendHeartbeat(collector, readiness));
+    }
+
+    private void sendHeartbeat(HeartbeatCollector collector, ReadinessMonitor readiness) {
+        Topology topology = context.getTopology();
+        long intervalNanos =
+                context.settings().getHeartbeatIntervalNanos(topology.getNodes().size());
+        context.scheduleOnce(intervalNanos, () -> sendHeartbeat(collector, readiness));
+        if (topology.hasMember(context.self())
+                && !topology.hasState(context.self().id(), NodeEntry.State.REMOVED)) {
+            collector.sendOwnHeartbeat(new Heartbeat(
+                    topology.getSites().stream()
+                            .map(site -> measureRoundTripNanos(topology, site))
+                            .toList(),
+                    readiness.getNodeReadiness()));
+        }
+    }
+
+    private long measureRoundTripNanos(Topology topology, String site) {
+        long sampleNanos = Arrays.stream(router.getProbeIds())
+                .filter(nodeId -> {
+                    NodeEntry node = topology.getNode(nodeId);
+                    return node != null && node.getSite().equals(site) && !peers.isSuspected(nodeId);
+                })
+                .mapToLong(peers::getRoundTripNanos)
+                .filter(nanos -> nanos > 0)
+                .min()
+                .orElse(0);
+        return sampleNanos == 0
+                ? 0
+                : windowBySite
+                        .computeIfAbsent(site, _ -> new RoundTripWindow())
+                        .recordSample(sampleNanos, context.getNanos());
+    }
+
+    private void reportFinishedMoves() {
+        Topology topology = context.getTopology();
+        PlacementSettings settings = context.settings();
+        long intervalNanos = Math.max(
+                settings.controlIntervalNanos(),
+                settings.getMapIntervalNanos(topology.getNodes().size()));
+        context.scheduleOnce(intervalNanos, this::reportFinishedMoves);
+        List<Move> finished = topology.getMoves().stream()
+                .filter(move -> isFinished(topology, move))
+                .toList();
+        if (!finished.isEmpty()) {
+            context.sendToMetadataGroup(new FinishedMoves(finished));
+        }
+    }
+
+    private boolean isFinished(Topology topology, Move move) {
+        ReplicaStatus status = getLeaderStatus.apply(move.shard());
+        return status != null
+                && status.isConfigurationCommitted()
+                && status.configuration().isVoter(topology.getTargetId(move))
+                && !status.configuration().isMember(move.sourceId());
+    }
+}

@@ -1,0 +1,79 @@
+package wold.placement.map;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import wold.item.Digest;
+import wold.item.KeyLayout;
+import wold.item.TableDefinition;
+import wold.routing.Topology;
+
+/**
+ * Everything that the metadata group stores. Immutable.
+ *
+ * @param clusterId a fingerprint of the founders and the creation settings
+ * @param version 0 for the founding map, which is never stored; one more with each write
+ * @param tables by name
+ * @param accessKeys by id
+ */
+public record ClusterMap(
+        long clusterId,
+        long version,
+        Topology topology,
+        int nextTableId,
+        SortedMap<String, TableDefinition> tables,
+        SortedMap<String, AccessKey> accessKeys) {
+
+    public static ClusterMap createFounding(Topology topology, AccessKey initialKey) {
+        byte[] description = topology.getNodes().stream()
+                .map(node -> node.getId() + " " + node.member().name() + " " + node.getSite()
+                        + (node.member().gatewayOnly() ? " gateway" : ""))
+                .collect(Collectors.joining(",", topology.getShardCount() + "x" + topology.getSlotCount() + ":", ""))
+                .getBytes(StandardCharsets.UTF_8);
+        long clusterId = Digest.compute(description, 0, description.length).high();
+        SortedMap<String, TableDefinition> noTables = Collections.emptySortedMap();
+        return new ClusterMap(
+                        clusterId, 0, topology, KeyLayout.FIRST_USER_TABLE_ID, noTables, Collections.emptySortedMap())
+                .withAccessKey(initialKey);
+    }
+
+    public ClusterMap withVersion(long newVersion) {
+        return new ClusterMap(clusterId, newVersion, topology, nextTableId, tables, accessKeys);
+    }
+
+    public ClusterMap withTopology(Topology newTopology) {
+        return new ClusterMap(clusterId, version, newTopology, nextTableId, tables, accessKeys);
+    }
+
+    public ClusterMap withTable(TableDefinition table) {
+        int newNextTableId = Math.max(nextTableId, table.id() + 1);
+        return new ClusterMap(
+                clusterId, version, topology, newNextTableId, copyWith(tables, table.name(), table), accessKeys);
+    }
+
+    public ClusterMap withoutTable(String name) {
+        return new ClusterMap(clusterId, version, topology, nextTableId, copyWithout(tables, name), accessKeys);
+    }
+
+    public ClusterMap withAccessKey(AccessKey key) {
+        return new ClusterMap(clusterId, version, topology, nextTableId, tables, copyWith(accessKeys, key.id(), key));
+    }
+
+    public ClusterMap withoutAccessKey(String id) {
+        return new ClusterMap(clusterId, version, topology, nextTableId, tables, copyWithout(accessKeys, id));
+    }
+
+    private static <V> SortedMap<String, V> copyWith(SortedMap<String, V> source, String key, V value) {
+        SortedMap<String, V> copy = new TreeMap<>(source);
+        copy.put(key, value);
+        return Collections.unmodifiableSortedMap(copy);
+    }
+
+    private static <V> SortedMap<String, V> copyWithout(SortedMap<String, V> source, String key) {
+        SortedMap<String, V> copy = new TreeMap<>(source);
+        copy.remove(key);
+        return Collections.unmodifiableSortedMap(copy);
+    }
+}

@@ -1,0 +1,230 @@
+package wold.placement.map;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import wold.item.TableDefinition;
+import wold.item.TableDefinition.KeyAttribute;
+import wold.routing.Member;
+import wold.routing.Move;
+import wold.routing.NodeEntry;
+import wold.routing.Topology;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.DecodingException;
+
+/** The one encoding of the map, for its item, its file and gossip. Gzip supplies the compression and the checksum. */
+public final class ClusterMapCodec {
+    private static final int FORMAT_VERSION = 1;
+
+    private ClusterMapCodec() {}
+
+    /** The members of a topology, and their encoding. */
+    record MemberList(List<Member> members, byte[] encoded) {
+        static final MemberList EMPTY = new MemberList(List.of(), new byte[0]);
+
+        static MemberList createFrom(Topology topology) {
+            List<Member> members =
+                    topology.getNodes().stream().map(NodeEntry::member).toList();
+            ByteWriter writer = new ByteWriter(4096);
+            writeList(writer, members, ClusterMapCodec::writeMember);
+            return new MemberList(members, writer.toByteArray());
+        }
+
+        /** Compares references, which {@link #decode} preserves. */
+        @SuppressWarnings("ReferenceEquality")
+        boolean isUsedBy(Topology topology) {
+            return !members.isEmpty() && topology.getNodes().getFirst().member() == members.getFirst();
+        }
+    }
+
+    public static byte[] encode(ClusterMap map) {
+        ByteWriter writer = new ByteWriter(4096).writeByte(FORMAT_VERSION);
+        writer.writeLong(map.clusterId()).writeVarint(map.version());
+        writeTopology(writer, map.topology());
+        writer.writeVarint(map.nextTableId());
+        writeList(writer, map.tables().values(), ClusterMapCodec::writeTable);
+        writeList(writer, map.accessKeys().values(), ClusterMapCodec::writeAccessKey);
+        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+        try (GZIPOutputStream output = new GZIPOutputStream(compressed)) {
+            output.write(writer.getArray(), 0, writer.getLength());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return compressed.toByteArray();
+    }
+
+    public static ClusterMap decode(byte[] encoded) {
+        return decode(encoded, MemberList.EMPTY);
+    }
+
+    /** Reuses {@code known} if the map has those members. Decoding thousands would stall a loop at every version. */
+    static ClusterMap decode(byte[] encoded, MemberList known) {
+        ByteReader reader;
+        try (GZIPInputStream input = new GZIPInputStream(new ByteArrayInputStream(encoded))) {
+            reader = new ByteReader(input.readAllBytes());
+        } catch (IOException e) {
+            throw new DecodingException("cannot decompress the cluster map: " + e);
+        }
+        int formatVersion = reader.readByte();
+        if (formatVersion != FORMAT_VERSION) {
+            throw new DecodingException("cluster map has format=" + formatVersion + ", expected " + FORMAT_VERSION);
+        }
+        return new ClusterMap(
+                reader.readLong(),
+                reader.readVarlong(),
+                readTopology(reader, known),
+                reader.readVarint(),
+                indexBy(readList(reader, ClusterMapCodec::readTable), TableDefinition::name),
+                indexBy(readList(reader, ClusterMapCodec::readAccessKey), AccessKey::id));
+    }
+
+    private static void writeTopology(ByteWriter writer, Topology topology) {
+        writer.writeBytes(MemberList.createFrom(topology).encoded());
+        topology.getNodes().forEach(node -> writer.writeByte(node.state().ordinal()));
+        writer.writeVarint(topology.getShardCount()).writeByte(topology.getSlotCount());
+        for (int slot = 0; slot < topology.getSlotCount(); slot++) {
+            for (int shard = 0; shard <= topology.getShardCount(); shard++) {
+                writer.writeVarint(topology.getReplicas(shard)[slot]);
+            }
+        }
+        writeList(writer, topology.getMoves(), ClusterMapCodec::writeMove);
+        writeList(writer, topology.getLeaderSites(), ClusterMapCodec::writeString);
+    }
+
+    private static Topology readTopology(ByteReader reader, MemberList known) {
+        byte[] encodedMembers = reader.readBytes();
+        List<Member> members = Arrays.equals(encodedMembers, known.encoded())
+                ? known.members()
+                : readList(new ByteReader(encodedMembers), ClusterMapCodec::readMember);
+        NodeEntry.State[] states = NodeEntry.State.values();
+        List<NodeEntry> nodes = new ArrayList<>(members.size());
+        for (Member member : members) {
+            nodes.add(new NodeEntry(member, reader.readEnum(states)));
+        }
+        int[][] replicasByShard = new int[reader.readCount() + 1][reader.readByte()];
+        for (int slot = 0; slot < replicasByShard[0].length; slot++) {
+            for (int[] replicas : replicasByShard) {
+                replicas[slot] = reader.readVarint();
+            }
+        }
+        return new Topology(
+                nodes,
+                replicasByShard,
+                readList(reader, ClusterMapCodec::readMove),
+                readList(reader, ClusterMapCodec::readString));
+    }
+
+    static void writeMember(ByteWriter writer, Member member) {
+        writer.writeVarint(member.id());
+        for (String text : List.of(member.name(), member.site(), member.peerAddress(), member.endpoint())) {
+            writeString(writer, text);
+        }
+        writer.writeBoolean(member.gatewayOnly());
+    }
+
+    static Member readMember(ByteReader reader) {
+        return new Member(
+                reader.readVarint(),
+                readString(reader),
+                readString(reader),
+                readString(reader),
+                readString(reader),
+                reader.readBoolean());
+    }
+
+    static void writeMove(ByteWriter writer, Move move) {
+        writer.writeVarint(move.shard()).writeByte(move.slot());
+        writer.writeVarint(move.sourceId()).writeVarint(move.mapVersion());
+    }
+
+    static Move readMove(ByteReader reader) {
+        return new Move(reader.readVarint(), reader.readByte(), reader.readVarint(), reader.readVarlong());
+    }
+
+    private static void writeTable(ByteWriter writer, TableDefinition table) {
+        writeString(writer.writeVarint(table.id()), table.name());
+        writeKeyAttribute(writer, table.partitionKey());
+        writer.writeBoolean(table.sortKey() != null);
+        if (table.sortKey() != null) {
+            writeKeyAttribute(writer, table.sortKey());
+        }
+        writer.writeVarint(table.creationMillis()).writeBoolean(table.deletionProtected());
+        writer.writeBoolean(table.timeToLiveAttribute() != null);
+        if (table.timeToLiveAttribute() != null) {
+            writeString(writer, table.timeToLiveAttribute());
+        }
+        writer.writeBoolean(table.deleting());
+    }
+
+    private static TableDefinition readTable(ByteReader reader) {
+        return new TableDefinition(
+                reader.readVarint(),
+                readString(reader),
+                readKeyAttribute(reader),
+                reader.readBoolean() ? readKeyAttribute(reader) : null,
+                reader.readVarlong(),
+                reader.readBoolean(),
+                reader.readBoolean() ? readString(reader) : null,
+                reader.readBoolean());
+    }
+
+    private static void writeKeyAttribute(ByteWriter writer, KeyAttribute attribute) {
+        writeString(writer, attribute.name());
+        writer.writeByte(attribute.type().ordinal());
+    }
+
+    private static KeyAttribute readKeyAttribute(ByteReader reader) {
+        return new KeyAttribute(readString(reader), reader.readEnum(TableDefinition.KeyType.values()));
+    }
+
+    private static void writeAccessKey(ByteWriter writer, AccessKey key) {
+        writeString(writer, key.id());
+        writeString(writer, key.secret());
+        writer.writeBoolean(key.dataRights()).writeBoolean(key.adminRights());
+    }
+
+    private static AccessKey readAccessKey(ByteReader reader) {
+        return new AccessKey(readString(reader), readString(reader), reader.readBoolean(), reader.readBoolean());
+    }
+
+    static void writeString(ByteWriter writer, String text) {
+        writer.writeBytes(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    static String readString(ByteReader reader) {
+        return new String(reader.readBytes(), StandardCharsets.UTF_8);
+    }
+
+    static <T> void writeList(ByteWriter writer, Collection<T> elements, BiConsumer<ByteWriter, T> writeElement) {
+        writer.writeVarint(elements.size());
+        elements.forEach(element -> writeElement.accept(writer, element));
+    }
+
+    static <T> List<T> readList(ByteReader reader, Function<ByteReader, T> readElement) {
+        List<T> elements = new ArrayList<>();
+        for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+            elements.add(readElement.apply(reader));
+        }
+        return elements;
+    }
+
+    private static <T> SortedMap<String, T> indexBy(List<T> elements, Function<T, String> getKey) {
+        SortedMap<String, T> index = new TreeMap<>();
+        elements.forEach(element -> index.put(getKey.apply(element), element));
+        return Collections.unmodifiableSortedMap(index);
+    }
+}

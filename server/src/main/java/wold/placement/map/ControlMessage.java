@@ -1,0 +1,156 @@
+package wold.placement.map;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import wold.routing.Member;
+import wold.routing.Move;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.DecodingException;
+
+/** A message of the control plane. All are idempotent, and their senders repeat them for as long as they matter. */
+public sealed interface ControlMessage {
+    int MAP_VERSION = 80;
+    int MAP = 81;
+    int JOIN = 82;
+    int JOIN_REFUSAL = 83;
+    int HEARTBEAT = 84;
+    int FINISHED_MOVES = 85;
+    int COLLECTED_HEARTBEATS = 86;
+    int LOOP_READINESS = 87;
+
+    int getType();
+
+    void writeTo(ByteWriter writer);
+
+    static ControlMessage readFrom(int type, ByteReader reader) {
+        return switch (type) {
+            case MAP_VERSION -> new MapVersion(reader.readVarlong());
+            case MAP -> new EncodedMap(reader.readVarlong(), reader.readBytes());
+            case JOIN -> new Join(ClusterMapCodec.readMember(reader));
+            case JOIN_REFUSAL -> new JoinRefusal(ClusterMapCodec.readString(reader));
+            case HEARTBEAT -> Heartbeat.readFrom(reader);
+            case COLLECTED_HEARTBEATS -> CollectedHeartbeats.readFrom(reader);
+            case LOOP_READINESS -> new LoopReadiness(reader.readVarint(), Readiness.readFrom(reader));
+            case FINISHED_MOVES -> new FinishedMoves(ClusterMapCodec.readList(reader, ClusterMapCodec::readMove));
+            default -> throw new DecodingException("unknown control message type=" + type);
+        };
+    }
+
+    /** The sender's version. A receiver with a newer map sends it; one with an older map sends its own version. */
+    record MapVersion(long version) implements ControlMessage {
+        @Override
+        public int getType() {
+            return MAP_VERSION;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(version);
+        }
+    }
+
+    record EncodedMap(long version, byte[] bytes) implements ControlMessage {
+        @Override
+        public int getType() {
+            return MAP;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(version).writeBytes(bytes);
+        }
+    }
+
+    /** Asks the receiver to add the sender to the map, or to update its addresses. */
+    record Join(Member member) implements ControlMessage {
+        @Override
+        public int getType() {
+            return JOIN;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            ClusterMapCodec.writeMember(writer, member);
+        }
+    }
+
+    record JoinRefusal(String reason) implements ControlMessage {
+        @Override
+        public int getType() {
+            return JOIN_REFUSAL;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            ClusterMapCodec.writeString(writer, reason);
+        }
+    }
+
+    /** The sender is alive. Carries its round trip to each site, in name order; 0 if it is not known. */
+    record Heartbeat(List<Long> roundTripNanosBySite, Readiness readiness) implements ControlMessage {
+        static Heartbeat readFrom(ByteReader reader) {
+            return new Heartbeat(ClusterMapCodec.readList(reader, ByteReader::readVarlong), Readiness.readFrom(reader));
+        }
+
+        @Override
+        public int getType() {
+            return HEARTBEAT;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            ClusterMapCodec.writeList(writer, roundTripNanosBySite, ByteWriter::writeVarint);
+            readiness.writeTo(writer);
+        }
+    }
+
+    /** One loop's part of the {@link Heartbeat}, sent to the control loop of its own node. */
+    record LoopReadiness(int loopIndex, Readiness readiness) implements ControlMessage {
+        @Override
+        public int getType() {
+            return LOOP_READINESS;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            readiness.writeTo(writer.writeVarint(loopIndex));
+        }
+    }
+
+    /** The heartbeats that the sender has received since its last own one, which may be among them. */
+    record CollectedHeartbeats(Map<Integer, Heartbeat> heartbeatByNodeId) implements ControlMessage {
+        static CollectedHeartbeats readFrom(ByteReader reader) {
+            Map<Integer, Heartbeat> heartbeats = new TreeMap<>();
+            for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+                heartbeats.put(reader.readVarint(), Heartbeat.readFrom(reader));
+            }
+            return new CollectedHeartbeats(heartbeats);
+        }
+
+        @Override
+        public int getType() {
+            return COLLECTED_HEARTBEATS;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(heartbeatByNodeId.size());
+            heartbeatByNodeId.forEach((nodeId, heartbeat) -> heartbeat.writeTo(writer.writeVarint(nodeId)));
+        }
+    }
+
+    /** The sender leads these shards, and their committed configurations reflect the moves. */
+    record FinishedMoves(List<Move> moves) implements ControlMessage {
+        @Override
+        public int getType() {
+            return FINISHED_MOVES;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            ClusterMapCodec.writeList(writer, moves, ClusterMapCodec::writeMove);
+        }
+    }
+}

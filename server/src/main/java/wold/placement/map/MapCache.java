@@ -1,0 +1,72 @@
+package wold.placement.map;
+
+import java.util.List;
+import wold.routing.Member;
+import wold.routing.NodeEntry;
+import wold.runtime.Invariants;
+import wold.runtime.Network;
+
+/** The newest committed map that a node has seen. All its loops share it, so the version never decreases for any. */
+public final class MapCache {
+    private final ClusterMap foundingMap;
+    private final MapFiles files;
+    private final Network network;
+    private volatile ClusterMap map;
+    private byte[] encodedMap;
+    private ClusterMapCodec.MemberList memberList;
+
+    /** Starts from the saved map, or from the founding map if there is none. Blocks. */
+    public MapCache(ClusterMap foundingMap, List<Seed> seeds, MapFiles files, Network network) {
+        this.foundingMap = foundingMap;
+        this.files = files;
+        this.network = network;
+        map = files.loadMap(foundingMap);
+        encodedMap = ClusterMapCodec.encode(map);
+        memberList = ClusterMapCodec.MemberList.createFrom(map.topology());
+        for (NodeEntry node : map.topology().getNodes()) {
+            network.registerPeer(node.getId(), node.member().peerAddress());
+        }
+        for (Seed seed : seeds) {
+            if (map.version() == 0 || map.topology().getNode(seed.nodeId()) == null) {
+                network.registerPeer(seed.nodeId(), seed.peerAddress());
+            }
+        }
+    }
+
+    public ClusterMap getMap() {
+        return map;
+    }
+
+    public ClusterMap getFoundingMap() {
+        return foundingMap;
+    }
+
+    public synchronized ControlMessage.EncodedMap getEncodedMap() {
+        return new ControlMessage.EncodedMap(map.version(), encodedMap);
+    }
+
+    /** Adopts a committed map if {@code version} is newer than the cached one. */
+    synchronized void offerMap(long version, byte[] encoded) {
+        if (version <= map.version()) {
+            return;
+        }
+        ClusterMap newMap = ClusterMapCodec.decode(encoded, memberList);
+        if (newMap.version() != version || newMap.clusterId() != map.clusterId()) {
+            throw Invariants.createViolation(
+                    "expected map version=%d of clusterId=%x, got version=%d of clusterId=%x",
+                    version, map.clusterId(), newMap.version(), newMap.clusterId());
+        }
+        if (!memberList.isUsedBy(newMap.topology())) {
+            memberList = ClusterMapCodec.MemberList.createFrom(newMap.topology());
+            // A node must be reachable before any loop sees the map that lists it.
+            for (Member member : memberList.members()) {
+                if (!map.topology().hasMember(member)) {
+                    network.registerPeer(member.id(), member.peerAddress());
+                }
+            }
+        }
+        encodedMap = encoded;
+        map = newMap;
+        files.saveMap(encoded);
+    }
+}

@@ -1,0 +1,23 @@
+package wold.placement.map;
+
+import wold.placement.catalog.Catalog.Status;
+
+/** A change of the cluster map. It runs again on a newer map whenever another writer was faster. */
+public interface MapChange {
+    /** Returns {@code map} itself, not a copy, if there is nothing to write. */
+    Outcome applyTo(ClusterMap map);
+
+    /** The changed map, and the status that the caller gets once that map has committed. */
+    record Outcome(ClusterMap map, Status status) {
+        public static Outcome accept(ClusterMap map) {
+            return new Outcome(map, Status.OK);
+        }
+
+        /** Accepts {@code grownMap} unless its encoding exceeds {@code maxBytes}. */
+        public static Outcome acceptIfSmallerThan(int maxBytes, ClusterMap map, ClusterMap grownMap) {
+            return ClusterMapCodec.encode(grownMap).length > maxBytes
+                    ? new Outcome(map, Status.LIMIT_EXCEEDED)
+                    : accept(grownMap);
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package wold.placement.map;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.DecodingException;
+import wold.runtime.Disk;
+import wold.runtime.StorageException;
+
+/**
+ * The node's copy of the map on its disk, so that it can restart while the metadata group is down. Two files are
+ * written alternately, so a crash during a write leaves the previous map. Peers replace a copy that is lost.
+ */
+public final class MapFiles {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MapFiles.class);
+    private static final String NAME_PREFIX = "cluster-map-";
+
+    private final Disk disk;
+    private final Executor executor;
+    private final AtomicReference<byte @Nullable []> unsavedMap = new AtomicReference<>();
+    private int nextFileIndex;
+
+    /** {@code executor} runs one task at a time, beside the loops. */
+    public MapFiles(Disk disk, Executor executor) {
+        this.disk = disk;
+        this.executor = executor;
+    }
+
+    /** Returns the newest intact map, or {@code foundingMap}. Blocks. */
+    ClusterMap loadMap(ClusterMap foundingMap) {
+        ClusterMap newest = foundingMap;
+        for (int fileIndex = 0; fileIndex < 2; fileIndex++) {
+            ClusterMap map = readFile(NAME_PREFIX + fileIndex);
+            if (map != null && map.clusterId() != foundingMap.clusterId()) {
+                throw new IllegalArgumentException("the data directory belongs to a cluster with other founders, "
+                        + "shard count or replica count; these cannot change after the cluster is created");
+            }
+            if (map != null && map.version() > newest.version()) {
+                newest = map;
+                nextFileIndex = 1 - fileIndex;
+            }
+        }
+        return newest;
+    }
+
+    /** Starts to store a map. It replaces one that still waits. */
+    void saveMap(byte[] encoded) {
+        if (unsavedMap.getAndSet(encoded) == null) {
+            executor.execute(this::writeFile);
+        }
+    }
+
+    private @Nullable ClusterMap readFile(String name) {
+        if (!disk.listFiles().contains(name)) {
+            return null;
+        }
+        try (Disk.File file = disk.openFile(name)) {
+            byte[] content = new byte[Math.toIntExact(file.getSize())];
+            file.read(ByteBuffer.wrap(content), 0);
+            return ClusterMapCodec.decode(new ByteReader(content).readBytes());
+        } catch (DecodingException | StorageException e) {
+            LOGGER.warn("ignoring damaged file={}: {}", name, e.getMessage());
+            return null;
+        }
+    }
+
+    private void writeFile() {
+        byte[] encoded = unsavedMap.getAndSet(null);
+        if (encoded == null) {
+            return;
+        }
+        String name = NAME_PREFIX + nextFileIndex;
+        try (Disk.File file = disk.openFile(name)) {
+            file.write(ByteBuffer.wrap(new ByteWriter(0).writeBytes(encoded).toByteArray()), 0);
+            file.sync();
+            nextFileIndex = 1 - nextFileIndex;
+        } catch (StorageException e) {
+            LOGGER.warn("cannot save the cluster map to file={}: {}", name, e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package wold.placement.map;
+
+import wold.raft.ShardPlacement;
+import wold.routing.NodeEntry;
+import wold.routing.Topology;
+
+/** Answers Raft's placement questions from the node's cached map. */
+public final class MapPlacement implements ShardPlacement {
+    private final MapCache cache;
+
+    public MapPlacement(MapCache cache) {
+        this.cache = cache;
+    }
+
+    @Override
+    public int[] getInitialVoters(int shard) {
+        return cache.getFoundingMap().topology().getReplicas(shard);
+    }
+
+    @Override
+    public int getSite(int nodeId) {
+        Topology topology = cache.getMap().topology();
+        NodeEntry node = topology.getNode(nodeId);
+        return node == null ? UNKNOWN_SITE : topology.getSites().indexOf(node.getSite());
+    }
+
+    @Override
+    public long getVersion() {
+        return cache.getMap().version();
+    }
+
+    @Override
+    public int[] getDesiredVoters(int shard) {
+        return cache.getMap().topology().getReplicas(shard);
+    }
+
+    @Override
+    public int getLeaderRank(int shard, int nodeId) {
+        return cache.getMap().topology().getCandidateRank(shard, nodeId);
+    }
+}

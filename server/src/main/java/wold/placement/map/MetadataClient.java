@@ -1,0 +1,197 @@
+package wold.placement.map;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import wold.expression.ExpressionCompiler;
+import wold.expression.WriteAction;
+import wold.item.Digest;
+import wold.item.Items;
+import wold.item.KeyLayout;
+import wold.item.KeySchema;
+import wold.item.TableDefinition;
+import wold.placement.catalog.Catalog.Status;
+import wold.runtime.DecodingException;
+import wold.runtime.Invariants;
+import wold.transaction.client.Database;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Result;
+
+/**
+ * Reads and changes the map, which is one item of the metadata group. A change is a strong read followed by a write
+ * that is conditional on the version; all changes that wait on a loop share one such write.
+ */
+public final class MetadataClient {
+    private static final KeySchema SCHEMA = new KeySchema(new TableDefinition(
+            KeyLayout.METADATA_TABLE_ID,
+            "metadata",
+            new TableDefinition.KeyAttribute("id", TableDefinition.KeyType.S),
+            null,
+            0,
+            true,
+            null,
+            false));
+    private static final String ITEM_ID = "cluster-map";
+    private static final byte[] KEY = SCHEMA.encodeKey(Items.encode(Map.of("id", ITEM_ID)));
+    private static final long MAX_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+    private static final int MAX_WAITING_UPDATES = 1024;
+
+    private record Update(MapChange change, long deadlineNanos, Consumer<Status> callback) {}
+
+    /** One conditional write, and the status of each of its updates if it applies. */
+    private record Write(Digest requestId, Operation operation, long version, byte[] encoded, List<Status> statuses) {}
+
+    private final ControlContext context;
+    private final Database database;
+    private final ExpressionCompiler compiler;
+    private List<Consumer<Status>> waitingReaders = new ArrayList<>();
+    private boolean reading;
+    private final List<Update> waitingUpdates = new ArrayList<>();
+    private boolean updating;
+
+    public MetadataClient(ControlContext context, Database database, ExpressionCompiler compiler) {
+        this.context = context;
+        this.database = database;
+        this.compiler = compiler;
+    }
+
+    /** Brings the cache up to date with a read that starts after this call. */
+    public void refreshMap(Consumer<Status> callback) {
+        waitingReaders.add(callback);
+        startRead();
+    }
+
+    public void updateMap(MapChange change, Consumer<Status> callback) {
+        if (waitingUpdates.size() >= MAX_WAITING_UPDATES) {
+            context.loop().executor().execute(() -> callback.accept(Status.UNAVAILABLE));
+            return;
+        }
+        waitingUpdates.add(
+                new Update(change, context.getNanos() + context.settings().updateTimeoutNanos(), callback));
+        if (!updating) {
+            startBatch();
+        }
+    }
+
+    private void startRead() {
+        if (reading || waitingReaders.isEmpty()) {
+            return;
+        }
+        reading = true;
+        List<Consumer<Status>> readers = waitingReaders;
+        waitingReaders = new ArrayList<>();
+        database.readItems(List.of(KEY), false, result -> {
+            reading = false;
+            Status status = Status.UNAVAILABLE;
+            if (result instanceof Result.Items items) {
+                status = Status.OK;
+                byte[] item = items.items().getFirst();
+                if (item != null) {
+                    offerStoredMap(item);
+                }
+            }
+            for (Consumer<Status> reader : readers) {
+                reader.accept(status);
+            }
+            startRead();
+        });
+    }
+
+    /** The transport would take a {@link DecodingException} for a malformed message, and the readers would be lost. */
+    private void offerStoredMap(byte[] item) {
+        try {
+            context.cache().offerMap(Items.getLong(item, "version"), Items.getBinary(item, "map"));
+        } catch (DecodingException e) {
+            throw Invariants.createViolation("cannot decode the committed cluster map: %s", e.getMessage());
+        }
+    }
+
+    private void startBatch() {
+        updating = !waitingUpdates.isEmpty();
+        if (!updating) {
+            return;
+        }
+        List<Update> batch = List.copyOf(waitingUpdates);
+        waitingUpdates.clear();
+        refreshMap(status -> {
+            if (status == Status.OK) {
+                applyBatch(batch);
+            } else {
+                retryBatch(batch);
+            }
+        });
+    }
+
+    private void applyBatch(List<Update> batch) {
+        ClusterMap currentMap = context.getMap();
+        ClusterMap changedMap = currentMap;
+        List<Status> statuses = new ArrayList<>();
+        for (Update update : batch) {
+            MapChange.Outcome outcome = update.change().applyTo(changedMap);
+            changedMap = outcome.map();
+            statuses.add(outcome.status());
+        }
+        if (changedMap.equals(currentMap)) {
+            finishBatch(batch, statuses);
+            return;
+        }
+        long version = currentMap.version() + 1;
+        byte[] encoded = ClusterMapCodec.encode(changedMap.withVersion(version));
+        WriteAction action = WriteAction.createPut(
+                        Items.encode(Map.of("id", ITEM_ID, "version", version, "map", encoded)))
+                .setNames(Items.encode(Map.of("#version", "version")));
+        if (currentMap.version() == 0) {
+            action.setCondition("attribute_not_exists(#version)");
+        } else {
+            action.setCondition("#version = :version")
+                    .setValues(Items.encode(Map.of(":version", currentMap.version())));
+        }
+        RandomGenerator random = context.loop().random();
+        Digest requestId = new Digest(random.nextLong(), random.nextLong());
+        Operation operation = new Operation(KEY, compiler.compileWrite(SCHEMA, action));
+        sendWrite(batch, new Write(requestId, operation, version, encoded, statuses));
+    }
+
+    private void sendWrite(List<Update> batch, Write write) {
+        database.writeItem(write.requestId(), write.operation(), result -> {
+            if (result instanceof Result.Written) {
+                context.cache().offerMap(write.version(), write.encoded());
+                finishBatch(batch, write.statuses());
+            } else if (result instanceof Result.Cancelled) {
+                retryBatch(batch);
+            } else if (context.getNanos() < batch.getLast().deadlineNanos()) {
+                // The write may have applied, so the changes must not run again: only the same request id is safe.
+                context.scheduleWithJitter(MAX_RETRY_DELAY_NANOS, () -> sendWrite(batch, write));
+            } else {
+                finishBatch(batch, batch.stream().map(_ -> Status.UNAVAILABLE).toList());
+            }
+        });
+    }
+
+    /** Retries a batch that has certainly not applied. */
+    private void retryBatch(List<Update> batch) {
+        long nowNanos = context.getNanos();
+        waitingUpdates.addAll(
+                0,
+                batch.stream()
+                        .filter(update -> update.deadlineNanos() > nowNanos)
+                        .toList());
+        context.scheduleWithJitter(MAX_RETRY_DELAY_NANOS, this::startBatch);
+        for (Update update : batch) {
+            if (update.deadlineNanos() <= nowNanos) {
+                update.callback().accept(Status.UNAVAILABLE);
+            }
+        }
+    }
+
+    private void finishBatch(List<Update> batch, List<Status> statuses) {
+        for (int index = 0; index < batch.size(); index++) {
+            batch.get(index).callback().accept(statuses.get(index));
+        }
+        startBatch();
+    }
+}

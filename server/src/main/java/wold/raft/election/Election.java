@@ -1,0 +1,369 @@
+package wold.raft.election;
+
+import static wold.runtime.PeerStatus.NO_NODE;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import wold.raft.Message;
+import wold.raft.Message.Ballot;
+import wold.raft.RaftGroup;
+import wold.raft.RaftLoop;
+import wold.raft.log.HardState;
+import wold.raft.log.RaftLog;
+import wold.raft.membership.Configuration;
+import wold.raft.replication.Leader;
+import wold.raft.replication.Progress;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+
+/**
+ * Campaigns and votes. Voters that have lost the leader start a pre-vote in preference order. A candidate keeps
+ * collecting the votes of its term while it runs the pre-vote for the next, so slow disks cannot prevent a result.
+ */
+public final class Election {
+    /** Voters notice a failure at slightly different times, so the first repeats of a request come quickly. */
+    private static final int QUICK_REQUEST_COUNT = 12;
+
+    private static final int SLOW_RETRY_FACTOR = 8;
+    private static final int MAX_BACKOFF_EXPONENT = 3;
+    private static final int MAX_STEP_DOWN_FACTOR = 4;
+    /** The candidate's vote, a voter's vote and the leader's first entry, plus slack. */
+    private static final int SYNCS_PER_ELECTION = 4;
+
+    private final RaftLoop loop;
+    private final RaftGroup group;
+    private @Nullable Map<Integer, Ballot> preVotes;
+    private @Nullable Map<Integer, Ballot> votes;
+    private long campaignNanos;
+    private long requestNanos;
+    private long victoryNanos;
+    private int stepDownFactor = 1;
+    private int requestCount;
+    private int leaderlessTermCount;
+    private boolean hasYielded;
+
+    public Election(RaftGroup group) {
+        this.loop = group.loop;
+        this.group = group;
+    }
+
+    public boolean isCampaigning() {
+        return preVotes != null || votes != null;
+    }
+
+    /** Returns when this replica last became the leader. */
+    public long getVictoryNanos() {
+        return victoryNanos;
+    }
+
+    public void cancelCampaign() {
+        preVotes = null;
+        votes = null;
+        hasYielded = false;
+    }
+
+    public void onLeaderFound() {
+        cancelCampaign();
+        leaderlessTermCount = 0;
+        if (group.leaderId != loop.nodeId) {
+            stepDownFactor = 1;
+        }
+    }
+
+    /** If this replica is elected again, its majority was slow and not gone, so it then waits longer for it. */
+    public void stepDown() {
+        stepDownFactor = Math.min(2 * stepDownFactor, MAX_STEP_DOWN_FACTOR);
+        group.forgetLeader();
+    }
+
+    /** Returns the multiple of the usual silence of a majority after which the leader steps down. */
+    public int getStepDownFactor() {
+        return stepDownFactor;
+    }
+
+    public void onTermChanged() {
+        cancelCampaign();
+        long timeoutNanos = getStaggerNanos() << Math.min(leaderlessTermCount++, MAX_BACKOFF_EXPONENT);
+        campaignNanos = loop.nowNanos + timeoutNanos + loop.context.random().nextLong(timeoutNanos);
+        group.requestTicks();
+    }
+
+    /** Waits one stagger interval for each live voter that is preferred, other than {@code lostLeaderId}. */
+    public void scheduleCampaign(int lostLeaderId) {
+        // Every loop is slow while it starts, which is no reason to give up a first election.
+        int precedingCount = lostLeaderId != NO_NODE && loop.isStarved() ? 2 : 0;
+        for (int nodeId : group.configuration.voters()) {
+            if (nodeId != loop.nodeId
+                    && nodeId != lostLeaderId
+                    && isPreferred(nodeId)
+                    && !loop.getPeer(nodeId).isSuspected()) {
+                precedingCount++;
+            }
+        }
+        campaignNanos = loop.nowNanos + precedingCount * getStaggerNanos();
+        group.requestTicks();
+    }
+
+    public void tick() {
+        group.requestTicks();
+        if (!canCampaign()) {
+            return;
+        }
+        if (preVotes == null && loop.nowNanos >= campaignNanos && group.storage.isSynced()) {
+            startPreVote();
+        } else if (isCampaigning() && loop.nowNanos >= requestNanos) {
+            sendRequests();
+        }
+    }
+
+    public void handleCampaignOrder(Message.CampaignOrder order) {
+        if (order.term() == group.term && group.follower.getMatchIndex() >= order.lastIndex() && canCampaign()) {
+            startElection();
+        }
+    }
+
+    public void handleVoteRequest(int candidateId, Ballot request) {
+        if (request.isPreVote() && candidateId == group.leaderId && request.term() >= group.term) {
+            group.forgetLeader();
+        }
+        if (request.isPreVote() && group.leader != null) {
+            group.notifyIfRemoved(candidateId);
+            Progress member = group.leader.findMember(candidateId);
+            if (member != null) {
+                member.sendHeartbeat();
+            }
+        }
+        if (group.recovery != null && !canVote()) {
+            // An old disk may name only members that are gone. The candidate's answer has the current ones.
+            group.recovery.sendQuery(candidateId);
+        }
+        if (!canVote() || (request.isPreVote() && group.leaderId != NO_NODE)) {
+            return;
+        }
+        if (!group.observeTerm(request.term())) {
+            group.sendMessage(candidateId, new Message.TermNotice(group.term));
+            return;
+        }
+        if (request.isPreVote() && isVoteInProgress()) {
+            return;
+        }
+        int order = group.log.compareEnd(request.lastTerm(), request.lastIndex());
+        boolean isEligible =
+                order <= 0 && !group.storage.getHardState().isBeforeRemoval(request.lastTerm(), request.lastIndex());
+        if (isEligible && request.isPreVote()) {
+            group.sendMessage(candidateId, new Message.VoteReply(createBallot(true, request.nonce())));
+            yieldToCandidate(candidateId, order < 0);
+        } else if (isEligible) {
+            grantVote(candidateId, request);
+        } else if (request.isPreVote() && order > 0 && canSendLogTail(candidateId, request)) {
+            var span = new ByteWriter(0);
+            group.log.writeSpan(span, request.lastIndex(), group.log.getLastIndex());
+            group.sendMessage(
+                    candidateId, new Message.LogTail(createBallot(true, request.nonce()), span.toByteArray()));
+            yieldToCandidate(candidateId, false);
+        } else if (request.isPreVote() && order > 0 && votes == null && canCampaign()) {
+            // The candidate has lost the leader and its log is behind, so its request amounts to a granted pre-vote.
+            if (preVotes == null) {
+                startPreVote();
+            }
+            countBallot(candidateId, request);
+        }
+    }
+
+    /** Both logs are prefixes of the log of this term's leader, so the tail equals a delayed append of that leader. */
+    public void handleLogTail(int voterId, Message.LogTail tail) {
+        var span = new ByteReader(tail.span());
+        long previousIndex = span.readVarlong();
+        if (preVotes != null
+                && tail.ballot().term() == group.term
+                && tail.ballot().nonce() == loop.nonce
+                && group.log.hasPosition(span.readVarlong(), previousIndex)) {
+            long oldLastIndex = group.log.getLastIndex();
+            // Replay resets the log to a span that starts before the checkpoint, so a span must reach the log's end.
+            if (group.log.mergeRuns(previousIndex, span, group.commitIndex) > oldLastIndex) {
+                group.storage.writeSpan(tail.span(), 0, tail.span().length);
+            }
+            countBallot(voterId, tail.ballot());
+        }
+    }
+
+    public void handleVoteReply(int voterId, Ballot reply) {
+        if (reply.term() == group.term && reply.nonce() == loop.nonce) {
+            countBallot(voterId, reply);
+        }
+    }
+
+    /**
+     * A granted pre-vote ends the term. On a slow node it would overtake a vote that waits for its sync, or answer a
+     * request that was queued before the sender learned of this candidate, so that no term would elect anybody.
+     */
+    private boolean isVoteInProgress() {
+        return !group.storage.isSynced() || (votes != null && loop.nowNanos < campaignNanos);
+    }
+
+    /**
+     * A failed leader's last entries often reach only some voters. If they decided the elections, the leaders would be
+     * split between two sites until transfers had gathered them (journal/failover.md).
+     */
+    private boolean canSendLogTail(int candidateId, Ballot request) {
+        RaftLog log = group.log;
+        return isPreferred(candidateId)
+                && (!hasYielded || loop.nowNanos < campaignNanos)
+                && group.recovery == null
+                && !request.isRecovering()
+                && request.lastTerm() == group.term
+                && log.hasPosition(group.term, request.lastIndex())
+                && group.configurationIndex <= request.lastIndex()
+                && !log.exceedsByteCount(request.lastIndex(), log.getLastIndex(), loop.settings.maxAppendBytes());
+    }
+
+    private void yieldToCandidate(int candidateId, boolean isCandidateAhead) {
+        // Yielding avoids a split vote. It happens once per term, because the candidate may be unable to win.
+        if (!hasYielded && (preVotes == null || isCandidateAhead || isPreferred(candidateId))) {
+            hasYielded = true;
+            preVotes = null;
+            campaignNanos = Math.max(campaignNanos, loop.nowNanos + getStaggerNanos());
+        }
+    }
+
+    private void grantVote(int candidateId, Ballot request) {
+        HardState hardState = group.storage.getHardState();
+        if (hardState.votedFor() == HardState.NO_VOTE) {
+            group.storage.writeHardState(hardState.withVote(group.term, candidateId));
+            preVotes = null;
+            campaignNanos = Math.max(campaignNanos, loop.nowNanos + getStaggerNanos());
+        } else if (hardState.votedFor() != candidateId) {
+            return;
+        }
+        var reply = new Message.VoteReply(createBallot(false, request.nonce()));
+        runAfterVoteSync(() -> {
+            loop.reachFaultPoint("raft.beforeVoteReply");
+            group.sendMessage(candidateId, reply);
+        });
+    }
+
+    private void startPreVote() {
+        preVotes = new TreeMap<>(Map.of(loop.nodeId, createBallot(true, loop.nonce)));
+        requestCount = 0;
+        sendRequests();
+    }
+
+    private void startElection() {
+        long term = group.term + 1;
+        loop.electionCount++;
+        group.enterTerm(term, loop.nodeId);
+        runAfterVoteSync(() -> {
+            if (group.term == term && group.leaderId == NO_NODE && group.isReady) {
+                loop.reachFaultPoint("raft.beforeVoteRequest");
+                votes = new TreeMap<>(Map.of(loop.nodeId, createBallot(false, loop.nonce)));
+                requestCount = 0;
+                sendRequests();
+            }
+        });
+    }
+
+    /** Extends the timeout by this sync and by the like ones that the election still needs on other nodes. */
+    private void runAfterVoteSync(Runnable action) {
+        long startNanos = loop.nowNanos;
+        long term = group.term;
+        boolean isWritePending = !group.storage.isSynced();
+        loop.syncQueue.runAfterSync(() -> {
+            if (isWritePending && group.term == term) {
+                campaignNanos += Math.min(
+                        SYNCS_PER_ELECTION * (loop.nowNanos - startNanos), loop.settings.electionTimeoutNanos());
+            }
+            action.run();
+        });
+    }
+
+    private void sendRequests() {
+        boolean isQuick = preVotes != null && requestCount++ < QUICK_REQUEST_COUNT;
+        requestNanos = loop.nowNanos + loop.settings.retryNanos() * (isQuick ? 1 : SLOW_RETRY_FACTOR);
+        for (int nodeId : group.configuration.voters()) {
+            if (votes != null && !votes.containsKey(nodeId)) {
+                group.sendMessage(nodeId, new Message.VoteRequest(createBallot(false, loop.nonce)));
+            }
+            if (preVotes != null && !preVotes.containsKey(nodeId)) {
+                group.sendMessage(nodeId, new Message.VoteRequest(createBallot(true, loop.nonce)));
+            }
+        }
+    }
+
+    private void countBallot(int voterId, Ballot ballot) {
+        Map<Integer, Ballot> ballots = ballot.isPreVote() ? preVotes : votes;
+        if (ballots == null) {
+            return;
+        }
+        ballots.put(voterId, ballot);
+        if (hasWon(ballots) && ballot.isPreVote()) {
+            startElection();
+        } else if (hasWon(ballots)) {
+            becomeLeader(ballots);
+        }
+    }
+
+    /** A recovering replica may have lost committed entries, so its vote proves nothing unless every voter agrees. */
+    private boolean hasWon(Map<Integer, Ballot> ballots) {
+        Configuration configuration = group.configuration;
+        int regularWeight = 0;
+        for (int nodeId : configuration.voters()) {
+            Ballot ballot = ballots.get(nodeId);
+            regularWeight += ballot != null && !ballot.isRecovering() ? configuration.getWeight(nodeId) : 0;
+        }
+        return ballots.keySet().containsAll(configuration.voters())
+                || (group.recovery == null && regularWeight >= configuration.getQuorumWeight());
+    }
+
+    private void becomeLeader(Map<Integer, Ballot> ballots) {
+        victoryNanos = loop.nowNanos;
+        if (group.recovery != null) {
+            group.recovery.finishAsLeader();
+        }
+        group.setLeaderId(loop.nodeId);
+        onLeaderFound();
+        var leader = new Leader(group);
+        group.leader = leader;
+        leader.start(ballots);
+        loop.reachFaultPoint("raft.afterElection");
+    }
+
+    private Ballot createBallot(boolean isPreVote, long nonce) {
+        return new Ballot(
+                isPreVote,
+                group.term,
+                nonce,
+                group.recovery != null,
+                group.log.getLastTerm(),
+                group.log.getLastIndex());
+    }
+
+    private boolean canVote() {
+        return group.recovery == null || group.recovery.hasAdoptedTerm();
+    }
+
+    private boolean canCampaign() {
+        return canVote()
+                && !loop.isShuttingDown
+                && !loop.isDiskStalled
+                && !group.storage.getHardState().isBeforeRemoval(group.log.getLastTerm(), group.log.getLastIndex());
+    }
+
+    /** Returns whether the voter {@code nodeId} should campaign before this replica. */
+    private boolean isPreferred(int nodeId) {
+        int rank = loop.placement.getLeaderRank(group.shard, nodeId);
+        int ownRank = loop.placement.getLeaderRank(group.shard, loop.nodeId);
+        return !group.configuration.isVoter(loop.nodeId) || rank < ownRank || (rank == ownRank && nodeId < loop.nodeId);
+    }
+
+    /** Returns the time in which another voter's campaign would have reached this replica. */
+    private long getStaggerNanos() {
+        long staggerNanos = loop.settings.retryNanos();
+        for (int nodeId : group.configuration.voters()) {
+            if (nodeId != loop.nodeId) {
+                staggerNanos = Math.max(staggerNanos, loop.getPeer(nodeId).getReplyTimeoutNanos());
+            }
+        }
+        return staggerNanos;
+    }
+}

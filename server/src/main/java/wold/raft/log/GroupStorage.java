@@ -1,0 +1,123 @@
+package wold.raft.log;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wold.raft.RaftLoop;
+import wold.raft.membership.Configuration;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.DecodingException;
+import wold.runtime.KeyRange;
+import wold.runtime.ShardStore;
+
+/** The formats of one group's WAL records and of its row in the store. The first byte of each names its format. */
+public final class GroupStorage {
+    private static final int HARD_STATE_RECORD = 1;
+    private static final int SPAN_RECORD = 2;
+    private static final int ROW_VERSION = 1;
+    private static final byte[] ROW_KEY = new byte[5];
+
+    /** The log position that the other rows of the store reflect. */
+    public record AppliedState(long term, long index, Configuration configuration) {}
+
+    private final RaftLoop loop;
+    private final int shard;
+    private final RaftLog log;
+    private HardState hardState;
+    private long lastBatch;
+
+    public GroupStorage(RaftLoop loop, int shard, RaftLog log) {
+        this.loop = loop;
+        this.shard = shard;
+        this.log = log;
+        this.hardState = new HardState(0, HardState.NO_VOTE, 0, false, loop.getInitialConfiguration(shard));
+    }
+
+    public HardState getHardState() {
+        return hardState;
+    }
+
+    public ShardStore getStore() {
+        return loop.storage.getStore(shard);
+    }
+
+    public long getLastBatch() {
+        return lastBatch;
+    }
+
+    public boolean isSynced() {
+        return loop.syncQueue.isSynced(lastBatch);
+    }
+
+    public void writeHardState(HardState newHardState) {
+        hardState = newHardState;
+        hardState.writeTo(loop.storage.beginRecord(shard).writeByte(HARD_STATE_RECORD));
+        endRecord();
+    }
+
+    public void writeEntries(long previousIndex, long endIndex) {
+        log.writeSpan(loop.storage.beginRecord(shard).writeByte(SPAN_RECORD), previousIndex, endIndex);
+        endRecord();
+    }
+
+    /** Writes a span as it arrived in an append message. */
+    public void writeSpan(byte[] message, int offset, int length) {
+        loop.storage.beginRecord(shard).writeByte(SPAN_RECORD).writeRaw(message, offset, length);
+        endRecord();
+    }
+
+    public void replayRecord(ByteReader body) {
+        int format = body.readByte();
+        if (format == HARD_STATE_RECORD) {
+            hardState = HardState.readFrom(body);
+            if (hardState.isRemoved()) {
+                log.reset(0, 0);
+            }
+        } else if (format == SPAN_RECORD) {
+            long previousIndex = body.readVarlong();
+            long previousTerm = body.readVarlong();
+            // A span that does not connect follows a checkpoint, a snapshot or lost records.
+            if (!log.hasPosition(previousTerm, previousIndex)) {
+                log.reset(previousTerm, previousIndex);
+            }
+            log.mergeRuns(previousIndex, body, 0);
+        } else {
+            throw new DecodingException("unknown raft record format=" + format + ", shard=" + shard);
+        }
+    }
+
+    public void writeRow(AppliedState state) {
+        ByteWriter writer = new ByteWriter(64).writeByte(ROW_VERSION);
+        state.configuration().writeTo(writer.writeVarint(state.term()).writeVarint(state.index()));
+        getStore().put(ROW_KEY, writer.toByteArray());
+    }
+
+    /** Passes null if the store is empty. */
+    public void readRow(Consumer<@Nullable AppliedState> onRead) {
+        var range = new KeyRange(ROW_KEY, KeyRange.getSuccessor(ROW_KEY));
+        getStore()
+                .scan(
+                        range,
+                        false,
+                        1,
+                        Integer.MAX_VALUE,
+                        rows -> onRead.accept(
+                                rows.isEmpty()
+                                        ? null
+                                        : decodeRow(rows.getFirst().value())));
+    }
+
+    private AppliedState decodeRow(byte[] value) {
+        var reader = new ByteReader(value);
+        int version = reader.readByte();
+        if (version != ROW_VERSION) {
+            throw new DecodingException("unknown raft row version=" + version + ", shard=" + shard);
+        }
+        return new AppliedState(reader.readVarlong(), reader.readVarlong(), Configuration.readFrom(reader));
+    }
+
+    private void endRecord() {
+        lastBatch = loop.storage.endRecord();
+        loop.syncQueue.recordWrite(lastBatch, loop.nowNanos);
+    }
+}

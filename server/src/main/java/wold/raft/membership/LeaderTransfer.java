@@ -1,0 +1,76 @@
+package wold.raft.membership;
+
+import org.jspecify.annotations.Nullable;
+import wold.raft.Message;
+import wold.raft.RaftGroup;
+import wold.raft.RaftLoop;
+import wold.raft.replication.Leader;
+import wold.raft.replication.Progress;
+
+/**
+ * Hands leadership to another voter. The leader first refuses new work while work in progress drains. It then freezes
+ * the log: later entries stay in memory only, so the target's log cannot fall behind, and they are dropped when the
+ * target's term arrives. It serves until then, and simply resumes if the target does not campaign.
+ */
+public final class LeaderTransfer {
+    private final RaftLoop loop;
+    private final RaftGroup group;
+    private final Leader leader;
+    private @Nullable Progress target;
+    private boolean isLogFrozen;
+    private long phaseDeadlineNanos;
+    private long orderNanos;
+    private long nextAttemptNanos;
+
+    public LeaderTransfer(RaftGroup group, Leader leader) {
+        this.loop = group.loop;
+        this.group = group;
+        this.leader = leader;
+    }
+
+    public boolean isLogFrozen() {
+        return isLogFrozen;
+    }
+
+    /** Does nothing shortly after a failed transfer. */
+    void start(Progress newTarget) {
+        if (loop.nowNanos >= nextAttemptNanos) {
+            target = newTarget;
+            leader.isTransferring = true;
+            phaseDeadlineNanos = loop.nowNanos + 4 * loop.settings.retryNanos();
+            leader.expediteEntries();
+            group.requestTicks();
+        }
+    }
+
+    public void tick() {
+        Progress member = target;
+        if (member == null) {
+            return;
+        }
+        boolean isPhaseOver = loop.nowNanos >= phaseDeadlineNanos;
+        if (!member.canLead() || (isLogFrozen && isPhaseOver)) {
+            abortTransfer();
+            return;
+        }
+        if (!isLogFrozen && (isPhaseOver || group.getCommitIndex() == group.getLastIndex())) {
+            leader.writeEntries();
+            isLogFrozen = true;
+            phaseDeadlineNanos = loop.nowNanos + member.peer.getReplyTimeoutNanos();
+        }
+        if (isLogFrozen && leader.getUnsyncedBatch() == 0 && loop.nowNanos >= orderNanos) {
+            loop.reachFaultPoint("raft.beforeLeaderTransfer");
+            orderNanos = loop.nowNanos + loop.settings.retryNanos();
+            group.sendMessage(member.nodeId, new Message.CampaignOrder(group.term, leader.getWrittenIndex()));
+        }
+        group.requestTicks();
+    }
+
+    private void abortTransfer() {
+        target = null;
+        leader.isTransferring = false;
+        isLogFrozen = false;
+        nextAttemptNanos = loop.nowNanos + (loop.isShuttingDown ? 0 : loop.settings.electionTimeoutNanos());
+        leader.expediteEntries();
+    }
+}

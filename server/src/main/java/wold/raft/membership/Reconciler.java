@@ -1,0 +1,218 @@
+package wold.raft.membership;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import wold.raft.RaftGroup;
+import wold.raft.RaftLoop;
+import wold.raft.ShardPlacement;
+import wold.raft.replication.Leader;
+import wold.raft.replication.Progress;
+
+/** Takes one step toward the desired voters and the preferred leader. The configuration must be committed. */
+public final class Reconciler {
+    private static final int MIN_VOTERS = 3;
+
+    private final RaftLoop loop;
+    private final RaftGroup group;
+    private final Leader leader;
+    private final List<Integer> voters;
+    private final List<Integer> learners;
+    private final List<Integer> desiredVoters;
+
+    /** Following older answers would undo a finished move, and bring back a node that may have been switched off. */
+    private final boolean isPlacementStale;
+
+    private Reconciler(RaftGroup group, Leader leader) {
+        this.loop = group.loop;
+        this.group = group;
+        this.leader = leader;
+        this.voters = group.configuration.voters();
+        this.learners = group.configuration.learners();
+        this.isPlacementStale = loop.placement.getVersion() < group.configuration.placementVersion();
+        this.desiredVoters = findDesiredVoters();
+    }
+
+    /** Returns whether no step can become due until the placement changes or the node shuts down. */
+    public static boolean reconcile(RaftGroup group, Leader leader) {
+        var reconciler = new Reconciler(group, leader);
+        if (reconciler.isSettled()) {
+            return true;
+        }
+        reconciler.takeStep();
+        return false;
+    }
+
+    private boolean isSettled() {
+        long ownRank = getRank(loop.nodeId);
+        return !loop.isShuttingDown
+                && learners.isEmpty()
+                && group.configuration.exchangedVoters().isEmpty()
+                && voters.equals(desiredVoters)
+                && voters.contains(loop.nodeId)
+                && voters.stream().allMatch(nodeId -> getRank(nodeId) >= ownRank);
+    }
+
+    private void takeStep() {
+        if (loop.isShuttingDown || !voters.contains(loop.nodeId)) {
+            transferLeadership(true);
+        } else if (!isPlacementStale && !changeMembers() && desiredVoters.contains(loop.nodeId)) {
+            transferLeadership(false);
+        }
+    }
+
+    /** Returns the current voters unless placement names a different set that is allowed. */
+    private List<Integer> findDesiredVoters() {
+        int[] nodeIds = loop.placement.getDesiredVoters(group.shard);
+        boolean isUnchanged = nodeIds.length == voters.size();
+        for (int nodeId : nodeIds) {
+            isUnchanged &= voters.contains(nodeId);
+        }
+        if (isUnchanged) {
+            return voters;
+        }
+        List<Integer> desired = Arrays.stream(nodeIds).distinct().boxed().toList();
+        return isAllowed(desired) ? desired : voters;
+    }
+
+    private boolean changeMembers() {
+        List<Integer> exchangedVoters = group.configuration.exchangedVoters();
+        if (!exchangedVoters.isEmpty()) {
+            // Only the two halves of a joint configuration are certain to intersect its quorums.
+            List<Integer> undesired = listUndesiredNodes(exchangedVoters);
+            return demoteVoter(undesired.isEmpty() ? exchangedVoters : undesired);
+        }
+        if (learners.isEmpty() && voters.equals(desiredVoters)) {
+            return false;
+        }
+        List<Integer> desiredLearners = desiredVoters.stream()
+                .filter(nodeId -> !voters.contains(nodeId))
+                .sorted()
+                .toList();
+        if (!learners.equals(desiredLearners)) {
+            leader.appendConfiguration(voters, desiredLearners, List.of());
+            return true;
+        }
+        List<Integer> removableVoters = listUndesiredNodes(voters).stream()
+                .filter(nodeId -> isAllowed(removeNode(voters, nodeId)))
+                .toList();
+        return (voters.size() > desiredVoters.size() && demoteVoter(removableVoters)) || promoteLearner();
+    }
+
+    private boolean demoteVoter(List<Integer> nodeIds) {
+        List<Integer> candidates = nodeIds.stream()
+                .filter(nodeId -> canCommit(removeNode(voters, nodeId)))
+                .toList();
+        for (int nodeId : candidates) {
+            if (nodeId != loop.nodeId) {
+                leader.appendConfiguration(removeNode(voters, nodeId), addNode(learners, nodeId), List.of());
+                return true;
+            }
+        }
+        // The next leader demotes this one, so that the group is never without a leader.
+        return !candidates.isEmpty() && transferLeadership(true);
+    }
+
+    private boolean promoteLearner() {
+        for (int nodeId : learners) {
+            List<Integer> newVoters = addNode(voters, nodeId);
+            if (isCaughtUp(nodeId) && !awaitsWarmUp(nodeId) && isAllowed(newVoters) && canCommit(newVoters)) {
+                leader.appendConfiguration(newVoters, removeNode(learners, nodeId), findExchangedVoters(nodeId));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A promotion can force a transfer to the learner. It does not wait if it restores redundancy. */
+    private boolean awaitsWarmUp(int learnerId) {
+        Progress learner = leader.findMember(learnerId);
+        return learner != null
+                && learner.isWarmingUp()
+                && !leader.isIdle()
+                && voters.stream().allMatch(this::isCaughtUp);
+    }
+
+    /** Returns the voter that {@code learnerId} replaces, and the learner; or nothing if it is an addition. */
+    private List<Integer> findExchangedVoters(int learnerId) {
+        if (voters.size() == desiredVoters.size() && voters.size() % 2 == 1) {
+            for (int nodeId : listUndesiredNodes(voters)) {
+                List<Integer> newVoters = addNode(removeNode(voters, nodeId), learnerId);
+                if (isAllowed(newVoters) && canCommit(newVoters)) {
+                    return List.of(nodeId, learnerId);
+                }
+            }
+        }
+        return List.of();
+    }
+
+    private List<Integer> listUndesiredNodes(List<Integer> nodeIds) {
+        return nodeIds.stream()
+                .filter(nodeId -> !desiredVoters.contains(nodeId))
+                .toList();
+    }
+
+    /** Unless {@code isRequired}, transfers only to a desired voter of a better rank that is ready for it. */
+    private boolean transferLeadership(boolean isRequired) {
+        Progress best = null;
+        long bestRank = isRequired ? Long.MAX_VALUE : getRank(loop.nodeId);
+        for (Progress member : leader.members) {
+            if (member.canLead() && (isRequired || isReady(member)) && getRank(member.nodeId) < bestRank) {
+                best = member;
+                bestRank = getRank(member.nodeId);
+            }
+        }
+        boolean isPaced = !leader.isIdle() && (loop.isShuttingDown || !isRequired);
+        if (best != null && (!isPaced || best.peer.transferPacer.tryAcquireTransfer(best.isLagging()))) {
+            leader.transfer.start(best);
+        }
+        return best != null;
+    }
+
+    /** A busy shard first finishes the transactions that its failover has delayed. */
+    private boolean isReady(Progress member) {
+        long heartbeatNanos = loop.settings.heartbeatNanos();
+        return member.peer.getStableNanos() >= heartbeatNanos
+                && (leader.isIdle()
+                        || (!member.isWarmingUp()
+                                && loop.nowNanos - group.election.getVictoryNanos() >= heartbeatNanos));
+    }
+
+    /** Voters that are about to leave rank after all others. */
+    private long getRank(int nodeId) {
+        return loop.placement.getLeaderRank(group.shard, nodeId)
+                + (desiredVoters.contains(nodeId) ? 0 : 1L << Integer.SIZE);
+    }
+
+    private boolean isCaughtUp(int nodeId) {
+        Progress member = leader.findMember(nodeId);
+        return member == null ? nodeId == loop.nodeId : member.isCaughtUp();
+    }
+
+    /** Returns whether a majority of {@code nodeIds} is caught up. */
+    private boolean canCommit(List<Integer> nodeIds) {
+        return 2 * nodeIds.stream().filter(this::isCaughtUp).count() > nodeIds.size();
+    }
+
+    /** No site may hold a majority. A node of an unknown site is counted in every site. */
+    private boolean isAllowed(List<Integer> nodeIds) {
+        int[] sites = nodeIds.stream().mapToInt(loop.placement::getSite).toArray();
+        for (int site : sites) {
+            long voterCount = Arrays.stream(sites)
+                    .filter(other -> other == site || other == ShardPlacement.UNKNOWN_SITE)
+                    .count();
+            if (2 * voterCount > sites.length) {
+                return false;
+            }
+        }
+        return sites.length >= MIN_VOTERS;
+    }
+
+    private static List<Integer> addNode(List<Integer> nodeIds, int nodeId) {
+        return Stream.concat(nodeIds.stream(), Stream.of(nodeId)).toList();
+    }
+
+    private static List<Integer> removeNode(List<Integer> nodeIds, int nodeId) {
+        return nodeIds.stream().filter(other -> other != nodeId).toList();
+    }
+}

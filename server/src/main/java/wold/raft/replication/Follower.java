@@ -1,0 +1,248 @@
+package wold.raft.replication;
+
+import static wold.runtime.PeerStatus.NO_NODE;
+
+import org.jspecify.annotations.Nullable;
+import wold.raft.Message;
+import wold.raft.RaftGroup;
+import wold.raft.RaftLoop;
+import wold.raft.log.RaftLog;
+import wold.runtime.ByteReader;
+import wold.runtime.Invariants;
+
+/** Accepts the leader's entries and snapshots, acknowledges them once they are durable, and infers commits. */
+public final class Follower {
+    private final RaftLoop loop;
+    private final RaftGroup group;
+    private final RaftLog log;
+    /** The leader of the current term, even while it is presumed lost. */
+    private int sourceId = NO_NODE;
+    /** The log is known to equal the current leader's through this index. */
+    private long matchIndex;
+    /** The leader's WAL batch whose sync makes {@code matchIndex} durable there, or 0 if it is known to be durable. */
+    private long matchLeaderBatch;
+    /** Identifies the leader's loop. Valid unless {@code matchLeaderBatch} has been 0 throughout the term. */
+    private long leaderNonce;
+
+    private long round;
+    private long retainedIndex;
+    private long contactNanos;
+    private long membershipQueryNanos;
+    private @Nullable SnapshotReceiver snapshotReceiver;
+
+    public Follower(RaftGroup group) {
+        this.loop = group.loop;
+        this.group = group;
+        this.log = group.log;
+    }
+
+    public long getMatchIndex() {
+        return matchIndex;
+    }
+
+    /** Returns the index through which the leader last reported that no member needs entries. */
+    public long getRetainedIndex() {
+        return retainedIndex;
+    }
+
+    public long prefetchFields() {
+        return matchIndex + group.shard;
+    }
+
+    public boolean isReceivingSnapshot() {
+        return snapshotReceiver != null;
+    }
+
+    public void recordContact() {
+        contactNanos = loop.nowNanos;
+    }
+
+    public void resetTermState() {
+        sourceId = NO_NODE;
+        matchIndex = 0;
+        matchLeaderBatch = 0;
+        round = 0;
+        retainedIndex = 0;
+        abortSnapshot();
+    }
+
+    /** Decodes what {@link Progress#sendAppend} encodes. */
+    public void handleAppend(int senderId, ByteReader body) {
+        if (!acceptLeader(senderId, body.readVarlong())) {
+            return;
+        }
+        int epoch = body.readVarint();
+        round = Math.max(round, body.readVarlong());
+        long commitIndex = body.readVarlong();
+        retainedIndex = body.readVarlong();
+        long leaderBatch = body.readVarlong();
+        if (leaderBatch != 0) {
+            leaderNonce = body.readLong();
+        }
+        int spanOffset = body.getPosition();
+        long previousIndex = body.readVarlong();
+        long previousTerm = body.readVarlong();
+        if (!log.hasPosition(previousTerm, previousIndex)) {
+            rejectAppend(epoch, previousTerm, previousIndex);
+            return;
+        }
+        long oldLastIndex = log.getLastIndex();
+        long oldLastTerm = log.getLastTerm();
+        long endIndex = log.mergeRuns(previousIndex, body, group.commitIndex);
+        if (endIndex == RaftLog.UNKNOWN) {
+            // Only a replica that has forgotten its term can be reached by a leader that lacks committed entries.
+            if (group.recovery == null) {
+                throw Invariants.createViolation(
+                        "append conflicts with committed entries: shard=%d, term=%d, previousIndex=%d, commitIndex=%d",
+                        group.shard, group.term, previousIndex, group.commitIndex);
+            }
+            return;
+        }
+        if (log.compareEnd(oldLastTerm, oldLastIndex) != 0) {
+            group.storage.writeSpan(body.getArray(), spanOffset, body.getPosition() - spanOffset);
+            if (log.pollConfigurationChange()) {
+                group.refreshConfiguration();
+            }
+        }
+        if (endIndex >= matchIndex) {
+            matchLeaderBatch = leaderBatch;
+        }
+        acknowledgeThrough(endIndex);
+        group.applier.commitThrough(Math.min(commitIndex, matchIndex));
+    }
+
+    /** Records that the log matches the leader's through {@code index}, and tells the leader once that is durable. */
+    public void acknowledgeThrough(long index) {
+        matchIndex = Math.max(matchIndex, index);
+        if (group.recovery != null) {
+            group.recovery.finishIfCaughtUp();
+        }
+        if (group.storage.isSynced()) {
+            onEntriesSynced(matchIndex, matchLeaderBatch);
+        } else {
+            loop.syncQueue.addFollowerPosition(group, matchIndex, matchLeaderBatch);
+        }
+    }
+
+    public void onEntriesSynced(long index, long leaderBatch) {
+        if (sourceId == NO_NODE) {
+            return;
+        }
+        boolean isBusy = loop.isShuttingDown || loop.isDiskStalled || loop.isStarved() || group.applier.hasBacklog();
+        loop.outbox
+                .beginMessage(sourceId, group.shard, Message.ACKNOWLEDGEMENT)
+                .writeVarint(group.term)
+                .writeVarint(index)
+                .writeVarint(leaderBatch)
+                .writeVarint(loop.context.loopCount())
+                .writeVarint(round)
+                .writeByte((group.recovery != null ? Message.RECOVERING_FLAG : 0)
+                        | (isBusy ? Message.BUSY_FLAG : 0)
+                        | (loop.isLagging() ? Message.LAGGING_FLAG : 0)
+                        | (loop.isWarmingUp ? Message.WARMING_UP_FLAG : 0));
+        loop.outbox.endMessage();
+        if (leaderBatch == 0) {
+            inferCommit(index);
+        } else if (group.formsMajorityWithLeader()) {
+            loop.syncReports.inferAfterReport(group, index, leaderNonce, leaderBatch);
+        }
+    }
+
+    /** The log through {@code index} must be durable both here and on the leader of the current term. */
+    void inferCommit(long index) {
+        if (group.formsMajorityWithLeader() && index >= group.configurationIndex && log.getTerm(index) == group.term) {
+            group.applier.commitThrough(index);
+        }
+    }
+
+    public void handleSnapshotChunk(int senderId, Message.SnapshotChunk chunk) {
+        if (!acceptLeader(senderId, chunk.term())) {
+            return;
+        }
+        if (isSnapshotRedundant(chunk)) {
+            if (log.getTerm(chunk.lastIndex()) == chunk.lastTerm()) {
+                acknowledgeThrough(chunk.lastIndex());
+            }
+            return;
+        }
+        if (snapshotReceiver == null || snapshotReceiver.transferId < chunk.transferId()) {
+            abortSnapshot();
+            snapshotReceiver = new SnapshotReceiver(group, senderId, chunk.transferId());
+        }
+        snapshotReceiver.handleChunk(chunk);
+    }
+
+    /** Every chunk before {@code endChunk} has been written. */
+    void finishSnapshot(SnapshotReceiver receiver, Message.SnapshotChunk endChunk) {
+        if (isSnapshotRedundant(endChunk)) {
+            abortSnapshot();
+            return;
+        }
+        snapshotReceiver = null;
+        group.lifecycle.installSnapshot(receiver.writer, () -> {
+            if (group.term == endChunk.term()) {
+                acknowledgeThrough(endChunk.lastIndex());
+            }
+        });
+    }
+
+    public void sweep() {
+        long silenceNanos = loop.nowNanos - contactNanos;
+        long timeoutNanos = loop.settings.electionTimeoutNanos();
+        if (snapshotReceiver != null && snapshotReceiver.hasTimedOut()) {
+            abortSnapshot();
+        }
+        if (group.leaderId != NO_NODE) {
+            if (silenceNanos > timeoutNanos || loop.getPeer(group.leaderId).isSuspected()) {
+                group.forgetLeader();
+            }
+        } else if (silenceNanos > timeoutNanos && loop.nowNanos - membershipQueryNanos > timeoutNanos) {
+            // This replica may have been removed while it was away, and may know none of the current members.
+            membershipQueryNanos = loop.nowNanos;
+            for (int nodeId : loop.placement.getDesiredVoters(group.shard)) {
+                if (nodeId != loop.nodeId) {
+                    group.sendMessage(nodeId, new Message.TermQuery(loop.nonce));
+                }
+            }
+        }
+    }
+
+    private boolean isSnapshotRedundant(Message.SnapshotChunk chunk) {
+        return chunk.lastIndex() <= group.commitIndex || log.hasPosition(chunk.lastTerm(), chunk.lastIndex());
+    }
+
+    private boolean acceptLeader(int senderId, long term) {
+        if (!group.observeTerm(term)) {
+            group.sendMessage(senderId, new Message.TermNotice(group.term));
+            return false;
+        }
+        if (group.leaderId != senderId) {
+            if (group.leader != null || (sourceId != NO_NODE && sourceId != senderId)) {
+                throw Invariants.createViolation(
+                        "two leaders: shard=%d, term=%d, senderId=%d, leaderId=%d",
+                        group.shard, term, senderId, group.leader != null ? loop.nodeId : sourceId);
+            }
+            sourceId = senderId;
+            group.setLeaderId(senderId);
+            group.election.onLeaderFound();
+            if (group.recovery != null) {
+                group.recovery.sendQuery(senderId);
+            }
+        }
+        recordContact();
+        return true;
+    }
+
+    private void rejectAppend(int epoch, long previousTerm, long previousIndex) {
+        long hintIndex = Math.max(log.findIndexAtMost(previousTerm, previousIndex), group.commitIndex);
+        group.sendMessage(
+                sourceId, new Message.Rejection(group.term, epoch, previousIndex, log.getTerm(hintIndex), hintIndex));
+    }
+
+    private void abortSnapshot() {
+        if (snapshotReceiver != null) {
+            snapshotReceiver.abort();
+            snapshotReceiver = null;
+        }
+    }
+}

@@ -1,0 +1,463 @@
+package wold.raft.replication;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import wold.raft.Message;
+import wold.raft.RaftGroup;
+import wold.raft.RaftLoop;
+import wold.raft.log.RaftLog;
+import wold.raft.membership.Configuration;
+import wold.raft.membership.LeaderTransfer;
+import wold.raft.membership.Reconciler;
+import wold.runtime.ByteReader;
+
+/**
+ * A group's leadership in one term. An entry is sent when it is written to the WAL, so the leader's sync overlaps with
+ * the followers'. It is committed only once the leader has synced it too. An append names the WAL batch that it depends
+ * on and the acknowledgement returns that number, so a sync does not visit the leaders whose entries it contains.
+ */
+public final class Leader {
+    /** The index of the empty entry that starts the term. */
+    final long firstIndex;
+
+    public final LeaderTransfer transfer;
+    /** The other members. */
+    public Progress[] members = new Progress[0];
+    /** Set by {@code transfer}, which the hot path does not load. */
+    public boolean isTransferring;
+
+    /** A learner's term query, which is answered conclusively once {@code round} is confirmed. */
+    private record LearnerQuery(long nonce, long round) {}
+
+    private final RaftLoop loop;
+    private final RaftGroup group;
+    private final RaftLog log;
+    private final Map<Integer, LearnerQuery> learnerQueries = new TreeMap<>();
+    private long writtenIndex;
+    /** The WAL batch that contains {@code writtenIndex}. */
+    private long writtenBatch;
+    /** A lower bound, which advances with acknowledgements. */
+    private long syncedIndex;
+
+    private long retainedIndex;
+    private long sentRound;
+    private long confirmedRound;
+    private long lazyDeadlineNanos;
+    private long sweptIndex;
+    private long idleFromNanos;
+    /** The placement under which the members and the leader were last found as desired, or -1. */
+    private long settledPlacementVersion = -1;
+    /** The weight that the other members must add to the leader's for a quorum. */
+    private int requiredWeight;
+
+    private boolean isServing;
+    /** False while the reachable voters are a majority only with some that are recovering. */
+    private boolean canCommit;
+
+    private boolean isClosed;
+    private boolean isDirty;
+    private boolean isLazy;
+    private boolean hasUrgentEntries;
+    private boolean isConfirmationRequested;
+
+    /** The whole log must be synced, which the vote for itself implies. */
+    public Leader(RaftGroup group) {
+        this.loop = group.loop;
+        this.group = group;
+        this.log = group.log;
+        this.writtenIndex = log.getLastIndex();
+        this.syncedIndex = writtenIndex;
+        this.firstIndex = writtenIndex + 1;
+        this.sweptIndex = firstIndex;
+        this.transfer = new LeaderTransfer(group, this);
+    }
+
+    /** The voters' ballots tell where their logs end, which saves a round trip to those that are behind. */
+    public void start(Map<Integer, Message.Ballot> ballots) {
+        updateMembers();
+        for (Progress member : members) {
+            Message.Ballot ballot = ballots.get(member.nodeId);
+            if (ballot != null) {
+                member.seekPosition(ballot.lastTerm(), ballot.lastIndex());
+            }
+        }
+        loop.beginEntry();
+        endEntry(RaftLog.NO_OPERATION, true);
+        group.applier.expediteApply();
+    }
+
+    public boolean isServing() {
+        return isServing;
+    }
+
+    public boolean isAcceptingWork() {
+        return isServing
+                && canCommit
+                && !isTransferring
+                && !log.exceedsByteCount(group.commitIndex, log.getLastIndex(), loop.settings.maxUncommittedBytes());
+    }
+
+    /** Returns whether nothing was appended recently, so that a transfer disturbs nobody and moves little load. */
+    public boolean isIdle() {
+        return sweptIndex == log.getLastIndex() && loop.nowNanos >= idleFromNanos;
+    }
+
+    public long getWrittenIndex() {
+        return writtenIndex;
+    }
+
+    /** Returns the WAL batch whose sync makes every written entry durable, or 0 if they are durable. */
+    public long getUnsyncedBatch() {
+        return loop.syncQueue.isSynced(writtenBatch) ? 0 : writtenBatch;
+    }
+
+    /** Returns the index through which no member needs entries. */
+    public long getRetainedIndex() {
+        return retainedIndex;
+    }
+
+    long getSentRound() {
+        return sentRound;
+    }
+
+    public long getConfirmedRound() {
+        return confirmedRound;
+    }
+
+    public long getMaxLagEntries() {
+        return Arrays.stream(members)
+                .mapToLong(member -> log.getLastIndex() - member.getMatchIndex())
+                .max()
+                .orElse(0);
+    }
+
+    public List<Integer> listMemberIds(Predicate<Progress> filter) {
+        return Arrays.stream(members)
+                .filter(filter)
+                .map(member -> member.nodeId)
+                .toList();
+    }
+
+    public long prefetchFields() {
+        return writtenIndex + lazyDeadlineNanos + requiredWeight + members.length;
+    }
+
+    public long prefetchMembers() {
+        long sum = 0;
+        for (Progress member : members) {
+            sum += member.prefetchFields();
+        }
+        return sum;
+    }
+
+    public long prefetchWrittenOffset() {
+        return isClosed ? 0 : log.prefetchOffset(writtenIndex) + group.storage.getLastBatch();
+    }
+
+    public long prefetchUnwrittenEntries() {
+        return isClosed ? 0 : log.prefetchSpan(writtenIndex, log.getLastIndex());
+    }
+
+    public boolean isServingCatchUp() {
+        for (Progress member : members) {
+            if (member.isReadingBacklog()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public @Nullable Progress findMember(int nodeId) {
+        for (Progress member : members) {
+            if (member.nodeId == nodeId) {
+                return member;
+            }
+        }
+        return null;
+    }
+
+    public long endEntry(int kind, boolean isUrgent) {
+        long index = log.appendEntry(group.term, kind, loop.entryWriter);
+        if (isUrgent) {
+            expediteEntries();
+        } else if (index == writtenIndex + 1) {
+            lazyDeadlineNanos = loop.nowNanos + loop.settings.lazyDelayNanos();
+            if (!isLazy) {
+                isLazy = true;
+                loop.lazyLeaders.addLeader(this, lazyDeadlineNanos);
+            }
+        }
+        return index;
+    }
+
+    public void appendConfiguration(List<Integer> voters, List<Integer> learners, List<Integer> exchangedVoters) {
+        new Configuration(
+                        group.term,
+                        log.getLastIndex() + 1,
+                        voters,
+                        learners,
+                        exchangedVoters,
+                        loop.placement.getVersion())
+                .writeTo(loop.beginEntry());
+        endEntry(RaftLog.CONFIGURATION, true);
+        group.refreshConfiguration();
+        updateMembers();
+        loop.reachFaultPoint("raft.afterConfigurationAppend");
+    }
+
+    public void expediteEntries() {
+        hasUrgentEntries = true;
+        markDirty();
+    }
+
+    long getLazyDeadlineNanos() {
+        return lazyDeadlineNanos;
+    }
+
+    /** Expedites entries that have waited long enough. Returns whether the leader leaves the lazy list. */
+    boolean expireLazyEntries() {
+        if (!isClosed && writtenIndex < log.getLastIndex()) {
+            if (loop.nowNanos < lazyDeadlineNanos) {
+                return false;
+            }
+            expediteEntries();
+        }
+        isLazy = false;
+        return true;
+    }
+
+    public long requestConfirmation() {
+        isConfirmationRequested = true;
+        markDirty();
+        return sentRound + 1;
+    }
+
+    public void flush() {
+        isDirty = false;
+        if (isClosed) {
+            return;
+        }
+        boolean hasNewRound = isConfirmationRequested;
+        if (hasNewRound) {
+            isConfirmationRequested = false;
+            sentRound++;
+        }
+        long previousWrittenIndex = writtenIndex;
+        if (hasUrgentEntries && !(isTransferring && transfer.isLogFrozen())) {
+            writeEntries();
+        }
+        // New entries have carried the round.
+        if (hasNewRound && writtenIndex == previousWrittenIndex) {
+            for (Progress member : members) {
+                if (member.isVoter()) {
+                    member.sendHeartbeatIfStreaming();
+                }
+            }
+        }
+    }
+
+    public void writeEntries() {
+        hasUrgentEntries = false;
+        if (writtenIndex < log.getLastIndex()) {
+            group.storage.writeEntries(writtenIndex, log.getLastIndex());
+            writtenIndex = log.getLastIndex();
+            writtenBatch = group.storage.getLastBatch();
+            for (Progress member : members) {
+                member.streamEntries();
+            }
+        }
+    }
+
+    /** Called only for an {@code index} that a member acknowledged before the leader had synced it. */
+    public void onEntriesSynced(long index) {
+        syncedIndex = Math.max(syncedIndex, index);
+        advanceCommitIndex();
+    }
+
+    /** Decodes what {@link Follower#onEntriesSynced} encodes after the term. */
+    public void handleAcknowledgement(int senderId, ByteReader body) {
+        Progress member = findMember(senderId);
+        if (member == null) {
+            return;
+        }
+        long index = body.readVarlong();
+        long batch = body.readVarlong();
+        member.peer.setLoopCount(body.readVarint());
+        member.recordAcknowledgement(index, body.readVarlong(), body.readByte());
+        if (loop.syncQueue.isSynced(batch)) {
+            syncedIndex = Math.max(syncedIndex, index);
+        } else {
+            loop.syncQueue.addLeaderPosition(group, index, batch);
+        }
+        boolean hasConfirmed = member.quorumRound > confirmedRound && advanceConfirmedRound();
+        if (member.quorumIndex > group.commitIndex) {
+            advanceCommitIndex();
+        }
+        if (hasConfirmed) {
+            answerLearnerQueries();
+            group.applier.notifyProgress();
+        }
+    }
+
+    public void onApplied(long appliedIndex) {
+        if (!isServing && appliedIndex >= firstIndex) {
+            isServing = true;
+            loop.reachFaultPoint("raft.beforeServing");
+            group.applier.notifyServing(true);
+        }
+    }
+
+    public void onPeerChanged(Peer peer, Peer.Change change) {
+        Progress member = findMember(peer.nodeId);
+        if (member != null && (change != Peer.Change.RETURNED || !member.isCaughtUp())) {
+            member.sendProbe();
+        }
+    }
+
+    /** Starts to confirm the leadership for a learner, which then need not wait for members that may be gone. */
+    public void handleTermQuery(int senderId, long nonce) {
+        LearnerQuery query = learnerQueries.get(senderId);
+        if (isCommittedLearner(senderId) && (query == null || query.nonce() != nonce)) {
+            learnerQueries.put(senderId, new LearnerQuery(nonce, requestConfirmation()));
+        }
+    }
+
+    public void sweep() {
+        int reachableWeight = 0;
+        int countedWeight = 0;
+        // A heartbeat carries retainedIndex, so that field must never hold a partial minimum.
+        long newRetainedIndex = group.commitIndex;
+        for (Progress member : members) {
+            member.sweep();
+            if (member.isReachable()) {
+                reachableWeight += member.weight;
+                countedWeight += member.isRecovering() ? 0 : member.weight;
+            }
+            if (member.retainedIndex >= log.getBaseIndex()) {
+                newRetainedIndex = Math.min(newRetainedIndex, member.retainedIndex);
+            }
+        }
+        retainedIndex = newRetainedIndex;
+        canCommit = countedWeight >= requiredWeight;
+        // Recovering voters need this leader to catch up with, so they prevent a step-down.
+        if (reachableWeight < requiredWeight) {
+            group.election.stepDown();
+        } else if (isServing) {
+            reconcile();
+        }
+        if (sweptIndex != log.getLastIndex()) {
+            sweptIndex = log.getLastIndex();
+            idleFromNanos = loop.nowNanos + loop.settings.heartbeatNanos() / 2;
+        }
+    }
+
+    public void close() {
+        isClosed = true;
+        if (isServing) {
+            isServing = false;
+            group.applier.notifyServing(false);
+        }
+        for (Progress member : members) {
+            member.close();
+        }
+        // Every other role assumes that the whole log is in the WAL.
+        log.truncateAfter(writtenIndex);
+    }
+
+    private void reconcile() {
+        long placementVersion = loop.placement.getVersion();
+        if ((placementVersion != settledPlacementVersion || loop.isShuttingDown)
+                && !isTransferring
+                && group.isConfigurationCommitted()) {
+            settledPlacementVersion = Reconciler.reconcile(group, this) ? placementVersion : -1;
+        }
+    }
+
+    private void markDirty() {
+        if (!isDirty) {
+            isDirty = true;
+            loop.dirtyLeaders.add(this);
+        }
+    }
+
+    private void updateMembers() {
+        Configuration configuration = group.configuration;
+        for (Progress member : members) {
+            if (!configuration.isMember(member.nodeId)) {
+                member.close();
+            }
+        }
+        members = configuration.getMembers().stream()
+                .filter(nodeId -> nodeId != loop.nodeId)
+                .map(nodeId -> {
+                    Progress existing = findMember(nodeId);
+                    Progress member = existing != null ? existing : new Progress(group, this, nodeId);
+                    member.weight = configuration.getWeight(nodeId);
+                    return member;
+                })
+                .toArray(Progress[]::new);
+        requiredWeight = configuration.getQuorumWeight() - configuration.getWeight(loop.nodeId);
+    }
+
+    private void advanceCommitIndex() {
+        long index = Math.min(findQuorumValue(false), syncedIndex);
+        if (index < firstIndex || index <= group.commitIndex) {
+            return;
+        }
+        canCommit = true;
+        group.applier.commitThrough(index);
+        boolean canVotersInfer = group.formsMajorityWithLeader();
+        for (Progress member : members) {
+            if (!canVotersInfer || !member.isVoter() || member.isRecovering()) {
+                member.sendHeartbeatIfStreaming();
+            }
+        }
+    }
+
+    private boolean advanceConfirmedRound() {
+        long previousRound = confirmedRound;
+        confirmedRound = Math.max(previousRound, findQuorumValue(true));
+        return confirmedRound > previousRound;
+    }
+
+    /** Returns the highest round or index that enough voters have acknowledged. */
+    private long findQuorumValue(boolean isRound) {
+        long result = 0;
+        for (Progress candidate : members) {
+            long value = isRound ? candidate.quorumRound : candidate.quorumIndex;
+            int weight = 0;
+            for (Progress member : members) {
+                weight += (isRound ? member.quorumRound : member.quorumIndex) >= value ? member.weight : 0;
+            }
+            if (weight >= requiredWeight) {
+                result = Math.max(result, value);
+            }
+        }
+        return result;
+    }
+
+    private boolean isCommittedLearner(int nodeId) {
+        return isServing
+                && group.isConfigurationCommitted()
+                && group.configuration.learners().contains(nodeId);
+    }
+
+    private void answerLearnerQueries() {
+        if (learnerQueries.isEmpty()) {
+            return;
+        }
+        learnerQueries.forEach((nodeId, query) -> {
+            if (query.round() <= confirmedRound && isCommittedLearner(nodeId)) {
+                group.sendMessage(
+                        nodeId,
+                        new Message.TermReply(
+                                query.nonce(), group.term, group.configuration, log.getLastIndex(), true));
+            }
+        });
+        learnerQueries.values().removeIf(query -> query.round() <= confirmedRound);
+    }
+}

@@ -1,0 +1,170 @@
+package wold.raft.replication;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import wold.raft.Message;
+import wold.raft.RaftLoop;
+import wold.raft.membership.TransferPacer;
+import wold.runtime.DecodingException;
+
+/** Another node as one loop sees it: its health, and the flow control of catch-up and snapshot traffic to it. */
+public final class Peer {
+    /** The window is released over this many ticks, so that live traffic never queues behind a long burst. */
+    private static final int TICKS_PER_WINDOW = 16;
+    /** A process replays, catches up and compiles for up to this many heartbeat intervals. */
+    private static final int STARTUP_HEARTBEATS = 30;
+    /** The number of message addresses. */
+    private static final int MAX_LOOP_COUNT = 1 << 16;
+
+    public final int nodeId;
+    public final TransferPacer transferPacer;
+    final ArrayDeque<Progress> catchUpQueue = new ArrayDeque<>();
+    final ArrayDeque<Progress> snapshotQueue = new ArrayDeque<>();
+    final List<SnapshotSender> snapshotSenders = new ArrayList<>();
+
+    private final RaftLoop loop;
+    /** For each loop of the peer, the highest local WAL batch whose entries were sent to it before their sync. */
+    private long[] awaitedBatchByLoop;
+
+    private boolean isSuspected;
+    private long incarnation;
+    private long changeNanos;
+    private long incarnationNanos;
+    private long useNanos;
+    private long keepAliveNanos;
+    private long inFlightBytes;
+    private long creditBytes;
+
+    public Peer(RaftLoop loop, int nodeId) {
+        this.loop = loop;
+        this.nodeId = nodeId;
+        this.transferPacer = new TransferPacer(loop);
+        this.awaitedBatchByLoop = new long[loop.context.loopCount()];
+        this.isSuspected = loop.peerStatus.isSuspected(nodeId);
+        this.incarnation = loop.peerStatus.getIncarnation(nodeId);
+        this.changeNanos = loop.nowNanos;
+        this.incarnationNanos = loop.nowNanos;
+    }
+
+    /** A change of a peer's health. */
+    public enum Change {
+        NONE,
+        SUSPECTED,
+        RESTARTED,
+        RETURNED
+    }
+
+    public void recordUse() {
+        useNanos = loop.nowNanos;
+    }
+
+    /** Equals the local loop count until an acknowledgement has stated the peer's. */
+    int getLoopCount() {
+        return awaitedBatchByLoop.length;
+    }
+
+    void setLoopCount(int loopCount) {
+        if (loopCount != awaitedBatchByLoop.length) {
+            if (loopCount < 1 || loopCount > MAX_LOOP_COUNT) {
+                throw new DecodingException("loopCount=" + loopCount + " is not in 1.." + MAX_LOOP_COUNT);
+            }
+            awaitedBatchByLoop = new long[loopCount];
+        }
+    }
+
+    long getAwaitedBatch(int loopIndex) {
+        return awaitedBatchByLoop[loopIndex];
+    }
+
+    void recordAwaitedBatch(int shard, long batch) {
+        int loopIndex = shard % awaitedBatchByLoop.length;
+        awaitedBatchByLoop[loopIndex] = Math.max(awaitedBatchByLoop[loopIndex], batch);
+    }
+
+    /** Followers exchange no other message, so their first election would wait for a TCP and a TLS handshake. */
+    public void sendKeepAlive() {
+        if (loop.nowNanos - keepAliveNanos >= loop.settings.electionTimeoutNanos() && isInUse() && !isSuspected) {
+            keepAliveNanos = loop.nowNanos;
+            loop.outbox.beginMessage(nodeId, loop.context.loopIndex(), Message.KEEP_ALIVE);
+            loop.outbox.endMessage();
+        }
+    }
+
+    private boolean isInUse() {
+        return loop.nowNanos - useNanos <= loop.settings.electionTimeoutNanos();
+    }
+
+    public Change pollChange() {
+        if (!isInUse()) {
+            return Change.NONE;
+        }
+        Change change = Change.NONE;
+        if (loop.peerStatus.isSuspected(nodeId) != isSuspected) {
+            isSuspected = !isSuspected;
+            change = isSuspected ? Change.SUSPECTED : Change.RETURNED;
+        }
+        long newIncarnation = loop.peerStatus.getIncarnation(nodeId);
+        if (newIncarnation != 0 && newIncarnation != incarnation) {
+            change = incarnation == 0 ? change : Change.RESTARTED;
+            incarnation = newIncarnation;
+            incarnationNanos = loop.nowNanos;
+        }
+        if (change != Change.NONE) {
+            changeNanos = loop.nowNanos;
+        }
+        return change;
+    }
+
+    public boolean isSuspected() {
+        return isSuspected;
+    }
+
+    /** Returns the time since the peer was last suspected, cleared or restarted. */
+    public long getStableNanos() {
+        return loop.nowNanos - changeNanos;
+    }
+
+    /** Returns whether the peer's process started so recently that its lag is expected to end. */
+    boolean isRecentlyStarted() {
+        return loop.nowNanos - incarnationNanos < STARTUP_HEARTBEATS * loop.settings.heartbeatNanos();
+    }
+
+    /** Returns the time after which a request to this peer is presumed lost. */
+    public long getReplyTimeoutNanos() {
+        return 2 * loop.peerStatus.getRoundTripNanos(nodeId) + 8 * loop.settings.retryNanos();
+    }
+
+    boolean hasWindow() {
+        return creditBytes > 0 && inFlightBytes < loop.settings.catchUpWindowBytes();
+    }
+
+    void acquireWindow(long byteCount) {
+        inFlightBytes += byteCount;
+        creditBytes -= byteCount;
+    }
+
+    void releaseWindow(long byteCount) {
+        inFlightBytes -= byteCount;
+    }
+
+    /** Sends this tick's share. Logs come first, because they are discarded if they wait too long. */
+    public void sendBacklog() {
+        long tickBytes = Math.ceilDiv(loop.settings.catchUpWindowBytes(), TICKS_PER_WINDOW);
+        creditBytes = Math.min(creditBytes + tickBytes, tickBytes);
+        while (!catchUpQueue.isEmpty() && hasWindow()) {
+            if (!catchUpQueue.element().sendCatchUp()) {
+                catchUpQueue.remove();
+            }
+        }
+        while (!snapshotQueue.isEmpty() && snapshotSenders.size() < loop.settings.maxSnapshotsPerPeer()) {
+            snapshotQueue.remove().startSnapshot();
+        }
+        // A random first sender keeps one large snapshot from taking the whole window until the others time out.
+        int senderCount = snapshotSenders.size();
+        int firstSender = senderCount < 2 ? 0 : loop.context.random().nextInt(senderCount);
+        for (int offset = 0; offset < senderCount; offset++) {
+            snapshotSenders.get((firstSender + offset) % senderCount).readNextChunk();
+        }
+    }
+}

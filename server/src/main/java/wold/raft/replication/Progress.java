@@ -1,0 +1,316 @@
+package wold.raft.replication;
+
+import org.jspecify.annotations.Nullable;
+import wold.raft.Message;
+import wold.raft.RaftGroup;
+import wold.raft.RaftLoop;
+import wold.raft.log.RaftLog;
+import wold.runtime.ByteWriter;
+
+/** The leader's replication to one other member. */
+public final class Progress {
+    /** A backlog below this fraction of {@code maxAppendBytes}, as after a failover, bypasses flow control. */
+    private static final int SMALL_BACKLOG_DIVISOR = 32;
+
+    private enum Mode {
+        /** Entries are sent as soon as they are written to the WAL. */
+        STREAMING,
+        /** Only empty appends are sent, until one is acknowledged or rejected. */
+        PROBING,
+        /** Old entries are sent as the peer's window allows. */
+        CATCHING_UP,
+        /** A snapshot is queued or being sent. */
+        SNAPSHOT,
+        CLOSED
+    }
+
+    public final Peer peer;
+    public final int nodeId;
+    /** The weight in quorums; 0 for a learner. */
+    int weight;
+    /** The highest index acknowledged while not recovering. */
+    long quorumIndex;
+    /** The highest round acknowledged while not recovering. */
+    long quorumRound;
+    /** The member needs no entry through this index. Below the log's base, no entry of the log helps it. */
+    long retainedIndex;
+
+    private final RaftLoop loop;
+    private final RaftGroup group;
+    private final RaftLog log;
+    private final Leader leader;
+    private Mode mode = Mode.STREAMING;
+    private int flags;
+    /** Incremented whenever {@code sentIndex} is rewound, to ignore rejections of appends that were already sent. */
+    private int epoch;
+
+    private long matchIndex;
+    private long sentIndex;
+    private long sendNanos;
+    private long replyNanos;
+    private long windowBytes;
+    private long windowEndIndex;
+    private @Nullable SnapshotSender snapshotSender;
+
+    Progress(RaftGroup group, Leader leader, int nodeId) {
+        this.loop = group.loop;
+        this.group = group;
+        this.log = group.log;
+        this.leader = leader;
+        this.nodeId = nodeId;
+        this.peer = loop.getPeer(nodeId);
+        this.sentIndex = leader.getWrittenIndex();
+        this.retainedIndex = log.getBaseIndex();
+        this.replyNanos = loop.nowNanos;
+        if (peer.isSuspected()) {
+            mode = Mode.PROBING;
+        }
+    }
+
+    long getMatchIndex() {
+        return matchIndex;
+    }
+
+    long prefetchFields() {
+        return quorumIndex + windowBytes + (snapshotSender == null ? 0 : 1);
+    }
+
+    public boolean isVoter() {
+        return weight > 0;
+    }
+
+    boolean isRecovering() {
+        return (flags & Message.RECOVERING_FLAG) != 0;
+    }
+
+    boolean isReadingBacklog() {
+        return mode == Mode.CATCHING_UP || snapshotSender != null;
+    }
+
+    /** Returns whether the member counts toward the leader's contact with a majority. */
+    boolean isReachable() {
+        int factor = group.election.getStepDownFactor();
+        return loop.nowNanos - replyNanos < factor * loop.settings.electionTimeoutNanos()
+                && !(peer.isSuspected() && peer.getStableNanos() >= factor * loop.settings.heartbeatNanos());
+    }
+
+    /** Returns whether the member follows the live log, has the current configuration, and counts in quorums. */
+    public boolean isCaughtUp() {
+        return mode == Mode.STREAMING
+                && windowBytes == 0
+                && !peer.isSuspected()
+                && quorumIndex >= Math.max(leader.firstIndex, group.configuration.index());
+    }
+
+    public boolean canLead() {
+        return isVoter() && (flags & ~(Message.LAGGING_FLAG | Message.WARMING_UP_FLAG)) == 0 && isCaughtUp();
+    }
+
+    /** Returns whether the member lags because its node has just started, so that waiting for it pays. */
+    public boolean isWarmingUp() {
+        return (flags & Message.WARMING_UP_FLAG) != 0 || (isLagging() && peer.isRecentlyStarted());
+    }
+
+    public boolean isLagging() {
+        return (flags & Message.LAGGING_FLAG) != 0;
+    }
+
+    /** A leader whose disk is stalled sends nothing, so that its followers time out. {@link #sweep} resumes. */
+    void streamEntries() {
+        while (mode == Mode.STREAMING && sentIndex < leader.getWrittenIndex() && !loop.isDiskStalled) {
+            sendEntries();
+        }
+    }
+
+    /** Sends the round and the commit index. A follower that lacks what was sent before rejects it. */
+    public void sendHeartbeat() {
+        if (!loop.isDiskStalled) {
+            long previousIndex = Math.max(sentIndex, log.getBaseIndex());
+            sendAppend(previousIndex, previousIndex);
+        }
+    }
+
+    void sendHeartbeatIfStreaming() {
+        if (mode == Mode.STREAMING) {
+            sendHeartbeat();
+        }
+    }
+
+    void recordAcknowledgement(long index, long round, int newFlags) {
+        replyNanos = loop.nowNanos;
+        flags = newFlags;
+        if (isRecovering()) {
+            quorumIndex = 0;
+        } else {
+            quorumIndex = Math.max(quorumIndex, index);
+            quorumRound = Math.max(quorumRound, round);
+        }
+        matchIndex = Math.max(matchIndex, index);
+        retainedIndex = Math.max(retainedIndex, index);
+        if (windowBytes > 0 && matchIndex >= log.getBaseIndex()) {
+            shrinkWindow(matchIndex >= windowEndIndex ? 0 : log.getByteCount(matchIndex, windowEndIndex));
+        }
+        if (mode == Mode.CATCHING_UP) {
+            sentIndex = Math.max(sentIndex, index);
+        } else if (mode == Mode.PROBING && index >= sentIndex) {
+            resumeAfter(index);
+        } else if (mode == Mode.SNAPSHOT
+                && index >= (snapshotSender != null ? snapshotSender.lastIndex : log.getBaseIndex())) {
+            resumeAfter(index);
+        }
+    }
+
+    public void handleRejection(Message.Rejection rejection) {
+        replyNanos = loop.nowNanos;
+        if (rejection.epoch() != epoch || mode == Mode.SNAPSHOT) {
+            return;
+        }
+        loop.retransmissionCount++;
+        if (mode == Mode.PROBING && rejection.rejectedIndex() <= matchIndex) {
+            // The member has lost entries that it had acknowledged.
+            matchIndex = 0;
+            quorumIndex = 0;
+        }
+        if (rejection.hintIndex() < matchIndex && matchIndex >= log.getBaseIndex()) {
+            // Either the rejection was overtaken by an acknowledgement, or entries were lost; a probe tells which.
+            probeAt(matchIndex);
+        } else {
+            seekPosition(rejection.hintTerm(), rejection.hintIndex());
+        }
+    }
+
+    /** Continues from the last position that may be common with a log that has the given position. */
+    void seekPosition(long term, long index) {
+        long commonIndex = log.findIndexAtMost(term, Math.min(index, leader.getWrittenIndex()));
+        if (commonIndex < log.getBaseIndex() || log.getTerm(commonIndex) == term) {
+            resumeAfter(commonIndex);
+        } else if (mode != Mode.PROBING || commonIndex != sentIndex) {
+            probeAt(commonIndex);
+        }
+    }
+
+    public void handleSnapshotReply(Message.SnapshotReply reply) {
+        replyNanos = loop.nowNanos;
+        if (snapshotSender != null) {
+            snapshotSender.handleReply(reply);
+        }
+    }
+
+    void sendProbe() {
+        probeAt(sentIndex);
+    }
+
+    /** Sends one message of old entries, and returns whether more remain. */
+    boolean sendCatchUp() {
+        if (mode == Mode.CATCHING_UP && sentIndex < log.getBaseIndex()) {
+            resumeAfter(sentIndex);
+        } else if (mode == Mode.CATCHING_UP) {
+            long previousIndex = sentIndex;
+            sendEntries();
+            int byteCount = log.getByteCount(previousIndex, sentIndex);
+            peer.acquireWindow(byteCount);
+            windowBytes += byteCount;
+            windowEndIndex = sentIndex;
+            if (sentIndex == leader.getWrittenIndex()) {
+                mode = Mode.STREAMING;
+            }
+        }
+        return mode == Mode.CATCHING_UP;
+    }
+
+    void startSnapshot() {
+        if (mode == Mode.SNAPSHOT && snapshotSender == null) {
+            loop.reachFaultPoint("raft.beforeSnapshotSend");
+            snapshotSender = new SnapshotSender(group, peer);
+            peer.snapshotSenders.add(snapshotSender);
+            retainedIndex = snapshotSender.lastIndex;
+        }
+    }
+
+    void sweep() {
+        peer.recordUse();
+        streamEntries();
+        long heartbeatNanos = loop.settings.heartbeatNanos();
+        if (snapshotSender != null && !snapshotSender.hasTimedOut()) {
+            snapshotSender.resendIfDue();
+        } else if (snapshotSender != null
+                || (mode != Mode.PROBING && loop.nowNanos - replyNanos > 2 * heartbeatNanos)) {
+            sendProbe();
+        }
+        boolean isAwaitingReply = mode == Mode.PROBING
+                || (mode != Mode.SNAPSHOT && matchIndex < sentIndex)
+                || (isVoter() && quorumRound < leader.getSentRound());
+        long idleNanos = loop.nowNanos - sendNanos;
+        if (idleNanos >= heartbeatNanos
+                || (isAwaitingReply && !peer.isSuspected() && idleNanos >= peer.getReplyTimeoutNanos())) {
+            sendHeartbeat();
+        }
+    }
+
+    void close() {
+        enterMode(Mode.CLOSED, sentIndex);
+    }
+
+    private void probeAt(long index) {
+        enterMode(Mode.PROBING, index);
+        sendHeartbeat();
+    }
+
+    private void resumeAfter(long index) {
+        retainedIndex = index;
+        if (index < log.getBaseIndex()) {
+            enterMode(Mode.SNAPSHOT, index);
+            peer.snapshotQueue.add(this);
+        } else if (log.getByteCount(index, leader.getWrittenIndex())
+                <= loop.settings.maxAppendBytes() / SMALL_BACKLOG_DIVISOR) {
+            enterMode(Mode.STREAMING, index);
+            streamEntries();
+        } else {
+            enterMode(Mode.CATCHING_UP, index);
+            peer.catchUpQueue.add(this);
+        }
+    }
+
+    private void enterMode(Mode newMode, long newSentIndex) {
+        mode = newMode;
+        sentIndex = newSentIndex;
+        epoch = (epoch + 1) & Integer.MAX_VALUE;
+        shrinkWindow(0);
+        if (snapshotSender != null) {
+            snapshotSender.close();
+            snapshotSender = null;
+        }
+    }
+
+    private void shrinkWindow(long maxBytes) {
+        if (windowBytes > maxBytes) {
+            peer.releaseWindow(windowBytes - maxBytes);
+            windowBytes = maxBytes;
+        }
+    }
+
+    private void sendEntries() {
+        long endIndex = log.findSpanEnd(sentIndex, leader.getWrittenIndex(), loop.settings.maxAppendBytes());
+        sendAppend(sentIndex, endIndex);
+        sentIndex = endIndex;
+    }
+
+    private void sendAppend(long previousIndex, long endIndex) {
+        long unsyncedBatch = leader.getUnsyncedBatch();
+        ByteWriter writer = loop.outbox
+                .beginMessage(nodeId, group.shard, Message.APPEND)
+                .writeVarint(group.term)
+                .writeVarint(epoch)
+                .writeVarint(leader.getSentRound())
+                .writeVarint(group.commitIndex)
+                .writeVarint(leader.getRetainedIndex())
+                .writeVarint(unsyncedBatch);
+        if (unsyncedBatch != 0) {
+            writer.writeLong(loop.nonce);
+            peer.recordAwaitedBatch(group.shard, unsyncedBatch);
+        }
+        log.writeSpan(writer, previousIndex, endIndex);
+        loop.outbox.endMessage();
+        sendNanos = loop.nowNanos;
+    }
+}

@@ -1,0 +1,86 @@
+package wold.raft.replication;
+
+import java.util.Map;
+import java.util.TreeMap;
+import wold.raft.Message;
+import wold.raft.RaftGroup;
+import wold.runtime.DecodingException;
+import wold.runtime.ShardStore;
+
+/** Writes one snapshot's chunks to the store in order. The sender's window bounds the chunks that wait. */
+final class SnapshotReceiver {
+    final long transferId;
+    final ShardStore.SnapshotWriter writer;
+
+    private final RaftGroup group;
+    private final int senderId;
+    private final Map<Integer, Message.SnapshotChunk> waitingChunks = new TreeMap<>();
+    private int writtenChunkCount;
+    private long chunkNanos;
+    private boolean isWriting;
+    private boolean isAborted;
+
+    SnapshotReceiver(RaftGroup group, int senderId, long transferId) {
+        this.group = group;
+        this.senderId = senderId;
+        this.transferId = transferId;
+        this.writer = group.storage.getStore().beginInstall();
+    }
+
+    void handleChunk(Message.SnapshotChunk chunk) {
+        if (chunk.transferId() != transferId) {
+            return;
+        }
+        chunkNanos = group.loop.nowNanos;
+        if (chunk.sequence() < writtenChunkCount) {
+            sendReply();
+        } else {
+            waitingChunks.put(chunk.sequence(), chunk);
+            writeNextChunk();
+        }
+    }
+
+    boolean hasTimedOut() {
+        return group.loop.nowNanos - chunkNanos > SnapshotSender.getTimeoutNanos(group.loop.settings);
+    }
+
+    void abort() {
+        isAborted = true;
+        if (!isWriting) {
+            writer.abort();
+        }
+    }
+
+    private void writeNextChunk() {
+        Message.SnapshotChunk chunk = waitingChunks.get(writtenChunkCount);
+        if (chunk == null || isWriting) {
+            return;
+        }
+        if (chunk.rows().length == 0) {
+            group.follower.finishSnapshot(this, chunk);
+            return;
+        }
+        try {
+            writer.writeChunk(chunk.rows(), this::onChunkWritten);
+            isWriting = true;
+        } catch (DecodingException _) {
+            // A damaged chunk counts as lost: the sender repeats it, and later starts a new snapshot.
+            waitingChunks.remove(writtenChunkCount);
+        }
+    }
+
+    private void onChunkWritten() {
+        isWriting = false;
+        if (isAborted) {
+            writer.abort();
+            return;
+        }
+        waitingChunks.remove(writtenChunkCount++);
+        sendReply();
+        writeNextChunk();
+    }
+
+    private void sendReply() {
+        group.sendMessage(senderId, new Message.SnapshotReply(group.term, transferId, writtenChunkCount));
+    }
+}

@@ -1,0 +1,109 @@
+package wold.raft.replication;
+
+import java.util.ArrayDeque;
+import wold.raft.Message;
+import wold.raft.RaftGroup;
+import wold.raft.RaftLoop;
+import wold.raft.RaftSettings;
+import wold.runtime.ShardStore;
+
+/** Streams the applied state to one member, with a window of unacknowledged chunks. */
+final class SnapshotSender {
+    final long lastIndex;
+
+    private final RaftLoop loop;
+    private final RaftGroup group;
+    private final Peer peer;
+    private final long transferId;
+    private final long lastTerm;
+    private final ShardStore.SnapshotReader reader;
+    private final ArrayDeque<Message.SnapshotChunk> unacknowledgedChunks = new ArrayDeque<>();
+    private int readChunkCount;
+    private long progressNanos;
+    private long resendNanos;
+    private boolean isReading;
+    private boolean hasReadEnd;
+    private boolean isClosed;
+
+    SnapshotSender(RaftGroup group, Peer peer) {
+        this.loop = group.loop;
+        this.group = group;
+        this.peer = peer;
+        this.transferId = ++loop.sentSnapshotCount;
+        this.lastIndex = group.getAppliedIndex();
+        this.lastTerm = group.log.getTerm(lastIndex);
+        group.applier.saveState();
+        this.reader = group.storage.getStore().openSnapshot();
+        this.progressNanos = loop.nowNanos;
+    }
+
+    /** Returns the time without progress after which either side abandons a transfer. */
+    static long getTimeoutNanos(RaftSettings settings) {
+        return 2 * settings.electionTimeoutNanos();
+    }
+
+    void readNextChunk() {
+        int chunkBytes = loop.settings.snapshotChunkBytes();
+        if (!isReading
+                && !hasReadEnd
+                && unacknowledgedChunks.size() < loop.settings.snapshotWindowChunks()
+                && peer.hasWindow()) {
+            isReading = true;
+            peer.acquireWindow(chunkBytes);
+            reader.readChunk(chunkBytes, rows -> {
+                // The reservation is corrected to the actual size.
+                peer.acquireWindow(rows.length - (long) chunkBytes);
+                onChunkRead(rows);
+            });
+        }
+    }
+
+    void handleReply(Message.SnapshotReply reply) {
+        while (reply.transferId() == transferId
+                && !unacknowledgedChunks.isEmpty()
+                && unacknowledgedChunks.element().sequence() < reply.writtenChunkCount()) {
+            peer.releaseWindow(unacknowledgedChunks.remove().rows().length);
+            progressNanos = loop.nowNanos;
+        }
+        readNextChunk();
+    }
+
+    boolean hasTimedOut() {
+        return !unacknowledgedChunks.isEmpty() && loop.nowNanos - progressNanos > getTimeoutNanos(loop.settings);
+    }
+
+    /** The interval grows, because copies only lengthen the queue of a slow receiver. */
+    void resendIfDue() {
+        long intervalNanos = Math.max(2 * peer.getReplyTimeoutNanos(), 2 * (resendNanos - progressNanos));
+        if (loop.nowNanos - Math.max(progressNanos, resendNanos) > intervalNanos) {
+            resendNanos = loop.nowNanos;
+            unacknowledgedChunks.forEach(chunk -> group.sendMessage(peer.nodeId, chunk));
+        }
+    }
+
+    void close() {
+        isClosed = true;
+        peer.snapshotSenders.remove(this);
+        unacknowledgedChunks.forEach(chunk -> peer.releaseWindow(chunk.rows().length));
+        if (!isReading) {
+            reader.close();
+        }
+    }
+
+    private void onChunkRead(byte[] rows) {
+        isReading = false;
+        if (isClosed) {
+            peer.releaseWindow(rows.length);
+            reader.close();
+            return;
+        }
+        if (unacknowledgedChunks.isEmpty()) {
+            progressNanos = loop.nowNanos;
+        }
+        hasReadEnd = rows.length == 0;
+        var chunk = new Message.SnapshotChunk(group.term, transferId, lastTerm, lastIndex, readChunkCount++, rows);
+        unacknowledgedChunks.add(chunk);
+        group.sendMessage(peer.nodeId, chunk);
+        readNextChunk();
+    }
+}

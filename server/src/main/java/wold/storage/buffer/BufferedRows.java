@@ -1,0 +1,95 @@
+package wold.storage.buffer;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the rows of a {@link WriteBuffer}. A row is its key length, its value length (-1 for a deletion), its engine key
+ * and its value, and never changes, so any thread may read the rows that existed when it was handed this object. A
+ * reference holds 24 bits of the key's hash, the page index and the offset.
+ */
+public record BufferedRows(MemorySegment[] pages) {
+    static final int HEADER_BYTES = 8;
+    static final int HASH_SHIFT = 40;
+
+    private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(PagePool.MAX_PAGE_BYTES);
+    static final int MAX_PAGE_COUNT = 1 << (HASH_SHIFT - OFFSET_BITS);
+    private static final ValueLayout.OfInt BIG_ENDIAN_INT = JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+
+    static long createAddress(int pageIndex, int offset) {
+        return (long) pageIndex << OFFSET_BITS | offset;
+    }
+
+    static int getPageIndex(long reference) {
+        return (int) (reference >>> OFFSET_BITS) & (MAX_PAGE_COUNT - 1);
+    }
+
+    public static int getKeyOffset(long reference) {
+        return ((int) reference & (PagePool.MAX_PAGE_BYTES - 1)) + HEADER_BYTES;
+    }
+
+    public int getKeyLength(long reference) {
+        return getPage(reference).get(JAVA_INT_UNALIGNED, getKeyOffset(reference) - HEADER_BYTES);
+    }
+
+    public int getValueLength(long reference) {
+        return getPage(reference).get(JAVA_INT_UNALIGNED, getKeyOffset(reference) - Integer.BYTES);
+    }
+
+    /** Returns the four key bytes at {@code index}, padded with zeros, as a big-endian number. */
+    int getKeyWord(long reference, int index) {
+        MemorySegment page = getPage(reference);
+        long offset = (long) getKeyOffset(reference) + index;
+        int remaining = getKeyLength(reference) - index;
+        if (remaining >= Integer.BYTES) {
+            return page.get(BIG_ENDIAN_INT, offset);
+        }
+        int word = 0;
+        for (int i = 0; i < Integer.BYTES; i++) {
+            word = word << Byte.SIZE | (i < remaining ? page.get(JAVA_BYTE, offset + i) & 0xFF : 0);
+        }
+        return word;
+    }
+
+    byte[] copyKey(long reference) {
+        byte[] key = new byte[getKeyLength(reference)];
+        MemorySegment.copy(getPage(reference), JAVA_BYTE, getKeyOffset(reference), key, 0, key.length);
+        return key;
+    }
+
+    byte @Nullable [] copyValue(long reference) {
+        int length = getValueLength(reference);
+        if (length < 0) {
+            return null;
+        }
+        byte[] value = new byte[length];
+        long offset = (long) getKeyOffset(reference) + getKeyLength(reference);
+        MemorySegment.copy(getPage(reference), JAVA_BYTE, offset, value, 0, length);
+        return value;
+    }
+
+    int compareKeys(long left, long right) {
+        return compareKey(left, getPage(right), getKeyOffset(right), getKeyLength(right));
+    }
+
+    int compareKey(long reference, MemorySegment other, long otherOffset, int otherLength) {
+        MemorySegment page = getPage(reference);
+        long offset = getKeyOffset(reference);
+        int length = getKeyLength(reference);
+        int commonLength = Math.min(length, otherLength);
+        long index = MemorySegment.mismatch(
+                page, offset, offset + commonLength, other, otherOffset, otherOffset + commonLength);
+        return index < 0
+                ? length - otherLength
+                : Byte.compareUnsigned(page.get(JAVA_BYTE, offset + index), other.get(JAVA_BYTE, otherOffset + index));
+    }
+
+    public MemorySegment getPage(long reference) {
+        return pages[getPageIndex(reference)];
+    }
+}

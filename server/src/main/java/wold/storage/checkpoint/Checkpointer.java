@@ -1,0 +1,186 @@
+package wold.storage.checkpoint;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import wold.runtime.LoopStorage.Pressure;
+import wold.storage.RecoveredDisk;
+import wold.storage.StorageLoop;
+import wold.storage.buffer.PagePool;
+import wold.storage.buffer.WriteBuffer;
+import wold.storage.environment.DiskMonitor;
+import wold.storage.environment.StorageContext;
+import wold.storage.environment.StorageSettings;
+import wold.storage.format.EngineLayout.Checkpoint;
+import wold.storage.wal.WriteAheadLog;
+
+/** Decides when to checkpoint, and leads all loops through one checkpoint at a time. Any thread may call it. */
+public final class Checkpointer {
+    /** Of the write buffers' budget; the rest takes the writes that arrive during the checkpoint. */
+    private static final int TRIGGER_PERCENT = 50;
+
+    private static final int BACKLOG_PERCENT = 90;
+    private static final int BACKLOG_LOG_FACTOR = 2;
+    /** The first checkpoints run code that is not compiled yet, so they are small, each twice the one before. */
+    private static final int SMALL_CHECKPOINT_COUNT = 5;
+
+    /** After a restart, the log may grow by this factor beyond its usual size for a part of the checkpoint interval. */
+    private static final double REPLAY_LOG_FACTOR = 1.5;
+
+    private static final double MIN_REPLAY_LOG_GROWTH = 0.25;
+    private static final int REPLAY_INTERVAL_DIVISOR = 6;
+
+    private enum Phase {
+        /** Some loop has yet to replay the log. */
+        STARTING,
+        IDLE,
+        /** The loops freeze their buffers, and the log syncs the records that they wrote again. */
+        FREEZING,
+        WRITING,
+        /** The loops return the frozen buffers' pages. */
+        RELEASING
+    }
+
+    private final StorageContext context;
+    private final RecoveredDisk disk;
+
+    private final PagePool pool;
+    private final List<StorageLoop> loops = new ArrayList<>();
+    private final List<WriteBuffer> frozenBuffers = new ArrayList<>();
+    private final SplittableRandom random;
+    /** Replicas log the same bytes. Varying the trigger keeps the sites from all checkpointing at once. */
+    private double triggerFraction = 1;
+
+    private Phase phase = Phase.STARTING;
+    private int reportedLoopCount;
+    private long replaySequence;
+
+    /** The log's byte count when the last checkpoint froze. */
+    private long frozenLogBytes;
+
+    private long lastCheckpointNanos;
+    private long checkpointCount;
+    private long checkpointRowCount;
+    private volatile Pressure pressure = Pressure.NONE;
+
+    public Checkpointer(StorageContext context, RecoveredDisk disk, PagePool pool, long seed) {
+        random = new SplittableRandom(seed);
+
+        this.context = context;
+        this.disk = disk;
+        this.pool = pool;
+        this.frozenLogBytes = -disk.recoveredLog().totalBytes();
+    }
+
+    public Pressure getPressure() {
+        return pressure;
+    }
+
+    public synchronized long getCheckpointCount() {
+        return checkpointCount;
+    }
+
+    public synchronized long getCheckpointRowCount() {
+        return checkpointRowCount;
+    }
+
+    public synchronized void onLoopStarted(StorageLoop loop, int loopCount) {
+        loops.add(loop);
+        if (loops.size() == loopCount) {
+            lastCheckpointNanos = context.clock().getNanos();
+            phase = Phase.IDLE;
+        }
+    }
+
+    /** Updates the pressure, and starts a checkpoint if one is due. */
+    public synchronized void tick(boolean hasBufferedWrites) {
+        StorageSettings settings = context.settings();
+        WriteAheadLog.Progress progress = disk.log().getProgress();
+        long logBytes = progress.writtenBytes() - frozenLogBytes;
+        long bufferBytes = pool.getUsedBytes();
+        long bufferPercent = bufferBytes * 100 / settings.getWriteBufferBytes();
+
+        DiskMonitor monitor = context.monitor();
+        if (monitor.hasDelayedTask() || monitor.getFreeBytes() < settings.reserveBytes() + bufferBytes) {
+            pressure = Pressure.DISK_FULL;
+        } else if (bufferPercent >= BACKLOG_PERCENT || logBytes / BACKLOG_LOG_FACTOR >= settings.checkpointLogBytes()) {
+            pressure = Pressure.CHECKPOINT_BACKLOG;
+        } else {
+            pressure = Pressure.NONE;
+        }
+        if (phase == Phase.WRITING && bufferPercent >= 100) {
+            // A follower cannot refuse entries, so withholding their acknowledgements is what bounds its memory.
+            disk.log().setPaused(true);
+        }
+
+        long nowNanos = context.clock().getNanos();
+        boolean isIntervalOver = nowNanos - lastCheckpointNanos >= settings.checkpointIntervalNanos();
+        if (phase == Phase.IDLE
+                && (bufferPercent >= TRIGGER_PERCENT
+                        || logBytes >= computeLogTrigger(nowNanos)
+                        || (isIntervalOver && (logBytes > 0 || hasBufferedWrites)))) {
+            phase = Phase.FREEZING;
+            triggerFraction = random.nextDouble(0.7, 1);
+            replaySequence = progress.sequence();
+            loops.forEach(StorageLoop::requestFreeze);
+        }
+    }
+
+    private double computeLogTrigger(long nowNanos) {
+        StorageSettings settings = context.settings();
+        boolean isApplyingReplayedLog = checkpointCount == 0
+                && disk.recoveredLog().totalBytes() >= settings.checkpointLogBytes() >> SMALL_CHECKPOINT_COUNT
+                && nowNanos - lastCheckpointNanos < settings.checkpointIntervalNanos() / REPLAY_INTERVAL_DIVISOR;
+        // A checkpoint would write all of the replayed log again for as long as it is not applied.
+        return isApplyingReplayedLog
+                ? Math.max(
+                        REPLAY_LOG_FACTOR * settings.checkpointLogBytes(),
+                        disk.recoveredLog().totalBytes() + MIN_REPLAY_LOG_GROWTH * settings.checkpointLogBytes())
+                : triggerFraction
+                        * (settings.checkpointLogBytes() >> Math.max(0, SMALL_CHECKPOINT_COUNT - checkpointCount));
+    }
+
+    public synchronized void onBufferFrozen(WriteBuffer buffer) {
+        frozenBuffers.add(buffer);
+        if (frozenBuffers.size() == loops.size()) {
+            disk.log().requestSync(this::onRecordsSynced);
+        }
+    }
+
+    private synchronized void onRecordsSynced(long requiredSequence) {
+        phase = Phase.WRITING;
+        frozenLogBytes = disk.log().getProgress().writtenBytes();
+        List<WriteBuffer> buffers = List.copyOf(frozenBuffers);
+        frozenBuffers.clear();
+        Checkpoint checkpoint = new Checkpoint(replaySequence, requiredSequence);
+        context.monitor()
+                .submitTask(context.environment().checkpointExecutor(), () -> writeCheckpoint(buffers, checkpoint));
+    }
+
+    private void writeCheckpoint(List<WriteBuffer> buffers, Checkpoint checkpoint) {
+        context.faults().reachFaultPoint("storage.checkpointFrozen");
+        long rowCount = CheckpointWriter.writeCheckpoint(disk.engine(), buffers, checkpoint);
+        context.faults().reachFaultPoint("storage.checkpointCommitted");
+        disk.segments().recycleBefore(checkpoint.replaySequence());
+        if (buffers.stream().anyMatch(buffer -> !buffer.getDeletions().isEmpty())) {
+            buffers.forEach(buffer -> buffer.getDeletions().forEach(deletion -> deletion.accept(disk.engine())));
+            context.faults().reachFaultPoint("storage.rangesDeleted");
+            disk.engine().sync();
+        }
+        synchronized (this) {
+            phase = Phase.RELEASING;
+            checkpointCount++;
+            checkpointRowCount += rowCount;
+            disk.log().setPaused(false);
+            loops.forEach(StorageLoop::requestRelease);
+        }
+    }
+
+    public synchronized void onBufferReleased() {
+        if (++reportedLoopCount == loops.size()) {
+            reportedLoopCount = 0;
+            lastCheckpointNanos = context.clock().getNanos();
+            phase = Phase.IDLE;
+        }
+    }
+}

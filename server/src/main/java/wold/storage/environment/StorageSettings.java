@@ -1,0 +1,119 @@
+package wold.storage.environment;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Limits of one node's storage.
+ *
+ * @param memoryBytes the total for the row cache, the write buffers, the key filter and the engine's cache; at least 4,096
+ * @param checkpointLogBytes a checkpoint starts once this much log was written since the last one started
+ * @param checkpointIntervalNanos a checkpoint starts this long after the last one if anything was written
+ * @param maxSegmentBytes log segments start at 1/64 of this size and double up to it
+ * @param logBlockBytes each group commit is padded to a multiple of this, so it never rewrites a synced block
+ * @param reserveBytes writes are refused while the disk has less free space than this plus the write buffers
+ * @param trustDisk keeps the identity of an undamaged disk whose marker is missing. That spares the wait for every
+ *     other replica after a reboot, but loses acknowledged writes if the disk is an old copy, so it is off unless the
+ *     operator knows better (journal/write-ahead-log.md)
+ * @param maxReplayBytes how much log the heap can replay; a start that lowers it below the size of the log is refused
+ */
+public record StorageSettings(
+        long memoryBytes,
+        long checkpointLogBytes,
+        long checkpointIntervalNanos,
+        int maxSegmentBytes,
+        int logBlockBytes,
+        long reserveBytes,
+        boolean trustDisk,
+        long maxReplayBytes) {
+    public static final StorageSettings DEFAULT =
+            new StorageSettings(1L << 30, 768L << 20, TimeUnit.SECONDS.toNanos(60), 64 << 20, 4096, 512L << 20, false);
+
+    private static final long MIN_MEMORY_BYTES = 4096;
+
+    public StorageSettings {
+        if (memoryBytes < MIN_MEMORY_BYTES) {
+            throw new IllegalArgumentException("memoryBytes=" + memoryBytes + " is below " + MIN_MEMORY_BYTES);
+        }
+        if (logBlockBytes < Long.BYTES || Integer.bitCount(logBlockBytes) != 1) {
+            throw new IllegalArgumentException("logBlockBytes=" + logBlockBytes + " is not a power of two from 8 on");
+        }
+    }
+
+    /** Creates settings without a limit on the replay. */
+    public StorageSettings(
+            long memoryBytes,
+            long checkpointLogBytes,
+            long checkpointIntervalNanos,
+            int maxSegmentBytes,
+            int logBlockBytes,
+            long reserveBytes,
+            boolean trustDisk) {
+        this(
+                memoryBytes,
+                checkpointLogBytes,
+                checkpointIntervalNanos,
+                maxSegmentBytes,
+                logBlockBytes,
+                reserveBytes,
+                trustDisk,
+                Long.MAX_VALUE);
+    }
+
+    public StorageSettings withMemoryBytes(long newMemoryBytes) {
+        return new StorageSettings(
+                newMemoryBytes,
+                checkpointLogBytes,
+                checkpointIntervalNanos,
+                maxSegmentBytes,
+                logBlockBytes,
+                reserveBytes,
+                trustDisk,
+                maxReplayBytes);
+    }
+
+    /** Also lowers {@code checkpointLogBytes}, since the log grows on during a checkpoint. */
+    public StorageSettings withMaxReplayBytes(long newMaxReplayBytes) {
+        return new StorageSettings(
+                memoryBytes,
+                Math.min(checkpointLogBytes, newMaxReplayBytes / 3 * 2),
+                checkpointIntervalNanos,
+                maxSegmentBytes,
+                logBlockBytes,
+                reserveBytes,
+                trustDisk,
+                newMaxReplayBytes);
+    }
+
+    public StorageSettings withTrustDisk(boolean newTrustDisk) {
+        return new StorageSettings(
+                memoryBytes,
+                checkpointLogBytes,
+                checkpointIntervalNanos,
+                maxSegmentBytes,
+                logBlockBytes,
+                reserveBytes,
+                newTrustDisk,
+                maxReplayBytes);
+    }
+
+    /** Returns the size from which a checkpoint's records go to the log as a batch of their own. */
+    public int getRewriteBatchBytes() {
+        return maxSegmentBytes / 512;
+    }
+
+    public long getRowCacheBytes() {
+        return memoryBytes / 100 * 50;
+    }
+
+    public long getWriteBufferBytes() {
+        return memoryBytes / 100 * 25;
+    }
+
+    public long getEngineBytes() {
+        return memoryBytes / 100 * 15;
+    }
+
+    public long getKeyFilterBytes() {
+        return memoryBytes / 100 * 10;
+    }
+}

@@ -1,0 +1,107 @@
+package wold.storage.wal;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.Disk;
+import wold.storage.environment.StorageContext;
+import wold.storage.environment.StorageSettings;
+
+/**
+ * The log's files: a chain of live segments, and spares that are zero-filled or hold obsolete frames. A file's first
+ * frame gives its position in the chain, so recycling needs no rename. Any thread may call it.
+ */
+public final class LogSegments {
+    private static final String PREFIX = "log-";
+    private static final int ZERO_FILL_BYTES = 1 << 20;
+    private static final int SIZE_DOUBLING_COUNT = 6;
+
+    private final Disk disk;
+    private final StorageSettings settings;
+    private final ByteBuffer zeros;
+    private final List<Link> chain = new ArrayList<>();
+    private final List<Disk.File> spares = new ArrayList<>();
+    private int nextFileNumber;
+
+    /** A live segment. */
+    public record Link(Disk.File file, long firstSequence) {}
+
+    /** Opens every segment as a spare. */
+    public LogSegments(StorageContext context) {
+        this.disk = context.environment().disk();
+        this.settings = context.settings();
+        this.zeros = context.environment()
+                .allocator()
+                .apply(Math.min(settings.maxSegmentBytes(), ZERO_FILL_BYTES))
+                .asByteBuffer();
+        for (String name : disk.listFiles()) {
+            if (name.matches(PREFIX + "[0-9]{6}")) {
+                spares.add(disk.openFile(name));
+                nextFileNumber = Math.max(nextFileNumber, Integer.parseInt(name.substring(PREFIX.length())) + 1);
+            }
+        }
+    }
+
+    public synchronized List<Disk.File> listSpares() {
+        return List.copyOf(spares);
+    }
+
+    public synchronized boolean hasSpare() {
+        return !spares.isEmpty();
+    }
+
+    synchronized void appendLink(Link link) {
+        spares.remove(link.file());
+        chain.add(link);
+    }
+
+    /** Appends the largest spare to the chain and returns it, or returns null if there is none. */
+    synchronized Disk.@Nullable File appendSpare(long firstSequence) {
+        Disk.File file = spares.stream()
+                .max(Comparator.comparingLong(Disk.File::getSize))
+                .orElse(null);
+        if (file != null) {
+            appendLink(new Link(file, firstSequence));
+        }
+        return file;
+    }
+
+    /** Turns the segments that end before frame {@code sequence} into spares. */
+    public synchronized void recycleBefore(long sequence) {
+        while (chain.size() > 1 && chain.get(1).firstSequence() <= sequence) {
+            spares.add(chain.removeFirst().file());
+        }
+    }
+
+    /** Zero-fills a new spare, so that a sync into it changes no file metadata. Blocks; one caller at a time. */
+    public void createSpare() {
+        long size = settings.maxSegmentBytes() >> Math.max(0, SIZE_DOUBLING_COUNT - nextFileNumber);
+        String name = PREFIX + Integer.toString(1_000_000 + nextFileNumber).substring(1);
+        Disk.File file = disk.openFile(name);
+        boolean isFilled = false;
+        try {
+
+            for (long offset = 0; offset < size; offset += zeros.capacity()) {
+                file.writeUncached(zeros.clear().limit((int) Math.min(zeros.capacity(), size - offset)), offset);
+                // Small steps, so that a log sync never queues behind a whole segment.
+                file.sync();
+            }
+            isFilled = true;
+        } finally {
+            if (!isFilled) {
+                file.close();
+            }
+        }
+        nextFileNumber++;
+        synchronized (this) {
+            spares.add(file);
+        }
+    }
+
+    public synchronized void close() {
+        chain.forEach(link -> link.file().close());
+        spares.forEach(Disk.File::close);
+    }
+}

@@ -1,0 +1,147 @@
+package wold.storage.wal;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.ByteReader;
+import wold.runtime.Disk;
+import wold.runtime.StorageException;
+import wold.storage.format.FrameHeader;
+import wold.storage.wal.LogSegments.Link;
+
+/**
+ * The frames found at startup, from {@code firstSequence} to {@code lastHeader}. The next frame belongs at
+ * {@code endOffset} of the last link.
+ */
+public record RecoveredLog(
+        List<Link> chain, long firstSequence, FrameHeader lastHeader, long endOffset, long totalBytes) {
+    private static final int SCAN_BYTES = 1 << 20;
+
+    /** Verifies the log from frame {@code firstSequence} on. Only its last frame may be torn; otherwise it throws. */
+    public static RecoveredLog recover(LogSegments segments, long lineage, long firstSequence) {
+        List<Link> chain = new ArrayList<>();
+        List<Disk.File> headerlessFiles = new ArrayList<>();
+        for (Disk.File file : segments.listSpares()) {
+            FrameHeader header = readHeader(file, 0, lineage);
+            if (header == null) {
+                headerlessFiles.add(file);
+            } else {
+                chain.add(new Link(file, header.sequence()));
+            }
+        }
+        chain.sort(Comparator.comparingLong(Link::firstSequence));
+        while (chain.size() > 1 && chain.get(1).firstSequence() <= firstSequence) {
+            chain.removeFirst();
+        }
+        if (chain.isEmpty() || chain.getFirst().firstSequence() > firstSequence) {
+            throw createDamage(
+                    "the log lacks frame sequence=" + firstSequence + ", where the store's checkpoint starts");
+        }
+
+        FrameReader reader = new FrameReader(chain, lineage);
+        FrameHeader lastHeader = null;
+        long totalBytes = 0;
+        for (FrameHeader header = reader.readFrame(); header != null; header = reader.readFrame()) {
+            lastHeader = header;
+            totalBytes += header.sequence() < firstSequence ? 0 : header.frameBytes();
+        }
+        Disk.File lastFile = chain.getLast().file();
+        long unreadSequence = reader.nextSequence;
+        if (lastHeader == null
+                || reader.linkIndex < chain.size() - 1
+                || containsFrameAfter(lastFile, reader.offset, lineage, unreadSequence)
+                || headerlessFiles.stream().anyMatch(file -> containsFrameAfter(file, 0, lineage, unreadSequence))) {
+            throw createDamage("log frame sequence=" + unreadSequence + " was synced but is unreadable");
+        }
+        // After a process crash the last frame can be readable without being durable.
+        lastFile.sync();
+        chain.forEach(segments::appendLink);
+        return new RecoveredLog(chain, firstSequence, lastHeader, reader.offset, totalBytes);
+    }
+
+    /** Passes the body of each frame to {@code consumer}. Several loops may do so at once. */
+    public void replayFrames(Consumer<ByteReader> consumer) {
+        FrameReader reader = new FrameReader(chain, lastHeader.lineage());
+        while (reader.nextSequence <= lastHeader.sequence()) {
+            FrameHeader header = reader.readFrame();
+            if (header == null) {
+                throw createDamage("log frame sequence=" + reader.nextSequence + " became unreadable during replay");
+            }
+            if (header.sequence() >= firstSequence) {
+                consumer.accept(new ByteReader(reader.body).wrap(reader.body, 0, header.bodyBytes()));
+            }
+        }
+    }
+
+    public static StorageException createDamage(String message) {
+        return new StorageException(StorageException.Kind.CORRUPT, message);
+    }
+
+    private static @Nullable FrameHeader readHeader(Disk.File file, long offset, long lineage) {
+        if (offset + FrameHeader.BYTES > file.getSize()) {
+            return null;
+        }
+        ByteBuffer buffer = ByteBuffer.allocate(FrameHeader.BYTES);
+        file.read(buffer, offset);
+        return FrameHeader.read(buffer, 0, lineage);
+    }
+
+    private static boolean containsFrameAfter(Disk.File file, long startOffset, long lineage, long sequence) {
+        long size = file.getSize();
+        ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(size, SCAN_BYTES + FrameHeader.BYTES));
+        for (long offset = startOffset; offset < size; offset += SCAN_BYTES) {
+            int length = (int) Math.min(buffer.capacity(), size - offset);
+            file.read(buffer.clear().limit(length), offset);
+            for (int index = 0; index + FrameHeader.BYTES <= length; index += Long.BYTES) {
+                FrameHeader header = FrameHeader.read(buffer, index, lineage);
+                if (header != null && header.sequence() > sequence) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static final class FrameReader {
+        private final List<Link> chain;
+        private final long lineage;
+        private byte[] body = new byte[0];
+        private int linkIndex;
+        private long offset;
+        private long nextSequence;
+
+        FrameReader(List<Link> chain, long lineage) {
+            this.chain = chain;
+            this.lineage = lineage;
+            this.nextSequence = chain.getFirst().firstSequence();
+        }
+
+        /** Reads the next frame into {@link #body}, or returns null if it is not intact. */
+        @Nullable
+        FrameHeader readFrame() {
+            if (linkIndex + 1 < chain.size() && chain.get(linkIndex + 1).firstSequence() == nextSequence) {
+                linkIndex++;
+                offset = 0;
+            }
+            Disk.File file = chain.get(linkIndex).file();
+            FrameHeader header = readHeader(file, offset, lineage);
+            if (header == null || header.sequence() != nextSequence || offset + header.frameBytes() > file.getSize()) {
+                return null;
+            }
+            if (body.length < header.bodyBytes()) {
+                body = new byte[Math.max(header.bodyBytes(), body.length * 2)];
+            }
+            ByteBuffer buffer = ByteBuffer.wrap(body, 0, header.bodyBytes());
+            file.read(buffer, offset + FrameHeader.BYTES);
+            if (FrameHeader.computeChecksum(buffer, 0, header.bodyBytes()) != header.bodyChecksum()) {
+                return null;
+            }
+            offset += header.frameBytes();
+            nextSequence++;
+            return header;
+        }
+    }
+}

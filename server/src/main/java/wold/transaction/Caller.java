@@ -1,4 +1,0 @@
-package wold.transaction;
-
-/** The return address of one transmission of a request, and the local time after which nobody waits for its answer. */
-record Caller(int nodeId, int loopIndex, long requestId, int sendCount, long deadlineMillis) {}

@@ -1,0 +1,47 @@
+package wold.transaction.client;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wold.item.Digest;
+import wold.runtime.KeyRange;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Result;
+
+/**
+ * The whole store as one loop of any node sees it. Only that loop calls it. Each request is routed, resent across
+ * failovers until its deadline, and answered exactly once, later, on that loop.
+ */
+public interface Database {
+    /**
+     * Commits operations on distinct keys atomically, at most once for {@code token}. Answers Committed, Cancelled,
+     * Revoked, Mismatch or InProgress. Two payloads are equal if their keys and programs are.
+     */
+    void writeTransaction(Digest token, List<Operation> operations, Consumer<Result> callback);
+
+    /**
+     * Writes one item. Answers Written, Cancelled with one reason, Mismatch or Unknown.
+     *
+     * @param requestId deduplicates the write at the item's shard, and must differ between the items of one call and
+     *     from every token; if null, the write is delivered at most once
+     */
+    void writeItem(@Nullable Digest requestId, Operation operation, Consumer<Result> callback);
+
+    /**
+     * Reads distinct keys atomically. Answers Items; or, unless {@code allowSubset}, Cancelled if writers prevented an
+     * atomic read of several keys. With {@code allowSubset}, at least one key is read.
+     */
+    void readItems(List<byte[]> keys, boolean allowSubset, Consumer<Result> callback);
+
+    /** Reads up to {@code maxRows}, and about 1 MB, of one table. Answers Page. Descending only within one shard. */
+    void readRange(KeyRange range, boolean descending, int maxRows, Consumer<Result> callback);
+
+    /** Answers Committed, Cancelled, Revoked, InProgress or Absent. */
+    void describeTransaction(Digest token, Consumer<Result> callback);
+
+    /** Revokes a token that has no outcome. Answers Revoked, the earlier Committed or Cancelled, or InProgress. */
+    void cancelTransaction(Digest token, Consumer<Result> callback);
+
+    /** Makes one shard reject a table permanently and reclaim its rows. Answers Committed or Unknown. Idempotent. */
+    void dropTable(int tableId, int shard, Consumer<Result> callback);
+}

@@ -1,0 +1,337 @@
+package wold.transaction.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wold.routing.Router;
+import wold.runtime.PeerStatus;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.Message;
+import wold.transaction.protocol.Position;
+import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.Request;
+import wold.transaction.protocol.Result;
+import wold.transaction.support.ChainedTable;
+
+/** One loop's outstanding requests: sends each to its shard's leader, and again until it is answered or too late. */
+public final class RequestRouter {
+    private static final int FIRST_CHECK_MILLIS = 90;
+    private static final int CHECK_MILLIS = 40;
+    private static final int RETRY_DELAY_MILLIS = 15;
+    private static final int IMMEDIATE_REDIRECT_COUNT = 2;
+    /** At this rate a loop iterates at least once per period, so polling is as prompt as a Watch and its answer. */
+    private static final int MIN_NOTICES_PER_BUSY_TICK = 4;
+
+    private static final int MAX_TICK_MILLIS = 10;
+
+    /** It is its own timer task. Ids are consecutive, so the table is walked in order. */
+    private final class PendingRequest extends ChainedTable.Entry<PendingRequest> implements Runnable {
+        final long id;
+        final int shard;
+
+        @Nullable
+        Request request;
+
+        final long deadlineMillis;
+        /** Null once the request is answered. */
+        @Nullable
+        BiConsumer<Result, @Nullable Position> callback;
+
+        int sendCount;
+        int targetId = PeerStatus.NO_NODE;
+        long sendNanos;
+        /** Whether the last transmission has had no answer. */
+        boolean outstanding;
+        /** Whether a transmission before the last one may have been appended. */
+        boolean mayHaveStarted;
+
+        @Nullable
+        Result noticeResult;
+
+        List<Position> uncommittedPositions = List.of();
+
+        PendingRequest(
+                long id,
+                int shard,
+                Request request,
+                long deadlineMillis,
+                BiConsumer<Result, @Nullable Position> callback) {
+            super((int) id);
+            this.id = id;
+            this.shard = shard;
+            this.request = request;
+            this.deadlineMillis = deadlineMillis;
+            this.callback = callback;
+        }
+
+        @Override
+        public void run() {
+            checkRequest(this);
+        }
+    }
+
+    private final LoopServices services;
+    private final Router router;
+    private final ChainedTable<PendingRequest> requestsById = new ChainedTable<>();
+    /** The requests with a notice that names a replica of this node. */
+    private final List<PendingRequest> polledRequests = new ArrayList<>();
+    /** Starts at random, so that a reply meant for an earlier process of this node matches nothing. */
+    private long nextRequestId;
+
+    /** Follows the median, so that a pause does not move it. */
+    private double roundTripMillis;
+
+    private long noticeTickMillis;
+    private int noticeCount;
+    private int previousNoticeCount;
+
+    public RequestRouter(LoopServices services) {
+        this.services = services;
+        router = services.router;
+        nextRequestId = services.context.random().nextLong();
+    }
+
+    public int getRoundTripMillis() {
+        return (int) Math.round(roundTripMillis);
+    }
+
+    public void sendRequest(int shard, Request request, Consumer<Result> callback) {
+        startRequest(shard, request, (result, _) -> callback.accept(result));
+    }
+
+    /** Like {@link #sendRequest}; the reply to a first pass also has the position at which it was evaluated. */
+    public void startRequest(int shard, Request request, BiConsumer<Result, @Nullable Position> callback) {
+        if (!router.canReachMajority()) {
+            services.context
+                    .executor()
+                    .execute(() -> callback.accept(new Result.Refused(Result.Cause.NO_MAJORITY), null));
+            return;
+        }
+        var pending = new PendingRequest(
+                nextRequestId++,
+                shard,
+                request,
+                services.timers.getNowMillis() + services.settings.requestTimeoutMillis(),
+                callback);
+        requestsById.addEntry(pending);
+        transmitRequest(pending);
+        services.timers.scheduleTask(FIRST_CHECK_MILLIS, pending);
+    }
+
+    public void handleReply(int senderId, long requestId, Result result, @Nullable Position position) {
+        PendingRequest pending = findRequest(requestId);
+        if (pending == null) {
+            return;
+        }
+        router.recordLeader(pending.shard, senderId);
+        boolean unsettled = result instanceof Result.InProgress || result instanceof Result.Refused;
+        if (unsettled && pending.mayHaveStarted && isWrite(pending.request)) {
+            // An earlier transmission of this request is running or may yet arrive, so this is not its answer.
+            pending.outstanding = false;
+        } else {
+            completeRequest(pending, result, position);
+        }
+    }
+
+    public void handleRetry(int senderId, Message.Retry retry) {
+        PendingRequest pending = findRequest(retry.requestId());
+        if (pending == null || !pending.outstanding || retry.sendCount() != pending.sendCount) {
+            return;
+        }
+        pending.outstanding = false;
+        pending.mayHaveStarted |= retry.mayHaveStarted();
+        if (retry.leaderId() != senderId) {
+            router.recordRedirect(pending.shard, senderId, retry.leaderId());
+        }
+        if (pending.sendCount <= IMMEDIATE_REDIRECT_COUNT && router.getTarget(pending.shard) != senderId) {
+            resendIfDue(pending);
+        } else {
+            services.timers.scheduleTask(RETRY_DELAY_MILLIS, () -> resendIfDue(pending));
+        }
+    }
+
+    public void handleNotice(Message.Notice notice) {
+        PendingRequest pending = findRequest(notice.requestId());
+        if (pending == null || pending.noticeResult != null) {
+            return;
+        }
+        pending.noticeResult = notice.result();
+        pending.uncommittedPositions = new ArrayList<>(notice.positions());
+        boolean isBusy = countNotice() >= MIN_NOTICES_PER_BUSY_TICK;
+        boolean isPolled = false;
+        for (Position position : notice.positions()) {
+            int replicaId = router.getSiteReplica(position.shard());
+            boolean isVisible = replicaId == services.context.nodeId() && !notice.confirmsTerm();
+            isPolled |= isVisible;
+            // An idle loop needs the answer to wake it.
+            if (!isVisible || !isBusy) {
+                services.sendMessage(
+                        replicaId,
+                        position.shard(),
+                        new Message.Watch(
+                                notice.requestId(), services.context.loopIndex(), position, notice.confirmsTerm()));
+            }
+        }
+        if (isPolled) {
+            polledRequests.add(pending);
+        }
+    }
+
+    /** Completes the requests whose notices this node's own replicas have confirmed. Called in every iteration. */
+    public void pollNotices() {
+        int keptCount = 0;
+        for (int index = 0; index < polledRequests.size(); index++) {
+            PendingRequest pending = polledRequests.get(index);
+            if (pending.callback == null) {
+                continue;
+            }
+            List<Position> positions = pending.uncommittedPositions;
+            while (!positions.isEmpty() && services.watermarks.isCommitted(positions.getLast())) {
+                positions.removeLast();
+            }
+            if (positions.isEmpty()) {
+                completeRequest(pending, Objects.requireNonNull(pending.noticeResult), null);
+            } else {
+                polledRequests.set(keptCount++, pending);
+            }
+        }
+        polledRequests.subList(keptCount, polledRequests.size()).clear();
+    }
+
+    public void handleWatched(Message.Watched watched) {
+        PendingRequest pending = findRequest(watched.requestId());
+        if (pending != null
+                && pending.noticeResult != null
+                && pending.uncommittedPositions.remove(watched.position())
+                && pending.uncommittedPositions.isEmpty()) {
+            completeRequest(pending, pending.noticeResult, null);
+        }
+    }
+
+    /** Counts a notice, and returns the count of the tick just before this one. */
+    private int countNotice() {
+        long nowMillis = services.timers.getNowMillis();
+        if (nowMillis != noticeTickMillis) {
+            previousNoticeCount = nowMillis - noticeTickMillis <= MAX_TICK_MILLIS ? noticeCount : 0;
+            noticeCount = 0;
+            noticeTickMillis = nowMillis;
+        }
+        noticeCount++;
+        return previousNoticeCount;
+    }
+
+    private void checkRequest(PendingRequest pending) {
+        if (pending.callback == null) {
+            return;
+        }
+        if (services.timers.getNowMillis() >= pending.deadlineMillis || !router.canReachMajority()) {
+            completeRequest(pending, createTimeoutResult(pending), null);
+            return;
+        }
+        resendIfDue(pending);
+        services.timers.scheduleTask(CHECK_MILLIS, pending);
+    }
+
+    private void resendIfDue(PendingRequest pending) {
+        if (pending.callback == null) {
+            return;
+        }
+        if (pending.outstanding && router.getTarget(pending.shard) == pending.targetId) {
+            // A later resend waits twice as long, since it adds to whatever queue is delaying the answer.
+            if (getElapsedMillis(pending) < getResendMillis(pending.request) * Math.min(pending.sendCount, 2)) {
+                return;
+            }
+            // A slow leader is the usual cause of the first timeout, and another replica would only redirect.
+            if (pending.sendCount > 1) {
+                router.recordTimeout(pending.shard, pending.targetId);
+            }
+        }
+        boolean mayHaveStarted = pending.mayHaveStarted || pending.outstanding;
+        // Nothing deduplicates a write without a request id.
+        if (!(mayHaveStarted && pending.request instanceof Request.Write write && write.requestId() == null)) {
+            pending.mayHaveStarted = mayHaveStarted;
+            transmitRequest(pending);
+        } else if (!pending.outstanding) {
+            completeRequest(pending, new Result.Unknown(), null);
+        }
+    }
+
+    /** A read of several shards retries by itself, and a second copy would only double its work. */
+    private int getResendMillis(@Nullable Request request) {
+        return request instanceof Request.ReadShards
+                ? services.settings.requestTimeoutMillis() / 2
+                : services.settings.resendMillis();
+    }
+
+    private void transmitRequest(PendingRequest pending) {
+        pending.sendNanos = services.context.clock().getNanos();
+        int timeoutMillis = (int) Math.max(0, pending.deadlineMillis - services.timers.getNowMillis());
+        pending.targetId = services.sendToShard(
+                pending.shard,
+                new Message.Call(
+                        pending.id,
+                        ++pending.sendCount,
+                        services.context.loopIndex(),
+                        timeoutMillis,
+                        Objects.requireNonNull(pending.request)));
+        pending.outstanding = pending.targetId != PeerStatus.NO_NODE;
+    }
+
+    private void completeRequest(PendingRequest pending, Result result, @Nullable Position position) {
+        BiConsumer<Result, @Nullable Position> callback = Objects.requireNonNull(pending.callback);
+        requestsById.removeEntry(pending);
+        // The timer wheel still refers to the request, and must not keep its payload alive.
+        pending.callback = null;
+        pending.request = null;
+        if (result instanceof Result.Committed) {
+            double errorMillis = getElapsedMillis(pending) - roundTripMillis;
+            roundTripMillis += roundTripMillis == 0
+                    ? errorMillis
+                    : Math.signum(errorMillis) * Math.max(0.1, roundTripMillis / 100);
+        }
+        callback.accept(
+                result instanceof Result.Cancelled(List<Reason> reasons, int slotDelayMillis) && slotDelayMillis > 0
+                        // A retry takes as long to reach the item as this request did, so the whole round trip counts.
+                        ? new Result.Cancelled(
+                                reasons, (int) Math.max(0, Math.round(slotDelayMillis - getElapsedMillis(pending))))
+                        : result,
+                position);
+    }
+
+    private double getElapsedMillis(PendingRequest pending) {
+        return (services.context.clock().getNanos() - pending.sendNanos) / 1e6;
+    }
+
+    private @Nullable PendingRequest findRequest(long requestId) {
+        PendingRequest pending = requestsById.getChain((int) requestId);
+        while (pending != null && pending.id != requestId) {
+            pending = pending.next;
+        }
+        return pending;
+    }
+
+    private static Result createTimeoutResult(PendingRequest pending) {
+        if (!isWrite(pending.request) || !(pending.outstanding || pending.mayHaveStarted)) {
+            return new Result.Refused(Result.Cause.NO_MAJORITY);
+        }
+        return pending.request instanceof Request.Submit || pending.request instanceof Request.Revoke
+                ? new Result.InProgress()
+                : new Result.Unknown();
+    }
+
+    private static boolean isWrite(@Nullable Request request) {
+        return switch (request) {
+            case null -> false;
+            case Request.Submit _, Request.Revoke _, Request.Write _, Request.DropTable _ -> true;
+            case Request.Describe _,
+                    Request.Read _,
+                    Request.Collect _,
+                    Request.Inspect _,
+                    Request.Validate _,
+                    Request.ReadShards _ -> false;
+        };
+    }
+}

@@ -1,0 +1,82 @@
+package wold.transaction.client;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wold.item.Digest;
+import wold.item.KeyLayout;
+import wold.runtime.KeyRange;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Request;
+import wold.transaction.protocol.Result;
+
+/** Turns each {@link Database} call into requests to the shards that own its token or keys. */
+public final class RoutedDatabase implements Database {
+    private static final int PAGE_BYTES = 1 << 20;
+
+    private final LoopServices services;
+    private final RequestRouter requests;
+
+    public RoutedDatabase(LoopServices services, RequestRouter requests) {
+        this.services = services;
+        this.requests = requests;
+    }
+
+    @Override
+    public void writeTransaction(Digest token, List<Operation> operations, Consumer<Result> callback) {
+        Digest payload = Operation.computeDigest(operations, services.scratch);
+        requests.sendRequest(
+                getTokenShard(token),
+                new Request.Submit(token, payload, operations, requests.getRoundTripMillis()),
+                callback);
+    }
+
+    @Override
+    public void writeItem(@Nullable Digest requestId, Operation operation, Consumer<Result> callback) {
+        requests.sendRequest(getKeyShard(operation.key()), new Request.Write(requestId, operation), callback);
+    }
+
+    @Override
+    public void readItems(List<byte[]> keys, boolean allowSubset, Consumer<Result> callback) {
+        int shard = getKeyShard(keys.getFirst());
+        var selection = new Request.Keys(keys, allowSubset);
+        boolean isOneShard = keys.size() == 1 || keys.stream().allMatch(key -> getKeyShard(key) == shard);
+        requests.sendRequest(
+                shard, isOneShard ? new Request.Read(selection) : new Request.ReadShards(selection), callback);
+    }
+
+    @Override
+    public void readRange(KeyRange range, boolean descending, int maxRows, Consumer<Result> callback) {
+        var shards = new RangeShards(range, services.router.getShardCount());
+        boolean isOneShard = !shards.continuesAfter(shards.getFirstShard());
+        var selection = new Request.Range(range, descending, maxRows, PAGE_BYTES, isOneShard);
+        requests.sendRequest(
+                shards.getFirstShard(),
+                isOneShard ? new Request.Read(selection) : new Request.ReadShards(selection),
+                callback);
+    }
+
+    @Override
+    public void describeTransaction(Digest token, Consumer<Result> callback) {
+        requests.sendRequest(getTokenShard(token), new Request.Describe(token), callback);
+    }
+
+    @Override
+    public void cancelTransaction(Digest token, Consumer<Result> callback) {
+        requests.sendRequest(getTokenShard(token), new Request.Revoke(token), callback);
+    }
+
+    @Override
+    public void dropTable(int tableId, int shard, Consumer<Result> callback) {
+        requests.sendRequest(shard, new Request.DropTable(tableId), callback);
+    }
+
+    private int getKeyShard(byte[] key) {
+        return KeyLayout.getShard(key, services.router.getShardCount());
+    }
+
+    private int getTokenShard(Digest token) {
+        return KeyLayout.getShardOfHash((int) (token.high() >>> Integer.SIZE), services.router.getShardCount());
+    }
+}

@@ -1,0 +1,191 @@
+package wold.transaction.contention;
+
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+import wold.item.KeyLayout;
+import wold.runtime.Clock;
+import wold.runtime.TimerWheel;
+import wold.transaction.contention.HoldEstimate.Hold;
+import wold.transaction.support.ChainedTable;
+import wold.transaction.support.TransactionStatistics;
+
+/** One loop's memory of recent conflicts: retry slots for its participants, and hot items for its coordinators. */
+public final class ContentionTracker {
+    private static final int MAX_TRACKED_ITEMS = 10_000;
+    private static final int FILTER_INDEX_BITS = 15;
+    private static final int RETENTION_MILLIS = 10_000;
+    private static final int SWEEP_MILLIS = 1_000;
+    private static final int REPORTED_KEY_COUNT = 10;
+    /** A writer that finds the schedule full returns after this long, plus a random delay of the same range. */
+    private static final int OVERFLOW_MILLIS = 1_000;
+    /** Fewer conflicts happen by chance, and a deferral would only delay the item's next writers. */
+    private static final int MIN_HOT_CONFLICT_COUNT = 3;
+
+    private static final double DEFERRAL_SAMPLE_WEIGHT = 0.125;
+    /** A shorter deferral gains nothing (journal/retry-slots.md), so one is then made only to measure it. */
+    private static final double MIN_DEFERRAL_MILLIS = 2;
+
+    private static final int PROBE_INTERVAL_MILLIS = 250;
+
+    /** An item that had a conflict at a participant of this loop. */
+    public static final class Contention {
+        private final RetrySchedule schedule = new RetrySchedule();
+        /** Its own, since deferrals shorten it and its shard may have a more distant quorum than the loop's others. */
+        private final HoldEstimate hold = new HoldEstimate();
+
+        private long conflictCount;
+        private long lastConflictMillis;
+    }
+
+    private final TimerWheel timers;
+    private final RandomGenerator random;
+    private final Map<ItemKey, Contention> contentionByKey = new HashMap<>();
+    private final Long2LongHashMap conflictMillisByPrefix = new Long2LongHashMap(-1);
+    /** A superset of that map's keys and of the hot items' prefixes, small enough to stay in the CPU cache. */
+    private final BitSet prefixFilter = new BitSet();
+
+    private final Clock clock;
+    private final HoldEstimate ordinaryHold = new HoldEstimate();
+    private double meanDeferralMillis;
+    private long nextProbeMillis = Long.MIN_VALUE;
+
+    public ContentionTracker(TimerWheel timers, Clock clock, RandomGenerator random) {
+        this.clock = clock;
+        this.timers = timers;
+        this.random = random;
+        timers.scheduleTask(SWEEP_MILLIS, this::removeExpired);
+    }
+
+    /** Returns the state of the item if its conflicts here make it hot. */
+    public @Nullable Contention findHotItem(byte[] key) {
+        Contention contention =
+                prefixFilter.get(getFilterBit(KeyLayout.getPrefix(key))) ? contentionByKey.get(new ItemKey(key)) : null;
+        return contention != null && contention.conflictCount >= MIN_HOT_CONFLICT_COUNT ? contention : null;
+    }
+
+    /** A committing attempt has held its marks, {@code hotItem} among them, from {@code markNanos} until now. */
+    public void recordHold(@Nullable Contention hotItem, long markNanos) {
+        (hotItem == null ? ordinaryHold : hotItem.hold).recordHold(clock.getNanos() - markNanos);
+    }
+
+    /**
+     * Returns whether to evaluate a first Prepare of {@code hotItem} one in-site round trip later, so that the attempt's
+     * other votes are known to be durable by the time that this one is. A writer that would then still meet the mark of
+     * {@code markNanos} is rejected now.
+     */
+    public boolean shouldDefer(Contention hotItem, OptionalLong markNanos) {
+        if (markNanos.isPresent()) {
+            Hold hold = computeHold(hotItem);
+            if ((clock.getNanos() - markNanos.getAsLong()) / 1e6 + meanDeferralMillis
+                    < hold.meanMillis() - 2 * hold.jitterMillis()) {
+                return false;
+            }
+        }
+        if (getPlannedDeferralMillis() == 0 && timers.getNowMillis() < nextProbeMillis) {
+            return false;
+        }
+        nextProbeMillis = timers.getNowMillis() + PROBE_INTERVAL_MILLIS;
+        return true;
+    }
+
+    public void recordDeferral(double deferralMillis) {
+        // One pause must not move the next slots by much.
+        double maxErrorMillis = Math.max(meanDeferralMillis, 2 * MIN_DEFERRAL_MILLIS);
+        meanDeferralMillis += DEFERRAL_SAMPLE_WEIGHT * Math.min(deferralMillis - meanDeferralMillis, maxErrorMillis);
+    }
+
+    private double getPlannedDeferralMillis() {
+        return meanDeferralMillis < MIN_DEFERRAL_MILLIS ? 0 : meanDeferralMillis;
+    }
+
+    /**
+     * Records a conflict and returns by how much the writer's retry should follow its rejected request.
+     *
+     * @param retryTravelMillis the least time until the writer's retry can be here
+     * @param writerId equal for a transaction and its retries under new tokens
+     * @param deferralMillis for how long the rejected Prepare was deferred
+     * @param hotItem the first hot item of the Prepare, which records the holds of all its items
+     */
+    public int assignSlot(
+            ItemKey key,
+            long markNanos,
+            int retryTravelMillis,
+            int writerId,
+            double deferralMillis,
+            @Nullable Contention hotItem) {
+        Contention contention = contentionByKey.size() < MAX_TRACKED_ITEMS
+                ? contentionByKey.computeIfAbsent(key, _ -> new Contention())
+                : contentionByKey.getOrDefault(key, new Contention());
+        contention.lastConflictMillis = timers.getNowMillis();
+        if (++contention.conflictCount == MIN_HOT_CONFLICT_COUNT) {
+            prefixFilter.set(getFilterBit(KeyLayout.getPrefix(key.bytes())));
+        }
+        double nowMillis = clock.getNanos() / 1e6;
+        // A slot is the time of an evaluation, which follows the retry's arrival by a deferral.
+        double plannedMillis = getPlannedDeferralMillis();
+        double travelMillis = retryTravelMillis + plannedMillis;
+        Hold hold = computeHold(hotItem == null ? contention : hotItem);
+        double slotMillis = contention.schedule.assignSlot(
+                new RetrySchedule.Conflict(writerId, nowMillis, markNanos / 1e6, travelMillis), hold, plannedMillis);
+        return Double.isNaN(slotMillis)
+                ? OVERFLOW_MILLIS + random.nextInt(OVERFLOW_MILLIS)
+                : (int) Math.max(1, Math.round(slotMillis - plannedMillis - (nowMillis - deferralMillis)));
+    }
+
+    private Hold computeHold(Contention contention) {
+        return (contention.hold.isEmpty() ? ordinaryHold : contention.hold).computeHold();
+    }
+
+    /** A participant reported a conflict on {@code key} to a coordinator of this loop. */
+    public void recordReportedConflict(byte[] key) {
+        if (conflictMillisByPrefix.size() < MAX_TRACKED_ITEMS) {
+            conflictMillisByPrefix.put(KeyLayout.getPrefix(key), timers.getNowMillis());
+            prefixFilter.set(getFilterBit(KeyLayout.getPrefix(key)));
+        }
+    }
+
+    public boolean isHot(long keyPrefix) {
+        return prefixFilter.get(getFilterBit(keyPrefix)) && conflictMillisByPrefix.containsKey(keyPrefix);
+    }
+
+    private static int getFilterBit(long keyPrefix) {
+        return ChainedTable.mixBits(keyPrefix) >>> (Integer.SIZE - FILTER_INDEX_BITS);
+    }
+
+    public List<TransactionStatistics.ContendedKey> listContendedKeys() {
+        return contentionByKey.entrySet().stream()
+                .map(entry ->
+                        new TransactionStatistics.ContendedKey(entry.getKey().bytes(), entry.getValue().conflictCount))
+                .sorted(Comparator.comparingLong(TransactionStatistics.ContendedKey::conflictCount)
+                        .reversed())
+                .limit(REPORTED_KEY_COUNT)
+                .toList();
+    }
+
+    private void removeExpired() {
+        long oldestMillis = timers.getNowMillis() - RETENTION_MILLIS;
+        contentionByKey.values().removeIf(contention -> contention.lastConflictMillis < oldestMillis);
+        prefixFilter.clear();
+        contentionByKey.forEach((key, contention) -> {
+            if (contention.conflictCount >= MIN_HOT_CONFLICT_COUNT) {
+                prefixFilter.set(getFilterBit(KeyLayout.getPrefix(key.bytes())));
+            }
+        });
+        for (var iterator = conflictMillisByPrefix.entrySet().iterator(); iterator.hasNext(); ) {
+            var entry = iterator.next();
+            if (entry.getValue() < oldestMillis) {
+                iterator.remove();
+            } else {
+                prefixFilter.set(getFilterBit(entry.getKey()));
+            }
+        }
+        timers.scheduleTask(SWEEP_MILLIS, this::removeExpired);
+    }
+}

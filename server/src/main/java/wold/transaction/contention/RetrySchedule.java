@@ -1,0 +1,102 @@
+package wold.transaction.contention;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The times at which the rejected writers of one item are expected back. A slot reserves nothing: whoever finds the item
+ * free takes it. So each slot is planned from the current mark, and a writer that lost its slot is planned again by its
+ * deadline. journal/retry-slots.md has the model that chose the constants.
+ */
+final class RetrySchedule {
+    static final int MAX_SLOT_COUNT = 48;
+    /** A writer that cannot finish within this time of its first request yields to those that can. */
+    private static final double CLIENT_TIMEOUT_MILLIS = 1_000;
+    /** A retry that is early loses a whole hold, and one that is late only its delay. */
+    private static final double MARGIN_PER_JITTER = 2.5;
+
+    private static final double MAX_JITTER_MARGIN_MILLIS = 3;
+    /** A deferral is an in-site round trip, and the jitter of a retry's arrival grows with that. */
+    private static final double MARGIN_PER_DEFERRAL = 0.45;
+
+    /** {@code deadlineMillis} is the last time at which the writer can take the item and finish within its timeout. */
+    private record Slot(double timeMillis, int writerId, double deadlineMillis) {
+        boolean isTimely() {
+            return timeMillis <= deadlineMillis;
+        }
+    }
+
+    /** A rejected writer. Its retry is back no sooner than {@code travelMillis} after {@code nowMillis}. */
+    record Conflict(int writerId, double nowMillis, double markMillis, double travelMillis) {}
+
+    /** In time order. */
+    private final List<Slot> slots = new ArrayList<>();
+
+    /** Returns the time of the writer's slot, or NaN if the schedule is full. */
+    double assignSlot(Conflict conflict, HoldEstimate.Hold hold, double deferralMillis) {
+        double holdMillis = hold.meanMillis();
+        double jitterMillis = hold.jitterMillis();
+        double deadlineMillis = removeDueSlots(conflict, holdMillis + 2 * deferralMillis);
+        double marginMillis = Math.max(
+                Math.min(MARGIN_PER_JITTER * jitterMillis, MAX_JITTER_MARGIN_MILLIS),
+                MARGIN_PER_DEFERRAL * deferralMillis);
+        // The travel time is a median, so a retry can be a little faster.
+        double earliestMillis = conflict.nowMillis + conflict.travelMillis - jitterMillis;
+        double freeMillis = Math.max(conflict.markMillis + holdMillis, conflict.nowMillis);
+        double timeMillis = Math.max(earliestMillis, freeMillis + marginMillis);
+        for (Slot slot : slots) {
+            if (slot.timeMillis < freeMillis) {
+                // Its writer is expected to lose, and will be planned again.
+                continue;
+            }
+            if (timeMillis + holdMillis / 2 <= slot.timeMillis) {
+                // Filling the gap is worth a collision with this slot.
+                break;
+            }
+            boolean precedes =
+                    timeMillis <= deadlineMillis && (!slot.isTimely() || deadlineMillis < slot.deadlineMillis);
+            if (precedes && earliestMillis <= slot.timeMillis - jitterMillis) {
+                timeMillis = Math.min(timeMillis, slot.timeMillis - jitterMillis);
+                break;
+            }
+            freeMillis = slot.timeMillis + holdMillis + jitterMillis;
+            timeMillis = Math.max(earliestMillis, freeMillis + marginMillis);
+        }
+        if (timeMillis > deadlineMillis) {
+            // Leaves room for a timely writer in front of it.
+            timeMillis += holdMillis / 4;
+            if (slots.size() >= MAX_SLOT_COUNT) {
+                return Double.NaN;
+            }
+        }
+        addSlot(new Slot(timeMillis, conflict.writerId, deadlineMillis));
+        return timeMillis;
+    }
+
+    /**
+     * Removes the slot that this writer has just lost, and old ones, and returns the writer's
+     * deadline. Only a slot near the present matches, because different clients can send equal payloads.
+     */
+    private double removeDueSlots(Conflict conflict, double windowMillis) {
+        slots.removeIf(slot -> slot.timeMillis < conflict.nowMillis - 2 * windowMillis);
+        for (int index = 0; index < slots.size(); index++) {
+            Slot slot = slots.get(index);
+            if (slot.writerId == conflict.writerId && slot.timeMillis < conflict.nowMillis + windowMillis / 2) {
+                return slots.remove(index).deadlineMillis;
+            }
+        }
+        // The first request took part of a round trip to arrive, and the last reply takes the rest.
+        return conflict.nowMillis + CLIENT_TIMEOUT_MILLIS - conflict.travelMillis;
+    }
+
+    private void addSlot(Slot slot) {
+        int index = slots.size();
+        while (index > 0 && slots.get(index - 1).timeMillis > slot.timeMillis) {
+            index--;
+        }
+        slots.add(index, slot);
+        if (slots.size() > MAX_SLOT_COUNT) {
+            slots.removeLast();
+        }
+    }
+}

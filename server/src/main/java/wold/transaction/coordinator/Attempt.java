@@ -1,0 +1,343 @@
+package wold.transaction.coordinator;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wold.item.Digest;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.PeerStatus;
+import wold.transaction.protocol.Caller;
+import wold.transaction.protocol.Command;
+import wold.transaction.protocol.OperationList;
+import wold.transaction.protocol.Outcome;
+import wold.transaction.protocol.Position;
+import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.Result;
+import wold.transaction.replica.ShardLeader;
+import wold.transaction.support.ChainedTable;
+
+/**
+ * A coordinator's knowledge of one attempt. It starts in VOTING at the leader that appended its Begin, or in RECOVERING
+ * at a later one, and continues to DECIDED. It is its own timer task while it is undecided.
+ */
+public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
+    enum Phase {
+        VOTING,
+        RECOVERING,
+        /** Decision is appended. */
+        DECIDED,
+        /** Decision has committed, and Finalize was sent. Most attempts end without this phase. */
+        FINALIZING
+    }
+
+    /** One participant. */
+    public static final class Part {
+        public final int shard;
+
+        long voteTerm;
+        /** 0 while there is no vote. */
+        long voteIndex;
+        /** Empty for a yes vote. */
+        List<Reason> reasons = List.of();
+        /** Whether the answer that the current phase waits for has arrived. */
+        boolean answered;
+        /** Whether its Prepare waits for the tentative vote of an earlier participant with a hot item. */
+        boolean deferred;
+        /** Whether it is prepared after the others, and gets a ConditionalCommit if its vote is the last one missing. */
+        boolean hot;
+
+        public int lastTargetId = PeerStatus.NO_NODE;
+        public long lastSendMillis;
+
+        Part(int shard) {
+            this.shard = shard;
+        }
+
+        @Nullable
+        Position getVoteId() {
+            return voteIndex == 0 ? null : new Position(shard, voteTerm, voteIndex);
+        }
+
+        void setVoteId(@Nullable Position voteId) {
+            voteTerm = voteId == null ? 0 : voteId.term();
+            voteIndex = voteId == null ? 0 : voteId.index();
+        }
+    }
+
+    /** The attempt as an element of the table by token. */
+    static final class TokenEntry extends ChainedTable.Entry<TokenEntry> {
+        final Digest token;
+        final Attempt attempt;
+
+        TokenEntry(int hash, Digest token, Attempt attempt) {
+            super(hash);
+            this.token = token;
+            this.attempt = attempt;
+        }
+    }
+
+    final ShardLeader leader;
+    /** The position of the Begin. */
+    final long term;
+
+    final long index;
+    final Digest payload;
+    final TokenEntry tokenEntry;
+    final long startMillis;
+    /** In shard order. */
+    final Part[] parts;
+
+    final int[] operationShards;
+    private final Consumer<Attempt> check;
+    /** The request that started the attempt, until it is answered. */
+    @Nullable
+    Caller firstCaller;
+
+    List<Caller> otherCallers = List.of();
+    /** Reads that wait for its votes or its outcome; each returns whether it is answered. Null if there never was one. */
+    @Nullable
+    List<BooleanSupplier> inspections;
+
+    /** Null unless the phase is VOTING. */
+    @Nullable
+    OperationList operations;
+
+    /** 0 if an earlier leader appended the Decision. */
+    long decisionIndex;
+
+    boolean watermarkQueued;
+
+    int retryTravelMillis;
+    Phase phase;
+
+    @Nullable
+    Position voidAttempt;
+    /** Set with the Decision. */
+    @Nullable
+    Outcome outcome;
+
+    boolean reportsTentative;
+    /** Whether any Release was sent, after which the attempt never commits. */
+    boolean released;
+
+    boolean noticeSent;
+    boolean conditionalCommitSent;
+    /** Whether a notice or a ConditionalCommit has promised a commit if certain votes are durable. */
+    boolean commitPromised;
+
+    boolean hasHotPart;
+    int slotDelayMillis;
+
+    Attempt(
+            ShardLeader leader,
+            Position id,
+            Command.Begin begin,
+            int tokenHash,
+            long startMillis,
+            Consumer<Attempt> check) {
+        super(hashId(id));
+        this.leader = leader;
+        term = id.term();
+        index = id.index();
+        payload = begin.payload();
+        operationShards = begin.operationShards();
+        this.startMillis = startMillis;
+        this.check = check;
+        phase = term == leader.term ? Phase.VOTING : Phase.RECOVERING;
+        tokenEntry = new TokenEntry(tokenHash, begin.token(), this);
+        parts = createParts(operationShards);
+    }
+
+    private static Part[] createParts(int[] operationShards) {
+        int[] shards = operationShards.clone();
+        Arrays.sort(shards);
+        int partCount = 0;
+        for (int shard : shards) {
+            if (partCount == 0 || shards[partCount - 1] != shard) {
+                shards[partCount++] = shard;
+            }
+        }
+        Part[] parts = new Part[partCount];
+        for (int partIndex = 0; partIndex < partCount; partIndex++) {
+            parts[partIndex] = new Part(shards[partIndex]);
+        }
+        return parts;
+    }
+
+    public static int hashId(Position id) {
+        // The attempts of a shard get neighbouring slots, which share cache lines.
+        return ChainedTable.mixBits(id.shard()) + (int) id.index();
+    }
+
+    @Override
+    public void run() {
+        check.accept(this);
+    }
+
+    Position getId() {
+        return new Position(leader.shard, term, index);
+    }
+
+    boolean isCommitted() {
+        return outcome != null && outcome.isCommitted();
+    }
+
+    boolean hasCommittedDecision() {
+        return outcome != null && leader.isCommitted(decisionIndex);
+    }
+
+    /** Reads fields from every cache line of this object. */
+    long prefetchFields() {
+        return hash + decisionIndex + slotDelayMillis + (outcome == null ? 0 : 1);
+    }
+
+    long prefetchParts() {
+        long sum = tokenEntry.hash;
+        for (Part part : parts) {
+            sum += part.voteIndex + part.lastTargetId;
+        }
+        return sum;
+    }
+
+    /** Returns whether the token is free for another attempt. */
+    boolean isVoid() {
+        return outcome instanceof Outcome.Voided && hasCommittedDecision();
+    }
+
+    /** Removes every waiting caller and passes it to {@code answer}. */
+    void answerCallers(Consumer<Caller> answer) {
+        if (firstCaller != null) {
+            answer.accept(firstCaller);
+            firstCaller = null;
+        }
+        otherCallers.forEach(answer);
+        otherCallers = List.of();
+    }
+
+    void answerInspections() {
+        if (inspections != null) {
+            inspections.removeIf(BooleanSupplier::getAsBoolean);
+        }
+    }
+
+    /** An outcome that durable votes fixed in this term is final at once; any other, with its Decision. */
+    boolean hasFinalOutcome() {
+        return (term == leader.term && outcome instanceof Outcome.Final) || hasCommittedDecision();
+    }
+
+    /** Returns the participant of {@code shard}, which must be one. */
+    Part getPart(int shard) {
+        return parts[findPartIndex(shard)];
+    }
+
+    OperationList getOperations(Part part) {
+        return Objects.requireNonNull(operations).selectShard(operationShards, part.shard);
+    }
+
+    /** From here on, {@code answered} means that the participant has acknowledged Finalize. */
+    void recordDecision(Outcome newOutcome, long newDecisionIndex) {
+        outcome = newOutcome;
+        decisionIndex = newDecisionIndex;
+        phase = Phase.DECIDED;
+        operations = null;
+        for (Part part : parts) {
+            part.answered = false;
+        }
+    }
+
+    boolean hasAllAnswers() {
+        for (Part part : parts) {
+            if (!part.answered) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the participant whose tentative yes is the only vote that is not a durable yes, if it is hot. */
+    @Nullable
+    Part findDecidingPart() {
+        Part deciding = null;
+        for (Part part : parts) {
+            if (part.voteIndex == 0 || !part.reasons.isEmpty() || (!part.answered && (deciding != null || !part.hot))) {
+                return null;
+            }
+            deciding = part.answered ? deciding : part;
+        }
+        return deciding;
+    }
+
+    /** Returns the outcome that the votes held now give if they are durable. */
+    Outcome computeOutcome() {
+        boolean rejected = false;
+        for (Part part : parts) {
+            if (part.voteIndex == 0) {
+                return new Outcome.Voided(getId());
+            }
+            rejected |= !part.reasons.isEmpty();
+        }
+        if (rejected) {
+            return new Outcome.Final(new Result.Cancelled(mergeReasons(), -1));
+        }
+        return released ? new Outcome.Voided(getId()) : Outcome.Final.COMMITTED;
+    }
+
+    /** Returns the vote ids held now, in participant order. */
+    List<Position> listVoteIds() {
+        List<Position> voteIds = new ArrayList<>(parts.length + 1);
+        for (Part part : parts) {
+            if (part.voteIndex != 0) {
+                voteIds.add(new Position(part.shard, part.voteTerm, part.voteIndex));
+            }
+        }
+        return voteIds;
+    }
+
+    /** Returns the vote ids as a Decision stores them: none unless {@code isCommit}. */
+    byte[] encodeVoteIds(boolean isCommit, ByteWriter scratch) {
+        scratch.truncate(0);
+        for (int partIndex = 0; isCommit && partIndex < parts.length; partIndex++) {
+            scratch.writeVarint(parts[partIndex].voteTerm).writeVarint(parts[partIndex].voteIndex);
+        }
+        return scratch.toByteArray();
+    }
+
+    void decodeVoteIds(byte[] encoded) {
+        ByteReader reader = new ByteReader(encoded);
+        for (int partIndex = 0; reader.hasRemaining(); partIndex++) {
+            parts[partIndex].voteTerm = reader.readVarlong();
+            parts[partIndex].voteIndex = reader.readVarlong();
+        }
+    }
+
+    /** Adds the retry slot, which belongs to this attempt's first reply and not to the ledger. */
+    Result addRetrySlot(Result result) {
+        return slotDelayMillis > 0 && result instanceof Result.Cancelled cancelled
+                ? new Result.Cancelled(cancelled.reasons(), slotDelayMillis)
+                : result;
+    }
+
+    private List<Reason> mergeReasons() {
+        List<Reason> reasons = new ArrayList<>();
+        int[] nextReasonIndexes = new int[parts.length];
+        for (int shard : operationShards) {
+            int partIndex = findPartIndex(shard);
+            List<Reason> partReasons = parts[partIndex].reasons;
+            reasons.add(partReasons.isEmpty() ? Reason.NONE : partReasons.get(nextReasonIndexes[partIndex]++));
+        }
+        return reasons;
+    }
+
+    private int findPartIndex(int shard) {
+        int partIndex = 0;
+        while (parts[partIndex].shard != shard) {
+            partIndex++;
+        }
+        return partIndex;
+    }
+}

@@ -1,0 +1,108 @@
+package wold.transaction.coordinator;
+
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+import wold.transaction.coordinator.Attempt.Part;
+import wold.transaction.coordinator.Attempt.Phase;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.Command;
+import wold.transaction.protocol.Message;
+import wold.transaction.replica.ShardLeader;
+
+/**
+ * A coordinator's work after Decision: it appends End once every participant is known to have resolved its vote.
+ * Watermarks normally show that. Finalize is for an attempt whose Commit or watermark may have been lost.
+ */
+final class AttemptFinisher {
+    private final LoopServices services;
+    private final AttemptTable attempts;
+    private final LongArrayList endedIndexes = new LongArrayList();
+
+    AttemptFinisher(LoopServices services, AttemptTable attempts) {
+        this.services = services;
+        this.attempts = attempts;
+    }
+
+    /** The attempt's Decision must have committed. */
+    void finalizeAttempt(Attempt attempt) {
+        attempt.phase = Phase.FINALIZING;
+        for (Part part : attempt.parts) {
+            if (!part.answered) {
+                sendFinalize(attempt, part);
+            }
+        }
+    }
+
+    void answerOrphanQuery(ShardLeader leader, int senderId, Message.OrphanQuery query, @Nullable Attempt attempt) {
+        // Without the term check, a deposed leader would release the votes of its successor's attempts.
+        boolean abandoned = attempt == null
+                ? leader.term >= query.attempt().term()
+                : attempt.hasCommittedDecision() && !attempt.isCommitted();
+        if (abandoned) {
+            services.sendMessage(
+                    senderId, query.participantShard(), new Message.OrphanRelease(query.attempt(), query.voteId()));
+        } else if (attempt != null && attempt.isCommitted()) {
+            // The participant lacks the Commit.
+            Part part = attempt.getPart(query.participantShard());
+            services.sendMessage(
+                    senderId,
+                    part.shard,
+                    new Message.Resolve(
+                            query.attempt(), leader.term, part.getVoteId(), attempt.hasCommittedDecision()));
+        }
+    }
+
+    /** Ends the leader's finished attempts, with one entry. */
+    void sweepAttempts(ShardLeader leader) {
+        leader.attempts.sweepElements(this::endIfFinished);
+        if (!endedIndexes.isEmpty()) {
+            leader.appendCommand(new Command.End(endedIndexes.toLongArray()), false);
+            endedIndexes.clear();
+            services.reachFaultPoint("coordinator.afterEndAppended");
+        }
+    }
+
+    private boolean endIfFinished(Attempt attempt) {
+        // Until its Decision is applied, the attempt answers for the token in place of the ledger.
+        if (attempt.outcome == null || !attempt.leader.isApplied(attempt.decisionIndex)) {
+            return false;
+        }
+        boolean isResolved = true;
+        for (Part part : attempt.parts) {
+            if (!attempt.watermarkQueued) {
+                services.watermarkSender.queueReport(part.lastTargetId);
+            }
+            // After any other outcome, a participant that missed the Release asks about its orphan vote.
+            if (attempt.isCommitted()
+                    && !part.answered
+                    && services.watermarks.getResolvedIndex(part.shard) < part.voteIndex) {
+                isResolved = false;
+                finalizeIfDue(attempt, part);
+            }
+        }
+        attempt.watermarkQueued = true;
+        if (isResolved) {
+            attempts.removeAttempt(attempt);
+            endedIndexes.addLong(attempt.index);
+        }
+        return isResolved;
+    }
+
+    private void finalizeIfDue(Attempt attempt, Part part) {
+        boolean isOverdue = attempt.phase == Phase.FINALIZING
+                || services.timers.getNowMillis() - attempt.startMillis >= services.settings.getWatermarkWaitMillis();
+        if (isOverdue
+                ? services.isResendDue(part.shard, part.lastTargetId, attempt.startMillis, part.lastSendMillis)
+                : services.isMisrouted(part.shard, part.lastTargetId, part.lastSendMillis)) {
+            attempt.phase = Phase.FINALIZING;
+            sendFinalize(attempt, part);
+        }
+    }
+
+    private void sendFinalize(Attempt attempt, Part part) {
+        services.sendToPart(
+                part,
+                new Message.Resolve(
+                        attempt.getId(), attempt.leader.term, attempt.isCommitted() ? part.getVoteId() : null, true));
+    }
+}

@@ -1,0 +1,129 @@
+package wold.transaction.coordinator;
+
+import org.jspecify.annotations.Nullable;
+import wold.item.Digest;
+import wold.item.KeyLayout;
+import wold.ledger.LedgerEntry;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.Caller;
+import wold.transaction.protocol.ItemChange;
+import wold.transaction.protocol.OperationList;
+import wold.transaction.protocol.Outcome;
+import wold.transaction.protocol.Position;
+import wold.transaction.protocol.Request;
+import wold.transaction.protocol.Result;
+import wold.transaction.replica.ShardLeader;
+
+/** Answers the requests that name a token from the ledger or its running attempt, and starts an attempt otherwise. */
+public final class TokenRequests {
+    private static final int LEADERLESS_POLL_MILLIS = 15;
+    private static final Digest NO_PAYLOAD = new Digest(0, 0);
+
+    private final LoopServices services;
+    private final TailTokens tokens;
+    private final Coordinator coordinator;
+
+    public TokenRequests(LoopServices services, TailTokens tokens, Coordinator coordinator) {
+        this.services = services;
+        this.tokens = tokens;
+        this.coordinator = coordinator;
+    }
+
+    public void handleSubmit(ShardLeader leader, Caller caller, Request.Submit submit) {
+        Attempt attempt = coordinator.findAttempt(leader, submit.token());
+        if (attempt != null) {
+            if (!attempt.payload.equals(submit.payload())) {
+                leader.replyAfterCommit(caller, new Result.Mismatch());
+            } else if (attempt.isVoid()) {
+                startAttempt(leader, caller, submit, attempt.getId());
+            } else {
+                coordinator.addCaller(attempt, caller);
+            }
+            return;
+        }
+        LedgerEntry entry = tokens.findEntry(leader, submit.token());
+        if (entry == null) {
+            startAttempt(leader, caller, submit, null);
+            return;
+        }
+        Outcome outcome = Outcome.decode(entry.outcome());
+        if (!entry.payload().equals(submit.payload()) && !(outcome instanceof Outcome.Final(Result.Revoked _))) {
+            tokens.replyFromEntry(leader, caller, submit.token(), new Result.Mismatch());
+            return;
+        }
+        switch (outcome) {
+            case Outcome.Final(Result result) -> tokens.replyFromEntry(leader, caller, submit.token(), result);
+            case Outcome.Voided(Position voidAttempt) -> startAttempt(leader, caller, submit, voidAttempt);
+        }
+    }
+
+    public void handleDescribe(ShardLeader leader, Caller caller, Digest token) {
+        if (!answerIfKnown(leader, caller, token)) {
+            leader.replyAfterConfirmation(caller, new Result.Absent());
+        }
+    }
+
+    public void handleRevoke(ShardLeader leader, Caller caller, Digest token) {
+        if (!answerIfKnown(leader, caller, token)) {
+            Result result = services.admission.findRefusal();
+            if (result == null) {
+                result = new Result.Revoked();
+                coordinator.forgetVoidAttempt(leader, token);
+                tokens.appendResult(leader, token, NO_PAYLOAD, result, ItemChange.NO_CHANGES);
+            }
+            tokens.replyFromEntry(leader, caller, token, result);
+        }
+    }
+
+    /** Returns false if the token has neither an outcome nor a running attempt. */
+    private boolean answerIfKnown(ShardLeader leader, Caller caller, Digest token) {
+        Attempt attempt = coordinator.findAttempt(leader, token);
+        if (attempt != null && !attempt.isVoid()) {
+            coordinator.addCaller(attempt, caller);
+            return true;
+        }
+        LedgerEntry entry = tokens.findEntry(leader, token);
+        if (entry != null && Outcome.decode(entry.outcome()) instanceof Outcome.Final(Result result)) {
+            tokens.replyFromEntry(leader, caller, token, result);
+            return true;
+        }
+        return false;
+    }
+
+    private void startAttempt(
+            ShardLeader leader, Caller caller, Request.Submit submit, @Nullable Position voidAttempt) {
+        if (!leader.isAcceptingWork()) {
+            leader.requestRetry(caller, false);
+            return;
+        }
+        Result refusal = services.admission.findRefusal();
+        if (refusal != null) {
+            leader.sendReply(caller, refusal);
+            return;
+        }
+        OperationList operations = OperationList.encodeOperations(submit.operations(), services.scratch);
+        int[] operationShards = new int[operations.size()];
+        for (int index = 0; index < operationShards.length; index++) {
+            operationShards[index] =
+                    KeyLayout.getShardOfPrefix(operations.getKeyPrefix(index), services.router.getShardCount());
+            if (services.router.isLeaderless(operationShards[index])) {
+                // An attempt started now would hold the other participants' items until that election ends.
+                postponeSubmit(leader, caller, submit);
+                return;
+            }
+        }
+        coordinator.startAttempt(leader, caller, submit, operations, operationShards, voidAttempt);
+    }
+
+    private void postponeSubmit(ShardLeader leader, Caller caller, Request.Submit submit) {
+        services.admission.addUndecided(1);
+        services.timers.scheduleTask(LEADERLESS_POLL_MILLIS, () -> {
+            services.admission.addUndecided(-1);
+            if (!leader.isServing()) {
+                leader.requestRetry(caller, false);
+            } else if (services.timers.getNowMillis() < caller.deadlineMillis()) {
+                handleSubmit(leader, caller, submit);
+            }
+        });
+    }
+}

@@ -1,0 +1,57 @@
+package wold.transaction.loop;
+
+import java.util.BitSet;
+import org.agrona.collections.IntArrayQueue;
+import org.agrona.collections.IntHashSet;
+import wold.runtime.PeerStatus;
+
+/**
+ * Sends the {@link Watermarks} of a loop's leaders to the nodes that wait for them, directly unless the cluster
+ * has relays. A lost report costs time only: the
+ * receiver falls back on Finalize or an orphan query.
+ */
+public final class WatermarkSender {
+    private static final int INTERVAL_MILLIS = 50;
+    /** In a large cluster each report is a packet, and a longer wait lets one report finish more transactions. */
+    private static final int MAX_REPORTS_PER_INTERVAL = 20;
+
+    public final WatermarkExchange exchange;
+
+    private final LoopServices services;
+    private final BitSet ledShards = new BitSet();
+    private final IntArrayQueue waitingNodeIds = new IntArrayQueue(PeerStatus.NO_NODE);
+    private final IntHashSet waitingNodeIdSet = new IntHashSet();
+
+    WatermarkSender(LoopServices services) {
+        this.services = services;
+        exchange = new WatermarkExchange(services, ledShards);
+    }
+
+    public void setLeading(int shard, boolean isLeading) {
+        ledShards.set(shard, isLeading);
+    }
+
+    public void queueReport(int nodeId) {
+        if (services.hasRelays) {
+            exchange.requestRounds();
+        } else if (nodeId != services.context.nodeId()
+                && nodeId != PeerStatus.NO_NODE
+                && waitingNodeIdSet.add(nodeId)) {
+            if (waitingNodeIds.isEmpty()) {
+                services.timers.repeatUntil(INTERVAL_MILLIS, this::sendReports);
+            }
+            waitingNodeIds.addInt(nodeId);
+        }
+    }
+
+    /** Returns whether no node waits any more. */
+    private boolean sendReports() {
+        var report = services.watermarks.createReport(ledShards.stream(), null);
+        for (int count = 0; count < MAX_REPORTS_PER_INTERVAL && !waitingNodeIds.isEmpty(); count++) {
+            int nodeId = waitingNodeIds.pollInt();
+            waitingNodeIdSet.remove(nodeId);
+            services.sendMessage(nodeId, services.context.loopIndex(), report);
+        }
+        return waitingNodeIds.isEmpty();
+    }
+}

@@ -1,0 +1,66 @@
+package wold.transaction.loop;
+
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import wold.transaction.protocol.Message;
+import wold.transaction.protocol.Position;
+
+/**
+ * What a node knows of every shard's finished work, shared by its loops. A watermark describes committed entries, so it
+ * stays true whoever reported it and however late it arrives. Watermarks replace a Finalize and its acknowledgement for
+ * each vote; see journal/commit-path-cpu.md.
+ */
+public final class Watermarks {
+    private static final int INDEX_BITS = 40;
+    private static final long INDEX_MASK = (1L << INDEX_BITS) - 1;
+
+    /** For each shard, the decided index and then the resolved index. */
+    private final AtomicLongArray indexes;
+
+    /** For each shard, the term and the index of an entry that this node's follower knows to be committed. */
+    private final AtomicLongArray commits;
+
+    /** {@code groupCount} is the number of data shards plus one for the metadata group. */
+    public Watermarks(int groupCount) {
+        indexes = new AtomicLongArray(2 * groupCount);
+        commits = new AtomicLongArray(groupCount);
+    }
+
+    /** Every Begin in the shard's log through this index has a committed Decision. */
+    public long getDecidedIndex(int shard) {
+        return indexes.get(2 * shard);
+    }
+
+    /** Every vote in the shard's log through this index has a committed resolution. */
+    public long getResolvedIndex(int shard) {
+        return indexes.get(2 * shard + 1);
+    }
+
+    Message.WatermarkReport createReport(IntStream shards, @Nullable Integer answerLoopIndex) {
+        return new Message.WatermarkReport(
+                shards.mapToObj(shard -> new Message.Watermark(shard, getDecidedIndex(shard), getResolvedIndex(shard)))
+                        .toList(),
+                answerLoopIndex);
+    }
+
+    /** Only the shard's own loop calls it. A position that does not fit in a word is not recorded. */
+    public void recordCommit(int shard, long term, long index) {
+        if (index <= INDEX_MASK && term >>> (Long.SIZE - INDEX_BITS) == 0) {
+            commits.setRelease(shard, term << INDEX_BITS | index);
+        }
+    }
+
+    /**
+     * Returns true only if the entry that the leader of {@code position.term()} appended at that position is committed. The commit of a later entry of the same term implies that.
+     */
+    public boolean isCommitted(Position position) {
+        long commit = commits.getAcquire(position.shard());
+        return commit >>> INDEX_BITS == position.term() && (commit & INDEX_MASK) >= position.index();
+    }
+
+    public void advanceIndexes(int shard, long decidedIndex, long resolvedIndex) {
+        indexes.accumulateAndGet(2 * shard, decidedIndex, Math::max);
+        indexes.accumulateAndGet(2 * shard + 1, resolvedIndex, Math::max);
+    }
+}

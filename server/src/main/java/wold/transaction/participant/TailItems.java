@@ -1,0 +1,238 @@
+package wold.transaction.participant;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import wold.expression.Evaluation;
+import wold.expression.WriteEvaluator;
+import wold.expression.WritePrograms;
+import wold.runtime.Clock;
+import wold.runtime.Invariants;
+import wold.runtime.KeyRange;
+import wold.runtime.ShardStore;
+import wold.transaction.loop.Admission;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.Command.Resolution;
+import wold.transaction.protocol.ItemChange;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Reason;
+import wold.transaction.read.CollectedReads;
+import wold.transaction.replica.ShardLeader;
+import wold.transaction.support.ChainedTable;
+
+/** The items of a loop's leaders in their tail state: the stores, under the marks and the writes not yet applied. */
+@SuppressWarnings("ReferenceEquality")
+public final class TailItems {
+    /** An item with a write mark, an unapplied write, or both. */
+    public record Difference(
+            byte[] key, @Nullable Mark writeMark, @Nullable ItemChange unappliedWrite) {}
+
+    /** Exactly one of {@code change} and a reason other than NONE. */
+    record Effect(@Nullable ItemChange change, Reason reason, byte @Nullable [] oldItem) {}
+
+    /** The newest change to a key. Its mark's state says what it means, so resolving a mark touches no item. */
+    public static final class Item extends ChainedTable.Entry<Item> {
+        final Mark mark;
+        public final ItemChange change;
+        /** The latest earlier write, which the store may not have yet. */
+        final @Nullable ItemChange earlierWrite;
+        /** Whether a newer change to the key has replaced it in the table. */
+        boolean superseded;
+
+        Item(int hash, Mark mark, ItemChange change, @Nullable ItemChange earlierWrite) {
+            super(hash);
+            this.mark = mark;
+            this.change = change;
+            this.earlierWrite = earlierWrite;
+        }
+
+        @Nullable
+        Mark getWriteMark() {
+            return mark.isPending() && change.isWrite() ? mark : null;
+        }
+
+        @Nullable
+        ItemChange getLatestWrite() {
+            return mark.resolution == Resolution.INSTALLED && change.isWrite() ? change : earlierWrite;
+        }
+    }
+
+    private final Clock clock;
+    private final Admission admission;
+    private final Hasher64 hasher;
+    private final WriteEvaluator evaluator = new WriteEvaluator();
+    private final ChainedTable<Item> table = new ChainedTable<>();
+
+    public TailItems(LoopServices services) {
+        clock = services.markClock;
+        admission = services.admission;
+        hasher = Hashing.xxh3_64(services.context.random().nextLong());
+    }
+
+    public @Nullable Mark findWriteMark(ShardLeader leader, byte[] key) {
+        Item item = findItem(leader, key, hashKey(key));
+        return item == null ? null : item.getWriteMark();
+    }
+
+    /** Returns the value that the item's write mark would install. The item must have one. */
+    public byte @Nullable [] getPendingValue(ShardLeader leader, byte[] key) {
+        return Objects.requireNonNull(findItem(leader, key, hashKey(key)))
+                .change
+                .value();
+    }
+
+    public void announceItem(ShardLeader leader, byte[] key) {
+        leader.store.announceRead(key);
+        table.announceLookup(hashKey(key));
+    }
+
+    long prefetchAnnounced() {
+        return table.prefetchAnnounced();
+    }
+
+    @Nullable
+    Mark findMark(ShardLeader leader, byte[] key) {
+        Item item = findItem(leader, key, hashKey(key));
+        return item != null && item.mark.isPending() ? item.mark : null;
+    }
+
+    /** Returns the value without any pending write, null if there is none, or {@link ShardStore#NOT_CACHED}. */
+    public byte @Nullable [] getValue(ShardLeader leader, byte[] key) {
+        return getValue(leader, key, findItem(leader, key, hashKey(key)));
+    }
+
+    /** Evaluates an operation against the tail. Returns null if the item must be loaded first. */
+    @Nullable
+    Effect evaluateOperation(ShardLeader leader, Operation operation) {
+        byte[] key = operation.key();
+        if (leader.isTableDropped(key)) {
+            return new Effect(null, Reason.TABLE_DELETED, null);
+        }
+        Item item = findItem(leader, key, hashKey(key));
+        if (item != null && item.mark.isPending()) {
+            return new Effect(null, Reason.CONFLICT, null);
+        }
+        byte[] value = WritePrograms.readsItem(operation.program()) ? getValue(leader, key, item) : null;
+        if (value == ShardStore.NOT_CACHED) {
+            return null;
+        }
+        return switch (evaluator.evaluate(operation.program(), value)) {
+            case Evaluation.Write write -> new Effect(new ItemChange(key, true, write.newItem()), Reason.NONE, value);
+            case Evaluation.Unchanged _ -> new Effect(new ItemChange(key, false, null), Reason.NONE, value);
+            case Evaluation.ConditionFailed failed ->
+                new Effect(null, new Reason(Reason.Code.CONDITION_FAILED, failed.oldItem()), value);
+            case Evaluation.Invalid invalid -> new Effect(null, Reason.createInvalid(invalid.message()), value);
+        };
+    }
+
+    /**
+     * Runs {@code action} when {@code keys} are cached, unless the term has ended by then. Under overload it does
+     * nothing, which the sender of the request handles like a lost message.
+     */
+    public void loadItems(ShardLeader leader, List<byte[]> keys, Runnable action) {
+        if (!admission.acceptsLoad()) {
+            return;
+        }
+        leader.store.load(keys, () -> {
+            if (leader.isServing()) {
+                action.run();
+            }
+        });
+    }
+
+    /** Adds a plain write, which the entry at {@code index} installs. */
+    void addWrite(ShardLeader leader, ItemChange change, long index) {
+        Mark mark = new Mark(0, leader, clock.getNanos());
+        addMark(mark, List.of(change));
+        resolveMark(mark, Resolution.INSTALLED, index);
+    }
+
+    void addMark(Mark mark, List<ItemChange> changes) {
+        ShardLeader leader = mark.leader;
+        mark.items = new Item[changes.size()];
+        for (int index = 0; index < changes.size(); index++) {
+            ItemChange change = changes.get(index);
+            int hash = hashKey(change.key());
+            Item earlier = findItem(leader, change.key(), hash);
+            if (earlier != null) {
+                if (earlier.mark.isPending()) {
+                    throw Invariants.createViolation("shard=%d has two pending votes on one item", leader.shard);
+                }
+                earlier.superseded = true;
+                table.removeEntry(earlier);
+            }
+            mark.items[index] = new Item(hash, mark, change, earlier == null ? null : earlier.getLatestWrite());
+            table.addEntry(mark.items[index]);
+        }
+        leader.addMark(mark);
+    }
+
+    void resolveMark(Mark mark, Resolution resolution, long index) {
+        mark.resolution = resolution;
+        mark.resolvedIndex = index;
+        CollectedReads collectedReads = mark.leader.collectedReads;
+        if (collectedReads != null && resolution == Resolution.INSTALLED) {
+            for (Item item : mark.items) {
+                if (item.change.isWrite()) {
+                    collectedReads.recordWrite(item.change.key(), mark);
+                }
+            }
+        }
+        mark.resumeReaders();
+    }
+
+    long prefetchRemoval(Mark mark) {
+        long sum = 0;
+        for (Item item : mark.items) {
+            sum += table.prefetchSlot(item.hash);
+        }
+        return sum;
+    }
+
+    /** For a mark whose resolution the store reflects, or whose leader's term has ended. */
+    void removeItems(Mark mark) {
+        for (Item item : mark.items) {
+            if (!item.superseded) {
+                table.removeEntry(item);
+            }
+        }
+        mark.items = Mark.NO_ITEMS;
+    }
+
+    /** Returns, in no order, the items of {@code range} that a read cannot take from the store alone. */
+    public List<Difference> listDifferences(ShardLeader leader, KeyRange range) {
+        List<Difference> differences = new ArrayList<>();
+        for (int index = 0; index < leader.marks.getElementCount(); index++) {
+            for (Item item : leader.marks.getElement(index).items) {
+                if (!item.superseded
+                        && range.contains(item.change.key())
+                        && (item.getWriteMark() != null || item.getLatestWrite() != null)) {
+                    differences.add(new Difference(item.change.key(), item.getWriteMark(), item.getLatestWrite()));
+                }
+            }
+        }
+        return differences;
+    }
+
+    private int hashKey(byte[] key) {
+        return hasher.hashBytesToInt(key);
+    }
+
+    private @Nullable Item findItem(ShardLeader leader, byte[] key, int hash) {
+        Item item = table.getChain(hash);
+        while (item != null
+                && !(item.hash == hash && item.mark.leader == leader && Arrays.equals(item.change.key(), key))) {
+            item = item.next;
+        }
+        return item;
+    }
+
+    private static byte @Nullable [] getValue(ShardLeader leader, byte[] key, @Nullable Item item) {
+        ItemChange write = item == null ? null : item.getLatestWrite();
+        return write != null ? write.value() : leader.store.get(key);
+    }
+}

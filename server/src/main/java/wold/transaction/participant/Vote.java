@@ -1,0 +1,75 @@
+package wold.transaction.participant;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.PeerStatus;
+import wold.transaction.contention.ContentionTracker;
+import wold.transaction.protocol.Command.Resolution;
+import wold.transaction.protocol.Position;
+import wold.transaction.protocol.Reason;
+import wold.transaction.replica.ShardLeader;
+import wold.transaction.support.ChainedTable;
+
+/** A vote in a leader's tail state, in one object with its mark. A no vote marks nothing and starts as released. */
+public final class Vote extends Mark {
+    final int attemptShard;
+    final long attemptTerm;
+    final long attemptIndex;
+    final long term;
+    final long index;
+    final List<Reason> reasons;
+
+    /** The node that last sent a message about the attempt. */
+    int coordinatorId = PeerStatus.NO_NODE;
+
+    int slotDelayMillis;
+    /** The first hot item that it marks. */
+    ContentionTracker.@Nullable Contention hotItem;
+    /** Whether the coordinator was told of it before it was durable. */
+    boolean reportedTentative;
+
+    boolean dropped;
+    boolean watermarkQueued;
+
+    /** The next vote of the leader that is not yet reported as durable. */
+    @Nullable
+    Vote nextTentative;
+    /** A copy of its index, so that it is not loaded before it is due. */
+    long nextTentativeIndex = Long.MAX_VALUE;
+
+    int queryTargetId = PeerStatus.NO_NODE;
+    long queryMillis;
+
+    Vote(ShardLeader leader, Position attempt, long term, long index, List<Reason> reasons, long createdNanos) {
+        super(computeHash(leader, attempt), leader, createdNanos);
+        attemptShard = attempt.shard();
+        attemptTerm = attempt.term();
+        attemptIndex = attempt.index();
+        this.term = term;
+        this.index = index;
+        this.reasons = reasons;
+        resolution = reasons.isEmpty() ? Resolution.PENDING : Resolution.RELEASED;
+    }
+
+    static int computeHash(ShardLeader leader, Position attempt) {
+        return ChainedTable.mixBits(attempt.index() ^ (long) attempt.shard() << 24 ^ (long) leader.shard << 36);
+    }
+
+    @Override
+    long prefetchFields() {
+        return hash + attemptTerm + queryTargetId + (nextTentative == null ? 0 : 1) + (dropped ? 1 : 0);
+    }
+
+    /** Returns whether a coordinator can know of this vote. Until then, its attempt has not taken effect. */
+    public boolean isDisclosed() {
+        return reportedTentative || leader.isCommitted(index);
+    }
+
+    public Position getAttempt() {
+        return new Position(attemptShard, attemptTerm, attemptIndex);
+    }
+
+    public Position getId() {
+        return new Position(leader.shard, term, index);
+    }
+}

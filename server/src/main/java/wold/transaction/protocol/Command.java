@@ -1,0 +1,47 @@
+package wold.transaction.protocol;
+
+import java.util.List;
+import wold.item.Digest;
+
+/**
+ * A log entry. The leader has evaluated it against its tail state, so replicas apply it without any check, and it
+ * refers to an earlier entry of the same log by index alone.
+ */
+public sealed interface Command {
+    /** Starts an attempt whose operations, in request order, belong to {@code operationShards}. */
+    record Begin(Digest token, Digest payload, int[] operationShards) implements Command {}
+
+    /** {@code outcome} is an encoded {@link Outcome}; a commit has the term and index of each vote, in participant order. */
+    record Decision(long beginIndex, long clockMillis, byte[] outcome, byte[] voteIds) implements Command {}
+
+    record End(long[] beginIndexes) implements Command {}
+
+    /** A no vote has reasons; a yes vote has the encoded {@link ItemChange} of every item that it marks. */
+    record Vote(Position attempt, List<Reason> reasons, byte[] changes) implements Command {}
+
+    /** Resolves a vote, unless it is resolved already, and with {@code drop} forgets it. */
+    record Resolve(long voteIndex, Resolution resolution, boolean drop) implements Command {}
+
+    /** Forgets resolved votes. */
+    record DropVotes(long[] voteIndexes) implements Command {}
+
+    /** A plain write's encoded {@link ItemChange}, if it has one. */
+    record Write(byte[] changes) implements Command {}
+
+    /** A ledger entry without an attempt, for a plain write with a request id or a revoked token. */
+    record RecordOutcome(Digest token, Digest payload, long clockMillis, byte[] outcome, byte[] changes)
+            implements Command {}
+
+    record Fence(int coordinatorShard, long term) implements Command {}
+
+    record AdvanceClock(long clockMillis) implements Command {}
+
+    record DropTable(int tableId) implements Command {}
+
+    /** The state of a vote. It leaves PENDING once. */
+    enum Resolution {
+        PENDING,
+        INSTALLED,
+        RELEASED
+    }
+}

@@ -1,0 +1,152 @@
+package wold.transaction.protocol;
+
+import static wold.transaction.protocol.FieldCodec.readDigest;
+import static wold.transaction.protocol.FieldCodec.writeDigest;
+
+import java.util.List;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+
+/** The stored encoding of a {@link Command}: its type, then its body. {@link ShardState} reads only what it needs. */
+public final class CommandCodec {
+    public enum Type {
+        BEGIN,
+        DECISION,
+        END,
+        VOTE,
+        RESOLVE,
+        WRITE,
+        RECORD_OUTCOME,
+        FENCE,
+        ADVANCE_CLOCK,
+        DROP_TABLE,
+        DROP_VOTES
+    }
+
+    private static final Type[] TYPES = Type.values();
+    private static final Command.Resolution[] RESOLUTIONS = Command.Resolution.values();
+
+    private CommandCodec() {}
+
+    public static void writeCommand(ByteWriter writer, Command command) {
+        switch (command) {
+            case Command.Begin begin -> {
+                writeDigest(writeType(writer, Type.BEGIN), begin.token());
+                writeDigest(writer, begin.payload());
+                writer.writeVarint(begin.operationShards().length);
+                for (int shard : begin.operationShards()) {
+                    writer.writeVarint(shard);
+                }
+            }
+            case Command.Decision decision ->
+                writeType(writer, Type.DECISION)
+                        .writeVarint(decision.beginIndex())
+                        .writeVarint(decision.clockMillis())
+                        .writeBytes(decision.outcome())
+                        .writeBytes(decision.voteIds());
+            case Command.End end -> writeIndexes(writeType(writer, Type.END), end.beginIndexes());
+            case Command.DropVotes drop -> writeIndexes(writeType(writer, Type.DROP_VOTES), drop.voteIndexes());
+            case Command.Vote vote -> {
+                FieldCodec.writeReasons(writeType(writer, Type.VOTE), vote.reasons());
+                FieldCodec.writePosition(writer, vote.attempt());
+                // The changes fill the rest of the entry.
+                writer.writeRaw(vote.changes(), 0, vote.changes().length);
+            }
+            case Command.Resolve resolve ->
+                writeType(writer, Type.RESOLVE)
+                        .writeVarint(resolve.voteIndex())
+                        .writeByte(resolve.resolution().ordinal())
+                        .writeBoolean(resolve.drop());
+            case Command.Write write ->
+                writeType(writer, Type.WRITE).writeRaw(write.changes(), 0, write.changes().length);
+            case Command.RecordOutcome entry -> {
+                writeDigest(writeType(writer, Type.RECORD_OUTCOME), entry.token());
+                writeDigest(writer, entry.payload());
+                writer.writeVarint(entry.clockMillis())
+                        .writeBytes(entry.outcome())
+                        .writeBytes(entry.changes());
+            }
+            case Command.Fence fence ->
+                writeType(writer, Type.FENCE)
+                        .writeVarint(fence.coordinatorShard())
+                        .writeVarint(fence.term());
+            case Command.AdvanceClock advance ->
+                writeType(writer, Type.ADVANCE_CLOCK).writeVarint(advance.clockMillis());
+            case Command.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
+        }
+    }
+
+    public static Type readType(ByteReader reader) {
+        return reader.readEnum(TYPES);
+    }
+
+    public static Command.Begin readBegin(ByteReader body) {
+        return new Command.Begin(readDigest(body), readDigest(body), readShards(body));
+    }
+
+    public static Command.Decision readDecision(ByteReader body) {
+        return new Command.Decision(body.readVarlong(), body.readVarlong(), body.readBytes(), body.readBytes());
+    }
+
+    public static Command.Vote readVote(ByteReader body) {
+        List<Reason> reasons = FieldCodec.readReasons(body);
+        return new Command.Vote(FieldCodec.readPosition(body), reasons, body.readRaw(body.getRemaining()));
+    }
+
+    /** Returns whether the vote's reason count is 0, without advancing {@code body}. */
+    public static boolean isYesVote(ByteReader body) {
+        return body.getArray()[body.getPosition()] == 0;
+    }
+
+    /** Advances the {@code body} of a vote to its changes, and returns it. */
+    public static ByteReader skipToChanges(ByteReader body) {
+        FieldCodec.readReasons(body);
+        FieldCodec.readPosition(body);
+        return body;
+    }
+
+    public static Command.Resolve readResolve(ByteReader body) {
+        return new Command.Resolve(body.readVarlong(), body.readEnum(RESOLUTIONS), body.readBoolean());
+    }
+
+    public static Command.RecordOutcome readRecordOutcome(ByteReader body) {
+        return new Command.RecordOutcome(
+                readDigest(body), readDigest(body), body.readVarlong(), body.readBytes(), body.readBytes());
+    }
+
+    public static Command.Fence readFence(ByteReader body) {
+        return new Command.Fence(body.readVarint(), body.readVarlong());
+    }
+
+    /** {@code indexes} must be ascending. */
+    private static void writeIndexes(ByteWriter writer, long[] indexes) {
+        writer.writeVarint(indexes.length);
+        long previousIndex = 0;
+        for (long index : indexes) {
+            writer.writeVarint(index - previousIndex);
+            previousIndex = index;
+        }
+    }
+
+    public static long[] readIndexes(ByteReader reader) {
+        long[] indexes = new long[reader.readCount()];
+        long index = 0;
+        for (int slot = 0; slot < indexes.length; slot++) {
+            index += reader.readVarlong();
+            indexes[slot] = index;
+        }
+        return indexes;
+    }
+
+    private static int[] readShards(ByteReader reader) {
+        int[] shards = new int[reader.readCount()];
+        for (int index = 0; index < shards.length; index++) {
+            shards[index] = reader.readVarint();
+        }
+        return shards;
+    }
+
+    private static ByteWriter writeType(ByteWriter writer, Type type) {
+        return writer.writeByte(type.ordinal());
+    }
+}

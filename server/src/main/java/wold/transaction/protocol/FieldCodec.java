@@ -1,0 +1,119 @@
+package wold.transaction.protocol;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import wold.item.Digest;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+
+/** The encodings that log commands, messages and ledger outcomes share. */
+public final class FieldCodec {
+    private static final Reason.Code[] REASON_CODES = Reason.Code.values();
+
+    private static final int SHARD_BITS = 14;
+    private static final int TERM_BITS = 14;
+    private static final int INDEX_BITS = 35;
+    private static final long UNPACKED_POSITION = -1;
+
+    private FieldCodec() {}
+
+    static void writeDigest(ByteWriter writer, Digest digest) {
+        writer.writeLong(digest.high()).writeLong(digest.low());
+    }
+
+    public static Digest readDigest(ByteReader reader) {
+        return new Digest(reader.readLong(), reader.readLong());
+    }
+
+    /** A transaction has about 40 positions, so one that fits is a single word, and any other follows a word of ones. */
+    static void writePosition(ByteWriter writer, Position position) {
+        if ((position.shard() >>> SHARD_BITS | position.term() >>> TERM_BITS | position.index() >>> INDEX_BITS) == 0) {
+            writer.writeLong(((long) position.shard() << TERM_BITS | position.term()) << INDEX_BITS | position.index());
+        } else {
+            writer.writeLong(UNPACKED_POSITION)
+                    .writeVarint(position.shard())
+                    .writeVarint(position.term())
+                    .writeVarint(position.index());
+        }
+    }
+
+    static Position readPosition(ByteReader reader) {
+        long word = reader.readLong();
+        boolean isPacked = word >= 0;
+        // One allocation site, which the compiler can remove.
+        return new Position(
+                isPacked ? (int) (word >>> (TERM_BITS + INDEX_BITS)) : reader.readVarint(),
+                isPacked ? (word >>> INDEX_BITS) & ((1 << TERM_BITS) - 1) : reader.readVarlong(),
+                isPacked ? word & ((1L << INDEX_BITS) - 1) : reader.readVarlong());
+    }
+
+    static void writeNullablePosition(ByteWriter writer, @Nullable Position position) {
+        writer.writeBoolean(position != null);
+        if (position != null) {
+            writePosition(writer, position);
+        }
+    }
+
+    static @Nullable Position readNullablePosition(ByteReader reader) {
+        return reader.readBoolean() ? readPosition(reader) : null;
+    }
+
+    static void writeOperation(ByteWriter writer, Operation operation) {
+        writer.writeBytes(operation.key()).writeBytes(operation.program());
+    }
+
+    static Operation readOperation(ByteReader reader) {
+        return new Operation(reader.readBytes(), reader.readBytes());
+    }
+
+    // Reasons and positions are in most messages, so they avoid the indirect calls of writeList.
+    static void writeReasons(ByteWriter writer, List<Reason> reasons) {
+        writer.writeVarint(reasons.size());
+        for (int index = 0; index < reasons.size(); index++) {
+            Reason reason = reasons.get(index);
+            writer.writeByte(reason.code().ordinal()).writeNullableBytes(reason.detail());
+        }
+    }
+
+    static List<Reason> readReasons(ByteReader reader) {
+        int count = reader.readCount();
+        if (count == 0) {
+            return List.of();
+        }
+        Reason[] reasons = new Reason[count];
+        Arrays.setAll(reasons, _ -> new Reason(reader.readEnum(REASON_CODES), reader.readNullableBytes()));
+        return List.of(reasons);
+    }
+
+    static void writePositions(ByteWriter writer, List<Position> positions) {
+        writer.writeVarint(positions.size());
+        for (int index = 0; index < positions.size(); index++) {
+            writePosition(writer, positions.get(index));
+        }
+    }
+
+    public static <T extends @Nullable Object> void writeList(
+            ByteWriter writer, List<T> elements, BiConsumer<ByteWriter, T> elementWriter) {
+        writer.writeVarint(elements.size());
+        for (int index = 0; index < elements.size(); index++) {
+            elementWriter.accept(writer, elements.get(index));
+        }
+    }
+
+    @SuppressWarnings("MixedMutabilityReturnType")
+    static <T> List<T> readList(ByteReader reader, Function<ByteReader, T> elementReader) {
+        int count = reader.readCount();
+        if (count == 0) {
+            return List.of();
+        }
+        List<T> elements = new ArrayList<>(count);
+        for (int index = 0; index < count; index++) {
+            elements.add(elementReader.apply(reader));
+        }
+        return elements;
+    }
+}

@@ -1,0 +1,137 @@
+package wold.transaction.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The messages of the commit protocol. In votes, an empty list of reasons means yes. */
+public sealed interface Message {
+    /** Needs a serving leader; any other replica holds it during an election, or redirects the sender. */
+    sealed interface LeaderMessage extends Message {}
+
+    /** A message from an attempt's coordinator, which a participant ignores if {@code senderTerm} is fenced. */
+    sealed interface CoordinatorMessage extends LeaderMessage {
+        Position attempt();
+
+        long senderTerm();
+    }
+
+    /** A message from a participant to an attempt's coordinator. */
+    sealed interface ParticipantMessage extends LeaderMessage {
+        Position attempt();
+
+        int participantShard();
+    }
+
+    /** The {@code sendCount}th transmission of a request from loop {@code loopIndex} of the sender. */
+    record Call(long requestId, int sendCount, int loopIndex, int timeoutMillis, Request request)
+            implements LeaderMessage {}
+
+    record Reply(long requestId, Result result) implements Message {}
+
+    /**
+     * {@code result} is final once all {@code positions} have committed.
+     *
+     * @param confirmsTerm whether a voter must also confirm that the position's term is current, as a read requires
+     */
+    record Notice(long requestId, Result result, List<Position> positions, boolean confirmsTerm) implements Message {}
+
+    /** The reply to a first pass, with the tail position at which it was evaluated. */
+    record Collected(long requestId, Result result, Position position) implements Message {}
+
+    /** The call must be sent again. Unless {@code mayHaveStarted}, this transmission appended nothing. */
+    record Retry(long requestId, int sendCount, int leaderId, boolean mayHaveStarted) implements Message {}
+
+    /** Asks a replica in the gateway's site to report when it knows a notice's position to be committed. */
+    record Watch(long requestId, int loopIndex, Position position, boolean confirmsTerm) implements Message {}
+
+    record Watched(long requestId, Position position) implements Message {}
+
+    /** The sender does not serve {@code shard}. */
+    record NotLeader(int shard, int leaderId) implements Message {}
+
+    /**
+     * Asks for a vote on the operations that the participant owns.
+     *
+     * @param voidAttempt the token's previous attempt, whose marks this message releases
+     * @param released whether the attempt is already released, so that a yes vote must not keep its marks
+     * @param reportsTentative whether the coordinator has a use for a yes vote before it is durable
+     * @param retryTravelMillis the least time from a conflict until the client's retry is back at the participant
+     * @param writerId part of the payload digest, by which the participant recognizes a retry under a new token
+     * @param deferralMicros {@link #MAY_DEFER}, {@link #MUST_VOTE}, or the time of the Deferral that this answers
+     */
+    record Prepare(
+            Position attempt,
+            List<Operation> operations,
+            @Nullable Position voidAttempt,
+            boolean released,
+            boolean reportsTentative,
+            int retryTravelMillis,
+            int writerId,
+            int deferralMicros)
+            implements CoordinatorMessage {
+        public static final int MAY_DEFER = 0;
+        public static final int MUST_VOTE = 2;
+
+        @Override
+        public long senderTerm() {
+            return attempt.term();
+        }
+    }
+
+    /** Commit of exactly {@code voteId}, or Release if that is null; with {@code drop}, Finalize. */
+    record Resolve(
+            Position attempt, long senderTerm, @Nullable Position voteId, boolean drop) implements CoordinatorMessage {}
+
+    /** Commit of exactly {@code voteId} once that is durable, as Begin and all other votes are. No other vote changes. */
+    record ConditionalCommit(Position attempt, Position voteId) implements CoordinatorMessage {
+        @Override
+        public long senderTerm() {
+            return attempt.term();
+        }
+    }
+
+    record Query(Position attempt, long senderTerm) implements CoordinatorMessage {}
+
+    /** A vote; after a conflict, {@code slotDelayMillis} is the time from its evaluation to the caller's retry slot. */
+    record VoteReport(Position attempt, Position voteId, boolean durable, List<Reason> reasons, int slotDelayMillis)
+            implements ParticipantMessage {
+        @Override
+        public int participantShard() {
+            return voteId.shard();
+        }
+    }
+
+    /**
+     * Answers a first Prepare of a hot item without a vote: the participant keeps nothing, and is to be prepared last.
+     * {@code timeMicros} is odd, and has the low bits of the participant's clock.
+     */
+    record Deferral(Position attempt, int participantShard, int timeMicros) implements ParticipantMessage {}
+
+    record FinalizeAcknowledgement(Position attempt, int participantShard) implements ParticipantMessage {}
+
+    /** The participant's vote, or none, after a fence at {@code queryTerm} has committed. */
+    record QueryAnswer(
+            Position attempt,
+            int participantShard,
+            long queryTerm,
+            @Nullable Position voteId,
+            List<Reason> reasons,
+            boolean released)
+            implements ParticipantMessage {}
+
+    record OrphanQuery(Position attempt, Position voteId) implements ParticipantMessage {
+        @Override
+        public int participantShard() {
+            return voteId.shard();
+        }
+    }
+
+    record OrphanRelease(Position attempt, Position voteId) implements LeaderMessage {}
+
+    /** One shard's {@link Watermarks}. */
+    record Watermark(int shard, long decidedIndex, long resolvedIndex) {}
+
+    /** A report to a collector names the loop that awaits its answer. */
+    record WatermarkReport(
+            List<Watermark> watermarks, @Nullable Integer answerLoopIndex) implements Message {}
+}

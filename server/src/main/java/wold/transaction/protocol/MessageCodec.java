@@ -1,0 +1,234 @@
+package wold.transaction.protocol;
+
+import static wold.transaction.protocol.FieldCodec.readList;
+import static wold.transaction.protocol.FieldCodec.readNullablePosition;
+import static wold.transaction.protocol.FieldCodec.readPosition;
+import static wold.transaction.protocol.FieldCodec.readReasons;
+import static wold.transaction.protocol.FieldCodec.writeList;
+import static wold.transaction.protocol.FieldCodec.writeNullablePosition;
+import static wold.transaction.protocol.FieldCodec.writePosition;
+import static wold.transaction.protocol.FieldCodec.writeReasons;
+
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.DecodingException;
+import wold.runtime.Outbox;
+
+/** The encoding of a {@link Message}. */
+public final class MessageCodec {
+    private enum Type {
+        CALL,
+        REPLY,
+        NOTICE,
+        COLLECTED,
+        RETRY,
+        WATCH,
+        WATCHED,
+        NOT_LEADER,
+        PREPARE,
+        RESOLVE,
+        QUERY,
+        VOTE_REPORT,
+        FINALIZE_ACKNOWLEDGEMENT,
+        QUERY_ANSWER,
+        ORPHAN_QUERY,
+        ORPHAN_RELEASE,
+        WATERMARK_REPORT,
+        DEFERRAL,
+        CONDITIONAL_COMMIT
+    }
+
+    private static final int FIRST_TYPE = 48;
+    private static final Type[] TYPES = Type.values();
+
+    private final Outbox outbox;
+
+    public MessageCodec(Outbox outbox) {
+        this.outbox = outbox;
+    }
+
+    public void sendMessage(int nodeId, int address, Message message) {
+        switch (message) {
+            case Message.Call call ->
+                RequestCodec.writeRequest(
+                        beginMessage(nodeId, address, Type.CALL)
+                                .writeLong(call.requestId())
+                                .writeVarint(call.sendCount())
+                                .writeVarint(call.loopIndex())
+                                .writeVarint(call.timeoutMillis()),
+                        call.request());
+            case Message.Reply reply ->
+                ResultCodec.writeResult(
+                        beginMessage(nodeId, address, Type.REPLY).writeLong(reply.requestId()), reply.result());
+            case Message.Notice notice -> {
+                ByteWriter writer = beginMessage(nodeId, address, Type.NOTICE).writeLong(notice.requestId());
+                ResultCodec.writeResult(writer, notice.result());
+                FieldCodec.writePositions(writer, notice.positions());
+                writer.writeBoolean(notice.confirmsTerm());
+            }
+            case Message.Collected collected -> {
+                ByteWriter writer =
+                        beginMessage(nodeId, address, Type.COLLECTED).writeLong(collected.requestId());
+                ResultCodec.writeResult(writer, collected.result());
+                writePosition(writer, collected.position());
+            }
+            case Message.Retry retry ->
+                beginMessage(nodeId, address, Type.RETRY)
+                        .writeLong(retry.requestId())
+                        .writeVarint(retry.sendCount())
+                        .writeVarint(retry.leaderId())
+                        .writeBoolean(retry.mayHaveStarted());
+            case Message.Watch watch -> {
+                ByteWriter writer = beginMessage(nodeId, address, Type.WATCH)
+                        .writeLong(watch.requestId())
+                        .writeVarint(watch.loopIndex());
+                writePosition(writer, watch.position());
+                writer.writeBoolean(watch.confirmsTerm());
+            }
+            case Message.Watched watched ->
+                writePosition(
+                        beginMessage(nodeId, address, Type.WATCHED).writeLong(watched.requestId()), watched.position());
+            case Message.NotLeader notLeader ->
+                beginMessage(nodeId, address, Type.NOT_LEADER)
+                        .writeVarint(notLeader.shard())
+                        .writeVarint(notLeader.leaderId());
+            case Message.Prepare prepare -> {
+                ByteWriter writer = beginMessage(nodeId, address, Type.PREPARE, prepare.attempt());
+                OperationList.writeOperations(writer, prepare.operations());
+                writeNullablePosition(writer, prepare.voidAttempt());
+                writer.writeBoolean(prepare.released())
+                        .writeBoolean(prepare.reportsTentative())
+                        .writeVarint(prepare.retryTravelMillis())
+                        .writeInt(prepare.writerId())
+                        .writeVarint(prepare.deferralMicros());
+            }
+            case Message.Deferral deferral ->
+                beginMessage(nodeId, address, Type.DEFERRAL, deferral.attempt())
+                        .writeVarint(deferral.participantShard())
+                        .writeVarint(deferral.timeMicros());
+            case Message.ConditionalCommit commit ->
+                writePosition(
+                        beginMessage(nodeId, address, Type.CONDITIONAL_COMMIT, commit.attempt()), commit.voteId());
+            case Message.Resolve resolve -> {
+                ByteWriter writer = beginMessage(nodeId, address, Type.RESOLVE, resolve.attempt());
+                writeNullablePosition(writer.writeVarint(resolve.senderTerm()), resolve.voteId());
+                writer.writeBoolean(resolve.drop());
+            }
+            case Message.Query query ->
+                beginMessage(nodeId, address, Type.QUERY, query.attempt()).writeVarint(query.senderTerm());
+            case Message.VoteReport report -> {
+                ByteWriter writer = beginMessage(nodeId, address, Type.VOTE_REPORT, report.attempt());
+                writePosition(writer, report.voteId());
+                writeReasons(writer.writeBoolean(report.durable()), report.reasons());
+                writer.writeVarint(report.slotDelayMillis());
+            }
+            case Message.FinalizeAcknowledgement acknowledgement ->
+                beginMessage(nodeId, address, Type.FINALIZE_ACKNOWLEDGEMENT, acknowledgement.attempt())
+                        .writeVarint(acknowledgement.participantShard());
+            case Message.QueryAnswer answer -> {
+                ByteWriter writer = beginMessage(nodeId, address, Type.QUERY_ANSWER, answer.attempt());
+                writeNullablePosition(
+                        writer.writeVarint(answer.participantShard()).writeVarint(answer.queryTerm()), answer.voteId());
+                writeReasons(writer, answer.reasons());
+                writer.writeBoolean(answer.released());
+            }
+            case Message.OrphanQuery query ->
+                writePosition(beginMessage(nodeId, address, Type.ORPHAN_QUERY, query.attempt()), query.voteId());
+            case Message.OrphanRelease release ->
+                writePosition(beginMessage(nodeId, address, Type.ORPHAN_RELEASE, release.attempt()), release.voteId());
+            case Message.WatermarkReport report ->
+                writeList(
+                        beginMessage(nodeId, address, Type.WATERMARK_REPORT)
+                                .writeVarint(report.answerLoopIndex() == null ? 0 : report.answerLoopIndex() + 1),
+                        report.watermarks(),
+                        (writer, watermark) -> writer.writeVarint(watermark.shard())
+                                .writeVarint(watermark.decidedIndex())
+                                .writeVarint(watermark.resolvedIndex()));
+        }
+        outbox.endMessage();
+    }
+
+    public static Message readMessage(int type, ByteReader reader) {
+        if (type < FIRST_TYPE || type >= FIRST_TYPE + TYPES.length) {
+            throw new DecodingException("type=" + type + " is not a transaction message");
+        }
+        return switch (TYPES[type - FIRST_TYPE]) {
+            case CALL ->
+                new Message.Call(
+                        reader.readLong(),
+                        reader.readVarint(),
+                        reader.readVarint(),
+                        reader.readVarint(),
+                        RequestCodec.readRequest(reader));
+            case REPLY -> new Message.Reply(reader.readLong(), ResultCodec.readResult(reader));
+            case NOTICE ->
+                new Message.Notice(
+                        reader.readLong(),
+                        ResultCodec.readResult(reader),
+                        readList(reader, FieldCodec::readPosition),
+                        reader.readBoolean());
+            case COLLECTED ->
+                new Message.Collected(reader.readLong(), ResultCodec.readResult(reader), readPosition(reader));
+            case RETRY ->
+                new Message.Retry(reader.readLong(), reader.readVarint(), reader.readVarint(), reader.readBoolean());
+            case WATCH ->
+                new Message.Watch(reader.readLong(), reader.readVarint(), readPosition(reader), reader.readBoolean());
+            case WATCHED -> new Message.Watched(reader.readLong(), readPosition(reader));
+            case NOT_LEADER -> new Message.NotLeader(reader.readVarint(), reader.readVarint());
+            case PREPARE ->
+                new Message.Prepare(
+                        readPosition(reader),
+                        readList(reader, FieldCodec::readOperation),
+                        readNullablePosition(reader),
+                        reader.readBoolean(),
+                        reader.readBoolean(),
+                        reader.readVarint(),
+                        reader.readInt(),
+                        reader.readVarint());
+            case DEFERRAL -> new Message.Deferral(readPosition(reader), reader.readVarint(), reader.readVarint());
+            case CONDITIONAL_COMMIT -> new Message.ConditionalCommit(readPosition(reader), readPosition(reader));
+            case RESOLVE ->
+                new Message.Resolve(
+                        readPosition(reader), reader.readVarlong(), readNullablePosition(reader), reader.readBoolean());
+            case QUERY -> new Message.Query(readPosition(reader), reader.readVarlong());
+            case VOTE_REPORT ->
+                new Message.VoteReport(
+                        readPosition(reader),
+                        readPosition(reader),
+                        reader.readBoolean(),
+                        readReasons(reader),
+                        reader.readVarint());
+            case FINALIZE_ACKNOWLEDGEMENT ->
+                new Message.FinalizeAcknowledgement(readPosition(reader), reader.readVarint());
+            case QUERY_ANSWER ->
+                new Message.QueryAnswer(
+                        readPosition(reader),
+                        reader.readVarint(),
+                        reader.readVarlong(),
+                        readNullablePosition(reader),
+                        readReasons(reader),
+                        reader.readBoolean());
+            case ORPHAN_QUERY -> new Message.OrphanQuery(readPosition(reader), readPosition(reader));
+            case ORPHAN_RELEASE -> new Message.OrphanRelease(readPosition(reader), readPosition(reader));
+            case WATERMARK_REPORT -> {
+                int answerLoopIndex = reader.readVarint() - 1;
+                yield new Message.WatermarkReport(
+                        readList(
+                                reader,
+                                source -> new Message.Watermark(
+                                        source.readVarint(), source.readVarlong(), source.readVarlong())),
+                        answerLoopIndex < 0 ? null : answerLoopIndex);
+            }
+        };
+    }
+
+    private ByteWriter beginMessage(int nodeId, int address, Type type) {
+        return outbox.beginMessage(nodeId, address, FIRST_TYPE + type.ordinal());
+    }
+
+    private ByteWriter beginMessage(int nodeId, int address, Type type, Position attempt) {
+        ByteWriter writer = beginMessage(nodeId, address, type);
+        writePosition(writer, attempt);
+        return writer;
+    }
+}

@@ -1,0 +1,14 @@
+package wold.transaction.protocol;
+
+import java.util.List;
+import wold.item.Digest;
+import wold.runtime.ByteWriter;
+
+/** One item's part of a write: its key, and a program that {@code wold.expression.WriteEvaluator} evaluates. */
+public record Operation(byte[] key, byte[] program) {
+    /** Keys and programs are canonical, so JSON member order and spacing do not change the digest. */
+    public static Digest computeDigest(List<Operation> operations, ByteWriter scratch) {
+        OperationList.writeOperations(scratch.truncate(0), operations);
+        return Digest.compute(scratch.getArray(), 0, scratch.getLength());
+    }
+}

@@ -1,0 +1,28 @@
+package wold.transaction.protocol;
+
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Why one item did or did not prevent a write.
+ *
+ * @param detail the old item for {@link Code#CONDITION_FAILED}, if requested; a UTF-8 message for {@link Code#INVALID}
+ */
+public record Reason(Code code, byte @Nullable [] detail) {
+    public static final Reason NONE = new Reason(Code.NONE, null);
+    public static final Reason CONFLICT = new Reason(Code.CONFLICT, null);
+    public static final Reason TABLE_DELETED = new Reason(Code.TABLE_DELETED, null);
+
+    public static Reason createInvalid(String message) {
+        return new Reason(Code.INVALID, message.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** The ordinals are stored. */
+    public enum Code {
+        NONE,
+        CONDITION_FAILED,
+        CONFLICT,
+        INVALID,
+        TABLE_DELETED
+    }
+}

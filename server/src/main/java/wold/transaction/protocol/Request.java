@@ -1,0 +1,67 @@
+package wold.transaction.protocol;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wold.item.Digest;
+import wold.runtime.KeyRange;
+
+/** What a gateway asks of a shard's leader. */
+public sealed interface Request {
+    /** {@code roundTripMillis} is the time that the gateway's transactions usually take. */
+    record Submit(Digest token, Digest payload, List<Operation> operations, int roundTripMillis) implements Request {}
+
+    record Describe(Digest token) implements Request {}
+
+    record Revoke(Digest token) implements Request {}
+
+    record Write(@Nullable Digest requestId, Operation operation) implements Request {}
+
+    record DropTable(int tableId) implements Request {}
+
+    /** A complete read of one shard. */
+    record Read(Selection selection) implements Request {}
+
+    /**
+     * The first pass of a multi-shard read: Versions of keys, or a Page. It is valid only if {@link Validate} succeeds.
+     *
+     * @param omitsReports whether new votes on the keys get no tentative report until then, so that they cannot fail it
+     */
+    record Collect(long readId, Selection selection, boolean omitsReports) implements Request {}
+
+    /**
+     * Asks an attempt's coordinator for its Votes, as soon as it holds one of each participant or, with
+     * {@code awaitsOutcome}, knows the outcome. Absent if it does not know the attempt.
+     */
+    record Inspect(Position attempt, boolean awaitsOutcome) implements Request {}
+
+    /**
+     * The second pass: Committed if the first pass saw committed state and, unless {@code ignoresWrites}, no write that it
+     * did not return can have taken effect since; else Absent.
+     */
+    record Validate(long readId, Position collectedAt, boolean ignoresWrites) implements Request {}
+
+    /** Runs both passes from the receiving node, where they take in-site round trips only. */
+    record ReadShards(Selection selection) implements Request {}
+
+    /** The items that a read covers. */
+    sealed interface Selection {
+        boolean coversKey(byte[] key);
+    }
+
+    record Keys(List<byte[]> keys, boolean allowSubset) implements Selection {
+        @Override
+        public boolean coversKey(byte[] key) {
+            return keys.stream().anyMatch(candidate -> Arrays.equals(candidate, key));
+        }
+    }
+
+    /** A page; with {@code waitForMarks} it waits for marked items before it ends in front of one. */
+    record Range(KeyRange range, boolean descending, int maxRows, int maxBytes, boolean waitForMarks)
+            implements Selection {
+        @Override
+        public boolean coversKey(byte[] key) {
+            return range.contains(key);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package wold.transaction.protocol;
+
+import static wold.transaction.protocol.FieldCodec.readDigest;
+import static wold.transaction.protocol.FieldCodec.readList;
+import static wold.transaction.protocol.FieldCodec.writeDigest;
+import static wold.transaction.protocol.FieldCodec.writeList;
+
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.KeyRange;
+
+/** The encoding of a {@link Request}. */
+final class RequestCodec {
+    private enum Type {
+        SUBMIT,
+        DESCRIBE,
+        REVOKE,
+        WRITE,
+        DROP_TABLE,
+        READ,
+        COLLECT,
+        VALIDATE,
+        READ_SHARDS,
+        INSPECT
+    }
+
+    private static final Type[] TYPES = Type.values();
+
+    private RequestCodec() {}
+
+    static void writeRequest(ByteWriter writer, Request request) {
+        switch (request) {
+            case Request.Submit submit -> {
+                writeDigest(writeType(writer, Type.SUBMIT), submit.token());
+                writeDigest(writer, submit.payload());
+                OperationList.writeOperations(writer, submit.operations());
+                writer.writeVarint(submit.roundTripMillis());
+            }
+            case Request.Describe describe -> writeDigest(writeType(writer, Type.DESCRIBE), describe.token());
+            case Request.Revoke revoke -> writeDigest(writeType(writer, Type.REVOKE), revoke.token());
+            case Request.Write write -> {
+                writeType(writer, Type.WRITE).writeBoolean(write.requestId() != null);
+                if (write.requestId() != null) {
+                    writeDigest(writer, write.requestId());
+                }
+                FieldCodec.writeOperation(writer, write.operation());
+            }
+            case Request.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
+            case Request.Read read -> writeSelection(writeType(writer, Type.READ), read.selection());
+            case Request.Collect collect -> {
+                writeSelection(writeType(writer, Type.COLLECT).writeLong(collect.readId()), collect.selection());
+                writer.writeBoolean(collect.omitsReports());
+            }
+            case Request.Inspect inspect -> {
+                FieldCodec.writePosition(writeType(writer, Type.INSPECT), inspect.attempt());
+                writer.writeBoolean(inspect.awaitsOutcome());
+            }
+            case Request.Validate validate -> {
+                FieldCodec.writePosition(
+                        writeType(writer, Type.VALIDATE).writeLong(validate.readId()), validate.collectedAt());
+                writer.writeBoolean(validate.ignoresWrites());
+            }
+            case Request.ReadShards read -> writeSelection(writeType(writer, Type.READ_SHARDS), read.selection());
+        }
+    }
+
+    static Request readRequest(ByteReader reader) {
+        return switch (reader.readEnum(TYPES)) {
+            case SUBMIT ->
+                new Request.Submit(
+                        readDigest(reader), readDigest(reader), OperationList.readFrom(reader), reader.readVarint());
+            case DESCRIBE -> new Request.Describe(readDigest(reader));
+            case REVOKE -> new Request.Revoke(readDigest(reader));
+            case WRITE ->
+                new Request.Write(reader.readBoolean() ? readDigest(reader) : null, FieldCodec.readOperation(reader));
+            case DROP_TABLE -> new Request.DropTable(reader.readVarint());
+            case READ -> new Request.Read(readSelection(reader));
+            case COLLECT -> new Request.Collect(reader.readLong(), readSelection(reader), reader.readBoolean());
+            case INSPECT -> new Request.Inspect(FieldCodec.readPosition(reader), reader.readBoolean());
+            case VALIDATE ->
+                new Request.Validate(reader.readLong(), FieldCodec.readPosition(reader), reader.readBoolean());
+            case READ_SHARDS -> new Request.ReadShards(readSelection(reader));
+        };
+    }
+
+    private static void writeSelection(ByteWriter writer, Request.Selection selection) {
+        switch (selection) {
+            case Request.Keys keys -> {
+                writeList(writer.writeBoolean(true), keys.keys(), ByteWriter::writeBytes);
+                writer.writeBoolean(keys.allowSubset());
+            }
+            case Request.Range range ->
+                writer.writeBoolean(false)
+                        .writeBytes(range.range().start())
+                        .writeBytes(range.range().end())
+                        .writeBoolean(range.descending())
+                        .writeVarint(range.maxRows())
+                        .writeVarint(range.maxBytes())
+                        .writeBoolean(range.waitForMarks());
+        }
+    }
+
+    private static Request.Selection readSelection(ByteReader reader) {
+        return reader.readBoolean()
+                ? new Request.Keys(readList(reader, ByteReader::readBytes), reader.readBoolean())
+                : new Request.Range(
+                        new KeyRange(reader.readBytes(), reader.readBytes()),
+                        reader.readBoolean(),
+                        reader.readVarint(),
+                        reader.readVarint(),
+                        reader.readBoolean());
+    }
+
+    private static ByteWriter writeType(ByteWriter writer, Type type) {
+        return writer.writeByte(type.ordinal());
+    }
+}

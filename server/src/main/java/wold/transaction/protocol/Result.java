@@ -1,0 +1,83 @@
+package wold.transaction.protocol;
+
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.Row;
+
+/** The answer to a {@link Database} request. Any request can end in {@link Refused}. */
+public sealed interface Result {
+    /** The transaction is durable on two sites. */
+    record Committed() implements Result {}
+
+    /**
+     * Nothing was applied, and nothing will be under this token.
+     *
+     * @param reasons one for each operation or key, in request order
+     * @param retryAfterMillis after a conflict, the delay until the caller's retry slot; -1 if there is none
+     */
+    record Cancelled(List<Reason> reasons, int retryAfterMillis) implements Result {
+        public boolean hasConflict() {
+            for (Reason reason : reasons) {
+                if (reason.code() == Reason.Code.CONFLICT) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    /** {@link Database#cancelTransaction} recorded a cancellation before the token had an outcome. */
+    record Revoked() implements Result {}
+
+    /** The token is recorded with another payload. */
+    record Mismatch() implements Result {}
+
+    /** The token has no outcome yet. The request may still apply; the caller sends the same token again. */
+    record InProgress() implements Result {}
+
+    /** The ledger has no outcome and no running attempt for the token. */
+    record Absent() implements Result {}
+
+    /** A plain write is durable on two sites. Each item is present only if it exists and the program asks for it. */
+    record Written(byte @Nullable [] oldItem, byte @Nullable [] newItem) implements Result {}
+
+    /**
+     * An atomic read.
+     *
+     * @param items one for each key, in request order; null if the item is absent or was not read
+     * @param unread the indexes of the keys that were not read
+     */
+    record Items(List<byte @Nullable []> items, BitSet unread) implements Result {}
+
+    /**
+     * An atomic page of a range.
+     *
+     * @param exhausted whether the range has no rows after these; if false, {@code rows} is not empty
+     */
+    record Page(List<Row> rows, boolean exhausted) implements Result {}
+
+    /** This request started nothing. It says nothing about an earlier request with the same token. */
+    record Refused(Cause cause) implements Result {}
+
+    /** A write was sent and no answer arrived before the deadline. It may or may not apply. */
+    record Unknown() implements Result {}
+
+    /** Between nodes only: the first pass over keys, in request order. */
+    record Versions(List<ItemVersions> items) implements Result {}
+
+    /**
+     * Between nodes only: the votes that a coordinator holds for an attempt.
+     *
+     * @param decided whether the outcome is final; it is a commit of exactly {@code voteIds}, unless there are none
+     */
+    record Votes(List<Position> voteIds, boolean decided) implements Result {}
+
+    /** Why a request was refused. */
+    enum Cause {
+        OVERLOADED,
+        NO_MAJORITY,
+        DISK_FULL,
+        TABLE_DELETED
+    }
+}

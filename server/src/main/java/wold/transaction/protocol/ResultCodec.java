@@ -1,0 +1,121 @@
+package wold.transaction.protocol;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.DecodingException;
+import wold.runtime.Row;
+
+/** The encoding of a {@link Result}, in replies and in the ledger. */
+final class ResultCodec {
+    private enum Type {
+        COMMITTED,
+        CANCELLED,
+        REVOKED,
+        MISMATCH,
+        IN_PROGRESS,
+        ABSENT,
+        WRITTEN,
+        ITEMS,
+        PAGE,
+        REFUSED,
+        UNKNOWN,
+        VERSIONS,
+        VOTES
+    }
+
+    private static final Type[] TYPES = Type.values();
+    private static final Result.Cause[] CAUSES = Result.Cause.values();
+
+    private ResultCodec() {}
+
+    static void writeResult(ByteWriter writer, Result result) {
+        switch (result) {
+            case Result.Committed _ -> writeType(writer, Type.COMMITTED);
+            case Result.Cancelled cancelled ->
+                FieldCodec.writeReasons(
+                        writeType(writer, Type.CANCELLED).writeVarint(cancelled.retryAfterMillis() + 1L),
+                        cancelled.reasons());
+            case Result.Revoked _ -> writeType(writer, Type.REVOKED);
+            case Result.Mismatch _ -> writeType(writer, Type.MISMATCH);
+            case Result.InProgress _ -> writeType(writer, Type.IN_PROGRESS);
+            case Result.Absent _ -> writeType(writer, Type.ABSENT);
+            case Result.Written written ->
+                writeType(writer, Type.WRITTEN)
+                        .writeNullableBytes(written.oldItem())
+                        .writeNullableBytes(written.newItem());
+            case Result.Items items -> {
+                writeType(writer, Type.ITEMS)
+                        .writeBytes(items.unread().toByteArray())
+                        .writeVarint(items.items().size());
+                for (int index = 0; index < items.items().size(); index++) {
+                    writer.writeNullableBytes(items.items().get(index));
+                }
+            }
+            case Result.Page page ->
+                FieldCodec.writeList(
+                        writeType(writer, Type.PAGE).writeBoolean(page.exhausted()),
+                        page.rows(),
+                        (target, row) -> target.writeBytes(row.key()).writeBytes(row.value()));
+            case Result.Refused refused ->
+                writeType(writer, Type.REFUSED).writeByte(refused.cause().ordinal());
+            case Result.Unknown _ -> writeType(writer, Type.UNKNOWN);
+            case Result.Versions versions ->
+                FieldCodec.writeList(writeType(writer, Type.VERSIONS), versions.items(), ItemVersions::writeVersions);
+            case Result.Votes votes ->
+                FieldCodec.writeList(
+                        writeType(writer, Type.VOTES).writeBoolean(votes.decided()),
+                        votes.voteIds(),
+                        FieldCodec::writePosition);
+        }
+    }
+
+    static Result readResult(ByteReader reader) {
+        return switch (reader.readEnum(TYPES)) {
+            case COMMITTED -> Outcome.Final.COMMITTED.result();
+            case CANCELLED -> {
+                int retryAfterMillis = reader.readVarint() - 1;
+                yield new Result.Cancelled(FieldCodec.readReasons(reader), retryAfterMillis);
+            }
+            case REVOKED -> new Result.Revoked();
+            case MISMATCH -> new Result.Mismatch();
+            case IN_PROGRESS -> new Result.InProgress();
+            case ABSENT -> new Result.Absent();
+            case WRITTEN -> new Result.Written(reader.readNullableBytes(), reader.readNullableBytes());
+            case ITEMS -> readItems(reader);
+            case PAGE -> {
+                boolean exhausted = reader.readBoolean();
+                yield new Result.Page(
+                        FieldCodec.readList(reader, source -> new Row(source.readBytes(), source.readBytes())),
+                        exhausted);
+            }
+            case REFUSED -> new Result.Refused(reader.readEnum(CAUSES));
+            case UNKNOWN -> new Result.Unknown();
+            case VERSIONS -> new Result.Versions(FieldCodec.readList(reader, ItemVersions::readVersions));
+            case VOTES -> {
+                boolean decided = reader.readBoolean();
+                yield new Result.Votes(FieldCodec.readList(reader, FieldCodec::readPosition), decided);
+            }
+        };
+    }
+
+    private static Result readItems(ByteReader reader) {
+        BitSet unread = BitSet.valueOf(reader.readBytes());
+        int count = reader.readCount();
+        if (unread.length() > count) {
+            throw new DecodingException("unread index=" + (unread.length() - 1) + " is outside count=" + count);
+        }
+        List<byte @Nullable []> items = new ArrayList<>(count);
+        for (int index = 0; index < count; index++) {
+            items.add(reader.readNullableBytes());
+        }
+        return new Result.Items(items, unread);
+    }
+
+    private static ByteWriter writeType(ByteWriter writer, Type type) {
+        return writer.writeByte(type.ordinal());
+    }
+}

@@ -1,0 +1,153 @@
+package wold.transaction.read;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wold.item.KeyLayout;
+import wold.transaction.client.RequestRouter;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.Command.Resolution;
+import wold.transaction.protocol.ItemVersions;
+import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.Request;
+import wold.transaction.protocol.Result;
+
+/**
+ * Reads keys of several shards atomically. A round collects values and write marks, waits until the marks' attempts have
+ * all their votes, and validates. It needs no moment without marks, only a few in-site round trips without a new one.
+ */
+final class MultiShardKeyRead {
+    /** Later rounds omit tentative reports, which costs a few writers the reply from their own site. */
+    private static final int ROUNDS_WITH_REPORTS = 3;
+
+    private static final int RETRY_DELAY_MILLIS = 20;
+
+    private final LoopServices services;
+    private final RequestRouter requests;
+    private final Request.Keys selection;
+    private final Consumer<Result> callback;
+    private final long lastRoundMillis;
+    private final Map<Integer, List<Integer>> keyIndexesByShard = new TreeMap<>();
+    private int roundCount;
+
+    MultiShardKeyRead(
+            LoopServices services,
+            RequestRouter requests,
+            Request.Keys selection,
+            long deadlineMillis,
+            Consumer<Result> callback) {
+        this.services = services;
+        this.requests = requests;
+        this.selection = selection;
+        this.callback = callback;
+        // A subset is a useful answer and a conflict is not, so a read without subsets tries for longer.
+        long retryMillis = (selection.allowSubset() ? 1L : 3L) * services.settings.markWaitMillis();
+        lastRoundMillis = Math.min(deadlineMillis, services.timers.getNowMillis() + retryMillis);
+        for (int index = 0; index < selection.keys().size(); index++) {
+            int shard = KeyLayout.getShard(selection.keys().get(index), services.router.getShardCount());
+            keyIndexesByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(index);
+        }
+    }
+
+    void startRound() {
+        List<ReadRound.Part> parts = new ArrayList<>();
+        keyIndexesByShard.forEach((shard, indexes) -> parts.add(new ReadRound.Part(
+                shard,
+                new Request.Keys(indexes.stream().map(selection.keys()::get).toList(), false))));
+        ReadRound round = new ReadRound(services, requests, roundCount++ >= ROUNDS_WITH_REPORTS);
+        round.collectParts(parts, refusal -> {
+            if (refusal != null) {
+                callback.accept(refusal);
+                return;
+            }
+            MarkOutcomes marks = new MarkOutcomes(services, requests);
+            parts.stream()
+                    .flatMap(part -> ((Result.Versions) part.result).items().stream())
+                    .map(ItemVersions::pending)
+                    .filter(Objects::nonNull)
+                    .forEach(marks::addMark);
+            marks.inspectAttempts(false, () -> validateRound(round, parts, marks));
+        });
+    }
+
+    /** The outcomes are awaited beside the second pass, since each takes up to a round trip between sites. */
+    private void validateRound(ReadRound round, List<ReadRound.Part> parts, MarkOutcomes marks) {
+        boolean isLast = services.timers.getNowMillis() >= lastRoundMillis;
+        if (!isLast && !marks.hasAllVotes()) {
+            startRound();
+            return;
+        }
+        int[] remainingCount = {2};
+        Runnable finishStep = () -> {
+            if (--remainingCount[0] == 0) {
+                finishRound(mergeParts(parts, marks), isLast);
+            }
+        };
+        round.validateParts(parts, !isLast, () -> {
+            if (isLast || parts.stream().allMatch(part -> part.valid)) {
+                finishStep.run();
+            } else {
+                startRound();
+            }
+        });
+        marks.inspectAttempts(true, finishStep);
+    }
+
+    private void finishRound(Result.Items result, boolean isLast) {
+        BitSet unread = result.unread();
+        int keyCount = selection.keys().size();
+        if (unread.isEmpty() || (isLast && selection.allowSubset() && unread.cardinality() < keyCount)) {
+            callback.accept(result);
+        } else if (!isLast) {
+            // A mark is waiting for its orphan release or for a recovery.
+            services.timers.scheduleTask(RETRY_DELAY_MILLIS, this::startRound);
+        } else if (selection.allowSubset()) {
+            readFirstKey(result);
+        } else {
+            List<Reason> reasons = new ArrayList<>(Collections.nCopies(keyCount, Reason.NONE));
+            unread.stream().forEach(index -> reasons.set(index, Reason.CONFLICT));
+            callback.accept(new Result.Cancelled(reasons, -1));
+        }
+    }
+
+    /** A read of one key needs no second pass, so the caller always makes progress. */
+    private void readFirstKey(Result.Items emptyResult) {
+        byte[] key = selection.keys().getFirst();
+        var read = new Request.Read(new Request.Keys(List.of(key), false));
+        requests.sendRequest(KeyLayout.getShard(key, services.router.getShardCount()), read, result -> {
+            if (result instanceof Result.Items items) {
+                emptyResult.items().set(0, items.items().getFirst());
+                emptyResult.unread().clear(0);
+            }
+            callback.accept(result instanceof Result.Items ? emptyResult : result);
+        });
+    }
+
+    private Result.Items mergeParts(List<ReadRound.Part> parts, MarkOutcomes marks) {
+        int keyCount = selection.keys().size();
+        List<byte @Nullable []> items = new ArrayList<>(Collections.<byte @Nullable []>nCopies(keyCount, null));
+        BitSet unread = new BitSet();
+        unread.set(0, keyCount);
+        for (ReadRound.Part part : parts) {
+            List<Integer> keyIndexes = keyIndexesByShard.getOrDefault(part.shard, List.of());
+            for (int index = 0; part.valid && index < keyIndexes.size(); index++) {
+                ItemVersions versions = ((Result.Versions) part.result).items().get(index);
+                ItemVersions.PendingWrite pending = versions.pending();
+                Resolution resolution = pending == null ? Resolution.RELEASED : marks.getResolution(pending);
+                if (resolution != Resolution.PENDING) {
+                    items.set(
+                            keyIndexes.get(index),
+                            pending != null && resolution == Resolution.INSTALLED ? pending.value() : versions.value());
+                    unread.clear(keyIndexes.get(index));
+                }
+            }
+        }
+        return new Result.Items(items, unread);
+    }
+}

@@ -1,0 +1,119 @@
+package wold.transaction.read;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import wold.runtime.Row;
+import wold.transaction.client.RangeShards;
+import wold.transaction.client.RequestRouter;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.Request;
+import wold.transaction.protocol.Result;
+
+/**
+ * Reads one atomic page across consecutive shards, so that a small table does not take a page per shard. The page ends
+ * before the first shard that a writer has touched between the passes.
+ *
+ * <p>A shard that is collected alone and last fixes the page's moment, so later writes to it do not matter. A busy
+ * shard is therefore read last, and a scan makes progress under any write load.
+ */
+public final class MultiShardScan {
+    /** A page with this many rows is worth its round trip without further shards. */
+    private static final int SUFFICIENT_ROW_COUNT = 256;
+
+    private final LoopServices services;
+    private final RequestRouter requests;
+    private final Request.Range selection;
+    private final RangeShards shards;
+    private final long deadlineMillis;
+    private final Consumer<Result> callback;
+    private final List<ReadRound.Part> parts = new ArrayList<>();
+    /** The index of the part that is collected alone. At first the second, since the first is often an empty rest. */
+    private int separateIndex = 1;
+
+    private int sufficientRowCount = SUFFICIENT_ROW_COUNT;
+    private int rowCount;
+    private long byteCount;
+
+    public MultiShardScan(
+            LoopServices services,
+            RequestRouter requests,
+            Request.Range selection,
+            long deadlineMillis,
+            Consumer<Result> callback) {
+        this.services = services;
+        this.requests = requests;
+        this.selection = selection;
+        this.deadlineMillis = deadlineMillis;
+        this.callback = callback;
+        shards = new RangeShards(selection.range(), services.router.getShardCount());
+    }
+
+    public void startRound() {
+        parts.clear();
+        rowCount = 0;
+        byteCount = 0;
+        collectWindow(new ReadRound(services, requests, false));
+    }
+
+    private void collectWindow(ReadRound round) {
+        int windowSize = parts.size() < separateIndex
+                ? separateIndex - parts.size()
+                : parts.size() == separateIndex ? 1 : 3 * parts.size();
+        // Twice the even share: a part that exceeds it ends the page, and all parts together stay bounded.
+        int maxBytes = (int) Math.max(1, Math.min(2, windowSize) * (selection.maxBytes() - byteCount) / windowSize);
+        List<ReadRound.Part> window = new ArrayList<>();
+        int shard = shards.getFirstShard() + parts.size();
+        do {
+            window.add(new ReadRound.Part(
+                    shard,
+                    new Request.Range(shards.getPart(shard), false, selection.maxRows() - rowCount, maxBytes, false)));
+        } while (window.size() < windowSize && shards.continuesAfter(shard++));
+        round.collectParts(window, refusal -> {
+            if (refusal != null) {
+                callback.accept(refusal);
+            } else if (addParts(window) && (window.size() > 1 || rowCount < sufficientRowCount)) {
+                collectWindow(round);
+            } else {
+                parts.getLast().collectedLast = window.size() == 1;
+                round.validateParts(parts, false, this::completePage);
+            }
+        });
+    }
+
+    /** Returns whether the page can take more shards. */
+    private boolean addParts(List<ReadRound.Part> window) {
+        for (ReadRound.Part part : window) {
+            Result.Page page = (Result.Page) part.result;
+            parts.add(part);
+            rowCount += page.rows().size();
+            byteCount +=
+                    page.rows().stream().mapToLong(row -> row.value().length).sum();
+            if (!page.exhausted() || rowCount >= selection.maxRows() || byteCount >= selection.maxBytes()) {
+                return false;
+            }
+        }
+        return shards.continuesAfter(parts.getLast().shard);
+    }
+
+    private void completePage() {
+        List<ReadRound.Part> validParts =
+                parts.stream().takeWhile(part -> part.valid).toList();
+        List<Row> rows = validParts.stream()
+                .flatMap(part -> ((Result.Page) part.result).rows().stream())
+                .limit(selection.maxRows())
+                .toList();
+        ReadRound.Part lastPart = parts.getLast();
+        boolean exhausted = validParts.size() == parts.size()
+                && rows.size() == rowCount
+                && ((Result.Page) lastPart.result).exhausted()
+                && !shards.continuesAfter(lastPart.shard);
+        if (exhausted || !rows.isEmpty()) {
+            callback.accept(new Result.Page(rows, exhausted));
+        } else if (services.timers.getNowMillis() < deadlineMillis) {
+            separateIndex = validParts.size();
+            sufficientRowCount = 1;
+            startRound();
+        }
+    }
+}

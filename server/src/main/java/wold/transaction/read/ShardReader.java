@@ -1,0 +1,307 @@
+package wold.transaction.read;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.Row;
+import wold.runtime.ShardStore;
+import wold.transaction.client.RequestRouter;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.participant.Mark;
+import wold.transaction.participant.TailItems;
+import wold.transaction.participant.Vote;
+import wold.transaction.protocol.Caller;
+import wold.transaction.protocol.ItemChange;
+import wold.transaction.protocol.ItemVersions;
+import wold.transaction.protocol.Message;
+import wold.transaction.protocol.Outcome;
+import wold.transaction.protocol.Position;
+import wold.transaction.protocol.Request;
+import wold.transaction.protocol.Result;
+import wold.transaction.read.CollectedReads.CollectedRead;
+import wold.transaction.replica.ShardLeader;
+
+/**
+ * Evaluates reads of one shard against the tail, at a moment when no covered item has a write mark: the commit behind
+ * a mark may already have been reported. A first pass over keys returns the marks instead. Readers never block writers.
+ */
+public final class ShardReader {
+    private static final int APPLY_POLL_MILLIS = 50;
+    /** A range is first read up to this size. One that holds more is read again through the {@link LargeScanQueue}. */
+    private static final int SMALL_SCAN_BYTES = 32 << 10;
+    /** With more, a first pass waits for a mark. Two versions each of 100 large items would not fit in a frame. */
+    private static final int MAX_PENDING_BYTES = 16 << 20;
+
+    /** {@code onEvaluation} runs at each moment that the read may turn out to be evaluated at. */
+    private record Read(
+            ShardLeader leader, Caller caller, long startMillis, Runnable onEvaluation, Consumer<Result> onResult) {}
+
+    private final LoopServices services;
+    private final TailItems items;
+    private final RequestRouter requests;
+    private final LargeScanQueue largeScans;
+
+    public ShardReader(LoopServices services, TailItems items, RequestRouter requests) {
+        this.requests = requests;
+        this.services = services;
+        this.items = items;
+        largeScans = new LargeScanQueue(services.timers);
+    }
+
+    public void handleRead(ShardLeader leader, Caller caller, Request.Selection selection) {
+        Read read = new Read(
+                leader,
+                caller,
+                services.timers.getNowMillis(),
+                () -> {},
+                result -> leader.replyAfterConfirmation(caller, result));
+        switch (selection) {
+            case Request.Keys keys -> readKeys(read, keys, false);
+            case Request.Range range -> evaluateRead(read, range);
+        }
+    }
+
+    public void readInRounds(ShardLeader leader, Caller caller, Request.Keys selection) {
+        new MultiShardKeyRead(
+                        services,
+                        requests,
+                        selection,
+                        caller.deadlineMillis(),
+                        result -> leader.sendReply(caller, result))
+                .startRound();
+    }
+
+    public void handleCollect(ShardLeader leader, Caller caller, Request.Collect collect) {
+        Position[] evaluatedAt = {leader.getTailPosition()};
+        List<Mark> returnedMarks = new ArrayList<>();
+        Runnable onEvaluation = () -> {
+            evaluatedAt[0] = leader.getTailPosition();
+            if (leader.collectedReads == null) {
+                leader.collectedReads = new CollectedReads();
+            }
+            leader.collectedReads.addRead(
+                    new CollectedRead(collect, evaluatedAt[0], returnedMarks, caller.deadlineMillis()));
+        };
+        Consumer<Result> onResult = result -> services.sendMessage(
+                caller.nodeId(), caller.loopIndex(), new Message.Collected(caller.requestId(), result, evaluatedAt[0]));
+        Read read = new Read(leader, caller, services.timers.getNowMillis(), onEvaluation, onResult);
+        switch (collect.selection()) {
+            case Request.Keys keys -> collectKeys(read, keys.keys(), returnedMarks);
+            case Request.Range range -> evaluateRead(read, range);
+        }
+    }
+
+    public void handleValidate(ShardLeader leader, Caller caller, Request.Validate validate) {
+        CollectedReads collectedReads = leader.collectedReads == null ? new CollectedReads() : leader.collectedReads;
+        CollectedRead read = collectedReads.findRead(validate.readId(), validate.collectedAt());
+        boolean valid = validate.ignoresWrites()
+                ? validate.collectedAt().term() == leader.term
+                : read != null && !hasNewMark(leader, read);
+        if (valid) {
+            collectedReads.resumeReports(validate.readId());
+            leader.replyAfterConfirmation(caller, Outcome.Final.COMMITTED.result());
+            // A resent second pass must not fail, and overtake this reply, only because the first copy has arrived.
+            leader.awaitConfirmation(() -> collectedReads.removeRead(validate.readId()));
+        } else {
+            collectedReads.removeRead(validate.readId());
+            leader.sendReply(caller, new Result.Absent());
+        }
+    }
+
+    /** Returns whether a write mark that the first pass did not return may belong to an attempt that has taken effect. */
+    private boolean hasNewMark(ShardLeader leader, CollectedRead read) {
+        return switch (read.selection) {
+            case Request.Keys keys ->
+                keys.keys().stream()
+                        .anyMatch(key -> items.findWriteMark(leader, key) instanceof Vote vote
+                                && !read.returnedMarks.contains(vote)
+                                && vote.isDisclosed());
+            case Request.Range range ->
+                items.listDifferences(leader, range.range()).stream()
+                        .anyMatch(difference -> difference.writeMark() != null);
+        };
+    }
+
+    private void evaluateRead(Read read, Request.Range range) {
+        if (!isAbandoned(read)) {
+            evaluateRange(read, range, Math.min(range.maxBytes(), SMALL_SCAN_BYTES), () -> {});
+        }
+    }
+
+    /** Waits for one mark. Several hot items may never be free of marks together, so they are then read in rounds. */
+    private void readKeys(Read read, Request.Keys selection, boolean hasWaitedForMark) {
+        List<byte[]> keys = selection.keys();
+        List<byte @Nullable []> values = getValues(read, keys, () -> readKeys(read, selection, hasWaitedForMark));
+        if (values == null) {
+            return;
+        }
+        Mark mark = null;
+        for (int index = 0; mark == null && index < keys.size(); index++) {
+            mark = items.findWriteMark(read.leader, keys.get(index));
+        }
+        if (mark == null) {
+            read.onResult.accept(new Result.Items(values, new BitSet()));
+        } else if (hasWaitedForMark && keys.size() > 1) {
+            readInRounds(read.leader, read.caller, selection);
+        } else {
+            mark.addReader(() -> readKeys(read, selection, true));
+        }
+    }
+
+    private void collectKeys(Read read, List<byte[]> keys, List<Mark> returnedMarks) {
+        List<byte @Nullable []> values = getValues(read, keys, () -> collectKeys(read, keys, returnedMarks));
+        if (values == null) {
+            return;
+        }
+        List<ItemVersions> versions = new ArrayList<>(keys.size());
+        long pendingBytes = 0;
+        for (int index = 0; index < keys.size(); index++) {
+            ItemVersions.PendingWrite pending = null;
+            if (items.findWriteMark(read.leader, keys.get(index)) instanceof Vote vote) {
+                byte[] value = items.getPendingValue(read.leader, keys.get(index));
+                pendingBytes += value == null ? 0 : value.length;
+                if (pendingBytes > MAX_PENDING_BYTES) {
+                    returnedMarks.clear();
+                    vote.addReader(() -> collectKeys(read, keys, returnedMarks));
+                    return;
+                }
+                returnedMarks.add(vote);
+                pending = new ItemVersions.PendingWrite(vote.getAttempt(), vote.getId(), value);
+            }
+            versions.add(new ItemVersions(values.get(index), pending));
+        }
+        read.onEvaluation.run();
+        read.onResult.accept(new Result.Versions(versions));
+    }
+
+    /** Returns the values without pending writes; or null if the read has ended, or continues with {@code onLoaded}. */
+    @SuppressWarnings("ReferenceEquality")
+    private @Nullable List<byte @Nullable []> getValues(Read read, List<byte[]> keys, Runnable onLoaded) {
+        if (isAbandoned(read)) {
+            return null;
+        }
+        List<byte @Nullable []> values = new ArrayList<>(keys.size());
+        for (int index = 0; index < keys.size(); index++) {
+            if (read.leader.isTableDropped(keys.get(index))) {
+                read.leader.sendReply(read.caller, new Result.Refused(Result.Cause.TABLE_DELETED));
+                return null;
+            }
+            byte[] value = items.getValue(read.leader, keys.get(index));
+            if (value == ShardStore.NOT_CACHED) {
+                items.loadItems(read.leader, keys, onLoaded);
+                return null;
+            }
+            values.add(value);
+        }
+        return values;
+    }
+
+    /** Reads at most {@code scanBytes} from the store, and runs {@code onScanEnd} when that has ended or is skipped. */
+    private void evaluateRange(Read read, Request.Range selection, int scanBytes, Runnable onScanEnd) {
+        ShardLeader leader = read.leader;
+        if (leader.isTableDropped(selection.range().start())) {
+            leader.sendReply(read.caller, new Result.Refused(Result.Cause.TABLE_DELETED));
+            onScanEnd.run();
+            return;
+        }
+        List<TailItems.Difference> differences = items.listDifferences(leader, selection.range());
+        read.onEvaluation.run();
+        // Each difference can delete one stored row.
+        int maxRows = (int) Math.min(Integer.MAX_VALUE, (long) selection.maxRows() + differences.size());
+        leader.store.scan(selection.range(), selection.descending(), maxRows, scanBytes, rows -> {
+            onScanEnd.run();
+            if (!leader.isServing()) {
+                return;
+            }
+            long byteCount = rows.stream().mapToLong(row -> row.value().length).sum();
+            boolean belowLimits = rows.size() < maxRows && byteCount < selection.maxBytes();
+            if (leader.isTableDropped(selection.range().start())) {
+                evaluateRead(read, selection);
+            } else if (belowLimits && byteCount >= scanBytes) {
+                submitLargeScan(read, selection);
+            } else {
+                completePage(read, selection, rows, belowLimits, differences);
+            }
+        });
+    }
+
+    private void submitLargeScan(Read read, Request.Range selection) {
+        largeScans.submitScan(read.caller, freeSlot -> {
+            if (isAbandoned(read)) {
+                freeSlot.run();
+            } else {
+                evaluateRange(read, selection, selection.maxBytes(), freeSlot);
+            }
+        });
+    }
+
+    private void completePage(
+            Read read,
+            Request.Range selection,
+            List<Row> storedRows,
+            boolean storeExhausted,
+            List<TailItems.Difference> differences) {
+        Comparator<byte[]> ascending = Arrays::compareUnsigned;
+        Comparator<byte[]> order = selection.descending() ? ascending.reversed() : ascending;
+        List<TailItems.Difference> covered = differences.stream()
+                .filter(difference -> storeExhausted
+                        || order.compare(difference.key(), storedRows.getLast().key()) <= 0)
+                .toList();
+        List<Row> rows = applyWrites(storedRows, covered, order);
+        boolean exhausted = storeExhausted && rows.size() <= selection.maxRows();
+        List<Row> page = rows.subList(0, Math.min(rows.size(), selection.maxRows()));
+        TailItems.Difference firstMarked = covered.stream()
+                .filter(difference -> difference.writeMark() != null)
+                .min(Comparator.comparing(TailItems.Difference::key, order))
+                .orElse(null);
+        if (firstMarked != null && firstMarked.writeMark() != null) {
+            List<Row> unmarked = page.stream()
+                    .takeWhile(row -> order.compare(row.key(), firstMarked.key()) < 0)
+                    .toList();
+            boolean mayEndEarly =
+                    unmarked.size() == selection.maxRows() || !selection.waitForMarks() || hasWaited(read);
+            if (unmarked.isEmpty() || !mayEndEarly) {
+                firstMarked.writeMark().addReader(() -> evaluateRead(read, selection));
+            } else {
+                read.onResult.accept(new Result.Page(unmarked, false));
+            }
+        } else if (page.isEmpty() && !exhausted) {
+            // Unapplied deletes cover every row that was read.
+            services.timers.scheduleTask(APPLY_POLL_MILLIS, () -> evaluateRead(read, selection));
+        } else {
+            read.onResult.accept(new Result.Page(page, exhausted));
+        }
+    }
+
+    private static List<Row> applyWrites(
+            List<Row> rows, List<TailItems.Difference> differences, Comparator<byte[]> order) {
+        if (differences.stream().allMatch(difference -> difference.unappliedWrite() == null)) {
+            return rows;
+        }
+        NavigableMap<byte[], Row> rowsByKey = new TreeMap<>(order);
+        rows.forEach(row -> rowsByKey.put(row.key(), row));
+        for (TailItems.Difference difference : differences) {
+            ItemChange write = difference.unappliedWrite();
+            if (write != null && write.value() != null) {
+                rowsByKey.put(write.key(), new Row(write.key(), write.value()));
+            } else if (write != null) {
+                rowsByKey.remove(write.key());
+            }
+        }
+        return List.copyOf(rowsByKey.values());
+    }
+
+    private boolean isAbandoned(Read read) {
+        return !read.leader.isServing() || services.timers.getNowMillis() > read.caller.deadlineMillis();
+    }
+
+    private boolean hasWaited(Read read) {
+        return services.timers.getNowMillis() - read.startMillis >= services.settings.markWaitMillis();
+    }
+}

@@ -1,0 +1,277 @@
+package wold.transaction.replica;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wold.raft.Replica;
+import wold.runtime.ByteWriter;
+import wold.runtime.PeerStatus;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.Caller;
+import wold.transaction.protocol.Command;
+import wold.transaction.protocol.CommandCodec;
+import wold.transaction.protocol.ItemChange;
+import wold.transaction.protocol.Message;
+import wold.transaction.protocol.Position;
+import wold.transaction.protocol.Result;
+
+/** A serving leader's log for one term: appends commands, and delays actions and replies until the tail commits. */
+public abstract class LeaderLog {
+    /** Long enough for most entries to be committed and applied, so that one timer visit cleans up after them. */
+    public static final int CLEANUP_MILLIS = 200;
+
+    /** An element of a queue in index order. */
+    private static final class Waiter {
+        final long index;
+        final long confirmationRound;
+        final @Nullable Caller caller;
+        final Runnable action;
+
+        @Nullable
+        Waiter next;
+
+        Waiter(long index, long confirmationRound, @Nullable Caller caller, Runnable action) {
+            this.index = index;
+            this.confirmationRound = confirmationRound;
+            this.caller = caller;
+            this.action = action;
+        }
+    }
+
+    /** A larger result is not sent twice, so it gets no notice. */
+    private static final int MAX_NOTICE_ITEM_BYTES = 64 * 1024;
+
+    public final int shard;
+    public final long term;
+    private final Replica replica;
+    private final LoopServices services;
+    private final long clockOriginMillis;
+    private final long startNanos;
+    private @Nullable Waiter firstCommitWaiter;
+    private @Nullable Waiter lastCommitWaiter;
+    /** Null while empty, as it nearly always is. */
+    private @Nullable ArrayDeque<Waiter> confirmationWaiters;
+
+    /** The lowest index that any waiter needs, so that progress short of it reads no waiter. */
+    private long firstAwaitedIndex = Long.MAX_VALUE;
+
+    private boolean serving = true;
+
+    LeaderLog(Replica replica, LoopServices services, long shardClockMillis) {
+        this.replica = replica;
+        this.services = services;
+        shard = replica.getShard();
+        term = replica.getTerm();
+        clockOriginMillis = shardClockMillis;
+        startNanos = services.context.clock().getNanos();
+    }
+
+    /** Timers and storage callbacks outlive the term, so they check this first. */
+    public boolean isServing() {
+        return serving;
+    }
+
+    public boolean isAcceptingWork() {
+        return replica.isAcceptingWork();
+    }
+
+    /** Returns the shard's clock. It stood still between the previous leader's last entry and this term. */
+    public long getClockMillis() {
+        return clockOriginMillis + (services.context.clock().getNanos() - startNanos) / 1_000_000;
+    }
+
+    public long appendCommand(Command command, boolean urgent) {
+        CommandCodec.writeCommand(replica.beginEntry(), command);
+        return replica.endEntry(urgent);
+    }
+
+    /** Appends a yes vote, and encodes its changes straight into the entry. */
+    public long appendYesVote(Position attempt, List<ItemChange> changes) {
+        ByteWriter writer = replica.beginEntry();
+        CommandCodec.writeCommand(writer, new Command.Vote(attempt, List.of(), ItemChange.NO_CHANGES));
+        ItemChange.writeAll(writer, changes);
+        return replica.endEntry(true);
+    }
+
+    public void announceAppend() {
+        replica.announceAppend();
+    }
+
+    public Position getPosition(long index) {
+        return new Position(shard, term, index);
+    }
+
+    public Position getTailPosition() {
+        return getPosition(replica.getLastIndex());
+    }
+
+    public boolean isCommitted(long index) {
+        return index <= replica.getCommitIndex();
+    }
+
+    public boolean isApplied(long index) {
+        return index <= replica.getAppliedIndex();
+    }
+
+    /** Runs {@code action} once every entry appended so far has committed, unless the term ends first. */
+    public void awaitCommit(Runnable action) {
+        addWaiter(new Waiter(replica.getLastIndex(), 0, null, action));
+    }
+
+    /** Runs {@code action} once the entry at {@code index} has committed, unless the term ends first. */
+    public void awaitCommit(long index, Runnable action) {
+        if (isCommitted(index)) {
+            action.run();
+            return;
+        }
+        // Waiters of later entries may be queued already, and this one must not wait for those.
+        Waiter waiter = new Waiter(index, 0, null, action);
+        firstAwaitedIndex = Math.min(firstAwaitedIndex, index);
+        Waiter previous = null;
+        waiter.next = firstCommitWaiter;
+        while (waiter.next != null && waiter.next.index <= index) {
+            previous = waiter.next;
+            waiter.next = previous.next;
+        }
+        if (previous == null) {
+            firstCommitWaiter = waiter;
+        } else {
+            previous.next = waiter;
+        }
+        if (waiter.next == null) {
+            lastCommitWaiter = waiter;
+        }
+    }
+
+    /** Like {@link #awaitCommit(Runnable)}, and also waits for a majority to confirm the term. */
+    public void awaitConfirmation(Runnable action) {
+        addWaiter(new Waiter(replica.getLastIndex(), replica.requestConfirmation(), null, action));
+    }
+
+    /** Sends a result that rests on the tail. */
+    public void replyAfterCommit(Caller caller, Result result) {
+        replyLater(caller, result, false);
+    }
+
+    /** Sends a result that rests on the tail and on this leader being the current one. */
+    public void replyAfterConfirmation(Caller caller, Result result) {
+        replyLater(caller, result, true);
+    }
+
+    public void sendReply(Caller caller, Result result) {
+        services.sendMessage(caller.nodeId(), caller.loopIndex(), new Message.Reply(caller.requestId(), result));
+    }
+
+    /** Returns whether the caller's own site can learn of a commit before a reply from here reaches it. */
+    public boolean canUseNotice(Caller caller) {
+        // Through relays, the three messages of a notice take longer than the replication that they overlap.
+        return !services.hasRelays
+                && !services.router.isInOwnSite(caller.nodeId())
+                && replica.formsMajorityWithLeader();
+    }
+
+    public void sendNotice(Caller caller, Result result, List<Position> positions, boolean confirmsTerm) {
+        services.sendMessage(
+                caller.nodeId(),
+                caller.loopIndex(),
+                new Message.Notice(caller.requestId(), result, positions, confirmsTerm));
+    }
+
+    public void requestRetry(Caller caller, boolean mayHaveStarted) {
+        int leaderId = serving ? services.context.nodeId() : PeerStatus.NO_NODE;
+        services.sendMessage(
+                caller.nodeId(),
+                caller.loopIndex(),
+                new Message.Retry(caller.requestId(), caller.sendCount(), leaderId, mayHaveStarted));
+    }
+
+    public void runDueWaiters() {
+        if (!isCommitted(firstAwaitedIndex)) {
+            return;
+        }
+        for (Waiter waiter = firstCommitWaiter;
+                waiter != null && isCommitted(waiter.index);
+                waiter = firstCommitWaiter) {
+            firstCommitWaiter = waiter.next;
+            waiter.next = null;
+            waiter.action.run();
+        }
+        while (confirmationWaiters != null && isDue(confirmationWaiters.getFirst())) {
+            Waiter waiter = confirmationWaiters.removeFirst();
+            if (confirmationWaiters.isEmpty()) {
+                confirmationWaiters = null;
+            }
+            waiter.action.run();
+        }
+        firstAwaitedIndex = Math.min(
+                firstCommitWaiter == null ? Long.MAX_VALUE : firstCommitWaiter.index,
+                confirmationWaiters == null ? Long.MAX_VALUE : confirmationWaiters.getFirst().index);
+    }
+
+    public void stopServing() {
+        serving = false;
+        for (; firstCommitWaiter != null; firstCommitWaiter = firstCommitWaiter.next) {
+            abandonWaiter(firstCommitWaiter);
+        }
+        if (confirmationWaiters != null) {
+            confirmationWaiters.forEach(this::abandonWaiter);
+        }
+    }
+
+    private void abandonWaiter(Waiter waiter) {
+        if (waiter.caller != null) {
+            requestRetry(waiter.caller, true);
+        }
+    }
+
+    private void replyLater(Caller caller, Result result, boolean confirmsTerm) {
+        long index = replica.getLastIndex();
+        replica.expediteEntries();
+        if (canUseNotice(caller) && getItemBytes(result) <= MAX_NOTICE_ITEM_BYTES) {
+            sendNotice(caller, result, List.of(getPosition(index)), confirmsTerm);
+        }
+        addWaiter(new Waiter(
+                index, confirmsTerm ? replica.requestConfirmation() : 0, caller, () -> sendReply(caller, result)));
+    }
+
+    private void addWaiter(Waiter waiter) {
+        if (isDue(waiter)) {
+            waiter.action.run();
+            return;
+        }
+        firstAwaitedIndex = Math.min(firstAwaitedIndex, waiter.index);
+        if (waiter.confirmationRound > 0) {
+            if (confirmationWaiters == null) {
+                confirmationWaiters = new ArrayDeque<>(2);
+            }
+            confirmationWaiters.add(waiter);
+        } else {
+            if (firstCommitWaiter == null || lastCommitWaiter == null) {
+                firstCommitWaiter = waiter;
+            } else {
+                lastCommitWaiter.next = waiter;
+            }
+            lastCommitWaiter = waiter;
+        }
+    }
+
+    private boolean isDue(Waiter waiter) {
+        return isCommitted(waiter.index)
+                && (waiter.confirmationRound == 0 || waiter.confirmationRound <= replica.getConfirmedRound());
+    }
+
+    private static long getItemBytes(Result result) {
+        long bytes = 0;
+        if (result instanceof Result.Page page) {
+            for (var row : page.rows()) {
+                bytes += row.value().length;
+            }
+        } else if (result instanceof Result.Items items) {
+            for (int index = 0; index < items.items().size(); index++) {
+                byte[] item = items.items().get(index);
+                bytes += item == null ? 0 : item.length;
+            }
+        }
+        return bytes;
+    }
+}

@@ -1,0 +1,214 @@
+package wold.transaction.replica;
+
+import java.util.ArrayList;
+import java.util.List;
+import wold.runtime.ByteReader;
+import wold.runtime.Invariants;
+
+/**
+ * Applied log entries that later entries refer to, by index. Each stays encoded and has a tag, whose meaning the caller
+ * defines. The entries of one apply batch form a segment, which reads them from the log's own array during the batch and
+ * copies only what remains at its end. So an entry costs no object, and one that is consumed in its batch no copy.
+ */
+public final class RetainedEntries {
+    /** The tag of an index without an entry. */
+    public static final long ABSENT = 0;
+
+    private static final int MAX_SEGMENT_ENTRIES = 512;
+
+    public record Entry(long term, long index, long tag, ByteReader body) {}
+
+    /** Consecutive indexes of one term. */
+    private static final class Segment {
+        final long term;
+        final long firstIndex;
+
+        /** Two words for each index: the tag, and the offset and length of the body in {@code bytes}. */
+        final long[] words;
+
+        byte[] bytes;
+        int slotCount;
+        int entryCount;
+
+        Segment(long term, long firstIndex, int capacity, byte[] bytes) {
+            this.term = term;
+            this.firstIndex = firstIndex;
+            this.bytes = bytes;
+            words = new long[2 * capacity];
+        }
+
+        boolean coversIndex(long index) {
+            return index >= firstIndex && index - firstIndex < slotCount;
+        }
+
+        int getSlot(long index) {
+            return (int) (index - firstIndex);
+        }
+
+        long getTag(int slot) {
+            return words[2 * slot];
+        }
+
+        void setTag(int slot, long tag) {
+            words[2 * slot] = tag;
+        }
+
+        int getOffset(int slot) {
+            return (int) (words[2 * slot + 1] >>> Integer.SIZE);
+        }
+
+        int getLength(int slot) {
+            return (int) words[2 * slot + 1];
+        }
+
+        void setBounds(int slot, int offset, int length) {
+            words[2 * slot + 1] = (long) offset << Integer.SIZE | length;
+        }
+
+        ByteReader openBody(int slot) {
+            return new ByteReader(bytes).wrap(bytes, getOffset(slot), getLength(slot));
+        }
+    }
+
+    /** In index order. */
+    private final List<Segment> segments = new ArrayList<>();
+
+    /** Whether the last segment refers to the caller's array. */
+    private boolean isBatchOpen;
+
+    /** The position in {@code segments} and the slot of the entry that {@link #seekEntry} found last. */
+    private int position;
+
+    private int slot;
+
+    /**
+     * Retains the remaining bytes of {@code body}, whose array must not change before {@link #endBatch}.
+     *
+     * @param index above every index that was added before
+     * @param batchEndIndex an estimate of the last index that is added before {@link #endBatch}
+     */
+    @SuppressWarnings("ReferenceEquality")
+    public void addEntry(long term, long index, long tag, ByteReader body, long batchEndIndex) {
+        Segment segment = isBatchOpen ? segments.getLast() : null;
+        if (segment == null
+                || segment.term != term
+                || segment.bytes != body.getArray()
+                || index - segment.firstIndex >= segment.words.length / 2) {
+            endBatch();
+            segment = new Segment(
+                    term, index, Math.clamp(batchEndIndex - index + 1, 1, MAX_SEGMENT_ENTRIES), body.getArray());
+            segments.add(segment);
+            isBatchOpen = true;
+        }
+        int newSlot = segment.getSlot(index);
+        segment.setTag(newSlot, tag);
+        segment.setBounds(newSlot, body.getPosition(), body.getRemaining());
+        segment.slotCount = newSlot + 1;
+        segment.entryCount++;
+    }
+
+    /** Copies the bodies that were added since the last call, and are still retained. */
+    public void endBatch() {
+        if (!isBatchOpen) {
+            return;
+        }
+        isBatchOpen = false;
+        Segment segment = segments.getLast();
+        int byteCount = 0;
+        for (int newSlot = 0; newSlot < segment.slotCount; newSlot++) {
+            byteCount += segment.getLength(newSlot);
+        }
+        byte[] copy = new byte[byteCount];
+        for (int newSlot = 0, offset = 0; newSlot < segment.slotCount; newSlot++) {
+            int length = segment.getLength(newSlot);
+            if (length > 0) {
+                System.arraycopy(segment.bytes, segment.getOffset(newSlot), copy, offset, length);
+                segment.setBounds(newSlot, offset, length);
+                offset += length;
+            }
+        }
+        segment.bytes = copy;
+    }
+
+    /** Returns the tag at {@code index}. Unless it is {@link #ABSENT}, the entry becomes the current one. */
+    public long seekEntry(long index) {
+        if (position >= segments.size() || !segments.get(position).coversIndex(index)) {
+            position = findPosition(index);
+            if (segments.isEmpty() || !segments.get(position).coversIndex(index)) {
+                return ABSENT;
+            }
+        }
+        Segment segment = segments.get(position);
+        slot = segment.getSlot(index);
+        return segment.getTag(slot);
+    }
+
+    /** Changes the current entry's tag, and discards the last {@code discardedByteCount} bytes of its body. */
+    public void updateEntry(long tag, int discardedByteCount) {
+        Segment segment = segments.get(position);
+        segment.setTag(slot, tag);
+        segment.setBounds(slot, segment.getOffset(slot), segment.getLength(slot) - discardedByteCount);
+    }
+
+    /** Returns the current entry's body. */
+    public ByteReader openBody() {
+        return segments.get(position).openBody(slot);
+    }
+
+    /** Removes the entry at {@code index}, which must exist, and returns its tag. */
+    public long removeEntry(long index) {
+        long tag = seekEntry(index);
+        if (tag == ABSENT) {
+            throw Invariants.createViolation("no entry is retained at index=%d", index);
+        }
+        Segment segment = segments.get(position);
+        segment.setTag(slot, ABSENT);
+        segment.setBounds(slot, 0, 0);
+        if (--segment.entryCount == 0) {
+            isBatchOpen &= position < segments.size() - 1;
+            segments.remove(position);
+        }
+        return tag;
+    }
+
+    /** Returns the lowest index from {@code minIndex} on that has {@code tag}, or {@code defaultIndex}. */
+    public long findFirstIndex(long minIndex, long tag, long defaultIndex) {
+        for (int next = findPosition(minIndex); next < segments.size(); next++) {
+            Segment segment = segments.get(next);
+            for (long index = Math.max(minIndex, segment.firstIndex); segment.coversIndex(index); index++) {
+                if (segment.getTag(segment.getSlot(index)) == tag) {
+                    return index;
+                }
+            }
+        }
+        return defaultIndex;
+    }
+
+    /** Returns the entries in index order. */
+    public List<Entry> listEntries() {
+        List<Entry> entries = new ArrayList<>();
+        for (Segment segment : segments) {
+            for (int next = 0; next < segment.slotCount; next++) {
+                if (segment.getTag(next) != ABSENT) {
+                    entries.add(new Entry(
+                            segment.term, segment.firstIndex + next, segment.getTag(next), segment.openBody(next)));
+                }
+            }
+        }
+        return entries;
+    }
+
+    /** Returns the position of the last segment that starts at or before {@code index}, or 0. */
+    private int findPosition(long index) {
+        int low = 0;
+        for (int high = segments.size() - 1; low < high; ) {
+            int middle = (low + high + 1) >>> 1;
+            if (segments.get(middle).firstIndex <= index) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
+    }
+}

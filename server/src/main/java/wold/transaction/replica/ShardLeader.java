@@ -1,0 +1,105 @@
+package wold.transaction.replica;
+
+import java.util.function.Consumer;
+import org.agrona.collections.IntHashSet;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+import wold.item.KeyLayout;
+import wold.ledger.TokenLedger;
+import wold.raft.Replica;
+import wold.runtime.ShardStore;
+import wold.transaction.coordinator.Attempt;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.participant.Mark;
+import wold.transaction.participant.Vote;
+import wold.transaction.read.CollectedReads;
+import wold.transaction.support.SweepList;
+
+/**
+ * A serving leader for one term: its log, and the part of its tail state that is not in the loop's shared tables.
+ * Nearly every message finds its shard cold in the CPU cache, so the common case reads this one object.
+ */
+public final class ShardLeader extends LeaderLog {
+    public final ShardState state;
+    public final ShardStore store;
+    public final TokenLedger ledger;
+    /** The attempts whose End is not yet appended. */
+    public final SweepList<Attempt> attempts = new SweepList<>();
+    /** The votes that are not yet dropped, and the votes and plain writes whose items the store lacks. */
+    public final SweepList<Mark> marks = new SweepList<>();
+
+    /** The list of votes that are not yet reported as durable. */
+    public @Nullable Vote firstTentativeVote;
+
+    public @Nullable Vote lastTentativeVote;
+
+    public long firstTentativeIndex = Long.MAX_VALUE;
+    public boolean isSweepScheduled;
+
+    /** Null while no multi-shard read is between its passes here. */
+    public @Nullable CollectedReads collectedReads;
+    /** The plain writes that admission control counts. */
+    public int uncommittedWriteCount;
+
+    private final Long2LongHashMap fenceTermsByShard = new Long2LongHashMap(0);
+    private final IntHashSet droppedTableIds = new IntHashSet();
+    private final Consumer<ShardLeader> scheduleSweep;
+    private long highestFenceTerm;
+    private int highestDroppedTableId;
+
+    public ShardLeader(Replica replica, LoopServices services, ShardState state, Consumer<ShardLeader> scheduleSweep) {
+        super(replica, services, state.getLedger().getClockMillis());
+        this.state = state;
+        this.scheduleSweep = scheduleSweep;
+        store = state.getStore();
+        ledger = state.getLedger();
+        state.getFenceTermsByShard()
+                .forEachLong((coordinatorShard, fenceTerm) -> addFence((int) coordinatorShard, fenceTerm));
+        state.getDroppedTableIds().forEachInt(this::dropTable);
+    }
+
+    public long prefetchFields() {
+        return shard
+                + term
+                + firstTentativeIndex
+                + highestFenceTerm
+                + (collectedReads == null ? 0 : 1)
+                + (isSweepScheduled ? 1 : 0);
+    }
+
+    public void addAttempt(Attempt attempt) {
+        attempts.addElement(attempt);
+        requestSweep();
+    }
+
+    public void addMark(Mark mark) {
+        marks.addElement(mark);
+        requestSweep();
+    }
+
+    public void requestSweep() {
+        if (!isSweepScheduled) {
+            isSweepScheduled = true;
+            scheduleSweep.accept(this);
+        }
+    }
+
+    public void addFence(int coordinatorShard, long fenceTerm) {
+        fenceTermsByShard.put(coordinatorShard, fenceTerm);
+        highestFenceTerm = Math.max(highestFenceTerm, fenceTerm);
+    }
+
+    public boolean isFenced(int coordinatorShard, long senderTerm) {
+        return senderTerm < highestFenceTerm && senderTerm < fenceTermsByShard.get(coordinatorShard);
+    }
+
+    public void dropTable(int tableId) {
+        droppedTableIds.add(tableId);
+        highestDroppedTableId = Math.max(highestDroppedTableId, tableId);
+    }
+
+    public boolean isTableDropped(byte[] key) {
+        int tableId = KeyLayout.getTableId(key);
+        return tableId <= highestDroppedTableId && droppedTableIds.contains(tableId);
+    }
+}

@@ -1,0 +1,282 @@
+package wold.transaction.replica;
+
+import java.util.List;
+import org.agrona.collections.IntHashSet;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+import wold.ledger.TokenLedger;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.DecodingException;
+import wold.runtime.Invariants;
+import wold.runtime.KeyRange;
+import wold.runtime.ShardStore;
+import wold.transaction.protocol.Command;
+import wold.transaction.protocol.Command.Resolution;
+import wold.transaction.protocol.CommandCodec;
+import wold.transaction.protocol.FieldCodec;
+import wold.transaction.protocol.ItemChange;
+
+/** A shard's state after its committed commands, the same on every replica. */
+public final class ShardState {
+    private static final int FORMAT_VERSION = 2;
+    private static final byte[] STATE_KEY = {0, 0, 0, 0, 1};
+
+    // The tags of retained entries. A decided Begin has the index of its Decision, which is positive.
+    private static final long UNDECIDED_BEGIN = -1;
+    private static final long DECISION = -2;
+    private static final long PENDING_VOTE = -3;
+    private static final long INSTALLED_VOTE = -4;
+    private static final long RELEASED_VOTE = -5;
+
+    /** An attempt between its Begin and its End. It answers for its token even after the ledger's record expires. */
+    public record StoredAttempt(long term, long index, Command.Begin begin, Command.@Nullable Decision decision) {}
+
+    /** A vote that has not been dropped. It has no changes once it is resolved. */
+    public record StoredVote(long term, long index, Command.Vote vote, Resolution resolution) {}
+
+    private final ShardStore store;
+    private final TokenLedger ledger;
+    private final RetainedEntries entries = new RetainedEntries();
+    private final Long2LongHashMap fenceTermsByShard = new Long2LongHashMap(0);
+    private final IntHashSet droppedTableIds = new IntHashSet();
+    private int attemptCount;
+    private int voteCount;
+    private long decidedIndex;
+    private long resolvedIndex;
+    private boolean closed;
+
+    public ShardState(ShardStore store, TokenLedger ledger) {
+        this.store = store;
+        this.ledger = ledger;
+    }
+
+    ShardStore getStore() {
+        return store;
+    }
+
+    public TokenLedger getLedger() {
+        return ledger;
+    }
+
+    public int getAttemptCount() {
+        return attemptCount;
+    }
+
+    public int getVoteCount() {
+        return voteCount;
+    }
+
+    public List<StoredAttempt> listAttempts() {
+        return entries.listEntries().stream()
+                .filter(entry -> isBegin(entry.tag()))
+                .map(entry -> new StoredAttempt(
+                        entry.term(),
+                        entry.index(),
+                        CommandCodec.readBegin(entry.body()),
+                        entries.seekEntry(entry.tag()) == DECISION
+                                ? CommandCodec.readDecision(entries.openBody())
+                                : null))
+                .toList();
+    }
+
+    public List<StoredVote> listVotes() {
+        return entries.listEntries().stream()
+                .filter(entry -> isVote(entry.tag()))
+                .map(entry -> new StoredVote(
+                        entry.term(), entry.index(), CommandCodec.readVote(entry.body()), getResolution(entry.tag())))
+                .toList();
+    }
+
+    /** Returns the watermark of {@link Watermarks#getDecidedIndex}, given that this state is as of {@code appliedIndex}. */
+    public long advanceDecidedIndex(long appliedIndex) {
+        decidedIndex = entries.findFirstIndex(decidedIndex + 1, UNDECIDED_BEGIN, appliedIndex + 1) - 1;
+        return decidedIndex;
+    }
+
+    /** Like {@link #advanceDecidedIndex}, for {@link Watermarks#getResolvedIndex}. */
+    public long advanceResolvedIndex(long appliedIndex) {
+        resolvedIndex = entries.findFirstIndex(resolvedIndex + 1, PENDING_VOTE, appliedIndex + 1) - 1;
+        return resolvedIndex;
+    }
+
+    Long2LongHashMap getFenceTermsByShard() {
+        return fenceTermsByShard;
+    }
+
+    IntHashSet getDroppedTableIds() {
+        return droppedTableIds;
+    }
+
+    /**
+     * The array of {@code command} must not change before {@link #endBatch}.
+     *
+     * @param batchEndIndex an estimate of the batch's last index
+     */
+    public void applyCommand(long term, long index, ByteReader command, long batchEndIndex) {
+        switch (CommandCodec.readType(command)) {
+            case BEGIN -> retainEntry(term, index, UNDECIDED_BEGIN, command, batchEndIndex);
+            case DECISION -> {
+                retainEntry(term, index, DECISION, command, batchEndIndex);
+                applyDecision(index, CommandCodec.readDecision(command));
+            }
+            case END -> {
+                for (long beginIndex : CommandCodec.readIndexes(command)) {
+                    long decisionIndex = entries.removeEntry(beginIndex);
+                    entries.removeEntry(decisionIndex);
+                    attemptCount--;
+                }
+            }
+            case VOTE ->
+                retainEntry(
+                        term,
+                        index,
+                        CommandCodec.isYesVote(command) ? PENDING_VOTE : RELEASED_VOTE,
+                        command,
+                        batchEndIndex);
+            case RESOLVE -> applyResolve(CommandCodec.readResolve(command));
+            case DROP_VOTES -> {
+                for (long voteIndex : CommandCodec.readIndexes(command)) {
+                    dropVote(voteIndex);
+                }
+            }
+            case WRITE -> ItemChange.installAll(command, store, droppedTableIds);
+            case RECORD_OUTCOME -> {
+                Command.RecordOutcome entry = CommandCodec.readRecordOutcome(command);
+                ledger.advanceClock(entry.clockMillis());
+                ledger.addRecord(entry.token(), entry.payload(), entry.outcome());
+                ItemChange.installAll(new ByteReader(entry.changes()), store, droppedTableIds);
+            }
+            case FENCE -> {
+                Command.Fence fence = CommandCodec.readFence(command);
+                fenceTermsByShard.put(fence.coordinatorShard(), fence.term());
+            }
+            case ADVANCE_CLOCK -> ledger.advanceClock(command.readVarlong());
+            case DROP_TABLE -> dropTable(command.readVarint());
+        }
+    }
+
+    public void endBatch() {
+        entries.endBatch();
+        ledger.indexNewRecords();
+    }
+
+    public void saveState(ByteWriter writer) {
+        ledger.saveChunks();
+        writer.truncate(0)
+                .writeByte(FORMAT_VERSION)
+                .writeVarint(ledger.getHeadOffset())
+                .writeVarint(ledger.getClockMillis());
+        FieldCodec.writeList(writer, entries.listEntries(), ShardState::writeEntry);
+        writer.writeVarint(fenceTermsByShard.size());
+        fenceTermsByShard.forEachLong((shard, term) -> writer.writeVarint(shard).writeVarint(term));
+        writer.writeVarint(droppedTableIds.size());
+        droppedTableIds.forEachInt(writer::writeVarint);
+        store.put(STATE_KEY, writer.toByteArray());
+    }
+
+    public void loadState(Runnable onLoaded) {
+        store.scan(new KeyRange(STATE_KEY, KeyRange.getSuccessor(STATE_KEY)), false, 1, Integer.MAX_VALUE, rows -> {
+            if (closed) {
+                return;
+            }
+            if (rows.isEmpty()) {
+                onLoaded.run();
+            } else {
+                readState(new ByteReader(rows.getFirst().value()), onLoaded);
+            }
+        });
+    }
+
+    public void close() {
+        closed = true;
+        ledger.close();
+    }
+
+    private void readState(ByteReader reader, Runnable onLoaded) {
+        int version = reader.readByte();
+        if (version != FORMAT_VERSION) {
+            throw new DecodingException("shard state has version=" + version + ", expected " + FORMAT_VERSION);
+        }
+        long ledgerHeadOffset = reader.readVarlong();
+        long clockMillis = reader.readVarlong();
+        for (int count = reader.readCount(); count > 0; count--) {
+            long term = reader.readVarlong();
+            long index = reader.readVarlong();
+            retainEntry(term, index, reader.readLong(), new ByteReader(reader.readBytes()), index);
+        }
+        entries.endBatch();
+        for (int count = reader.readCount(); count > 0; count--) {
+            fenceTermsByShard.put(reader.readVarint(), reader.readVarlong());
+        }
+        for (int count = reader.readCount(); count > 0; count--) {
+            dropTable(reader.readVarint());
+        }
+        ledger.loadChunks(ledgerHeadOffset, clockMillis, onLoaded);
+    }
+
+    private void retainEntry(long term, long index, long tag, ByteReader body, long batchEndIndex) {
+        entries.addEntry(term, index, tag, body, batchEndIndex);
+        attemptCount += isBegin(tag) ? 1 : 0;
+        voteCount += isVote(tag) ? 1 : 0;
+    }
+
+    private void applyDecision(long index, Command.Decision decision) {
+        long tag = entries.seekEntry(decision.beginIndex());
+        if (tag != UNDECIDED_BEGIN) {
+            throw Invariants.createViolation(
+                    "the Decision at index=%d refers to beginIndex=%d with tag=%d", index, decision.beginIndex(), tag);
+        }
+        entries.updateEntry(index, 0);
+        ByteReader begin = entries.openBody();
+        ledger.advanceClock(decision.clockMillis());
+        ledger.addRecord(FieldCodec.readDigest(begin), FieldCodec.readDigest(begin), decision.outcome());
+    }
+
+    private void applyResolve(Command.Resolve resolve) {
+        if (getResolution(entries.seekEntry(resolve.voteIndex())) == Resolution.PENDING) {
+            boolean isInstalled = resolve.resolution() == Resolution.INSTALLED;
+            ByteReader changes = CommandCodec.skipToChanges(entries.openBody());
+            entries.updateEntry(isInstalled ? INSTALLED_VOTE : RELEASED_VOTE, changes.getRemaining());
+            if (isInstalled) {
+                ItemChange.installAll(changes, store, droppedTableIds);
+            }
+        }
+        if (resolve.drop()) {
+            dropVote(resolve.voteIndex());
+        }
+    }
+
+    private void dropVote(long voteIndex) {
+        entries.removeEntry(voteIndex);
+        voteCount--;
+    }
+
+    private void dropTable(int tableId) {
+        droppedTableIds.add(tableId);
+        store.discardTable(tableId);
+    }
+
+    private static void writeEntry(ByteWriter writer, RetainedEntries.Entry entry) {
+        ByteReader body = entry.body();
+        writer.writeVarint(entry.term()).writeVarint(entry.index()).writeLong(entry.tag());
+        writer.writeVarint(body.getRemaining()).writeRaw(body.getArray(), body.getPosition(), body.getRemaining());
+    }
+
+    private static boolean isBegin(long tag) {
+        return tag == UNDECIDED_BEGIN || tag > 0;
+    }
+
+    private static boolean isVote(long tag) {
+        return tag <= PENDING_VOTE;
+    }
+
+    private static Resolution getResolution(long tag) {
+        if (!isVote(tag)) {
+            throw Invariants.createViolation("expected the tag of a vote, got tag=%d", tag);
+        }
+        return tag == PENDING_VOTE
+                ? Resolution.PENDING
+                : tag == INSTALLED_VOTE ? Resolution.INSTALLED : Resolution.RELEASED;
+    }
+}

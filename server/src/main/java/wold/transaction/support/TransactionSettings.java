@@ -1,0 +1,76 @@
+package wold.transaction.support;
+
+/**
+ * Timeouts and limits of one loop. No safety rule depends on them, except that a token is forgotten after
+ * {@code tokenRetentionMillis}.
+ *
+ * @param tokenRetentionMillis ten minutes, plus a margin for the drift of monotonic clocks
+ * @param requestTimeoutMillis how long a gateway carries a request across failovers
+ * @param resendMillis the silence after which a message is sent again, although its target has not changed
+ * @param voteTimeoutMillis how long a coordinator waits for votes before it releases the items and voids the attempt
+ * @param markWaitMillis how long a resent token waits for its outcome, and a read for all its items to be unmarked
+ * @param maxAttempts the bound on undecided attempts, and separately on requests that wait for a leader
+ * @param maxLedgerBytes the off-heap ledger memory above which new writes are refused
+ */
+public record TransactionSettings(
+        long tokenRetentionMillis,
+        int requestTimeoutMillis,
+        int resendMillis,
+        int voteTimeoutMillis,
+        int markWaitMillis,
+        int maxAttempts,
+        long maxLedgerBytes) {
+
+    public static final TransactionSettings DEFAULT =
+            new TransactionSettings(605_000, 2_000, 400, 700, 200, 30_000, 1L << 30);
+
+    /** Returns the time until the next copy of a message whose last copy followed the first by {@code ageMillis}. */
+    public long getResendIntervalMillis(long ageMillis) {
+        return Math.clamp(ageMillis, resendMillis, 8L * resendMillis);
+    }
+
+    /** Returns the age at which a resolved vote or a committed attempt stops waiting for a watermark, and asks. */
+    public long getWatermarkWaitMillis() {
+        return 5L * resendMillis;
+    }
+
+    /**
+     * Returns settings in which a message is resent after no less than twice {@code roundTripMillis}, but within half
+     * of the request's time. On a slow path, resends and void attempts would only add to the delay.
+     */
+    public TransactionSettings withTimeoutsFor(int roundTripMillis) {
+        int newResendMillis = Math.min(2 * roundTripMillis, requestTimeoutMillis / 2);
+        return newResendMillis <= resendMillis
+                ? this
+                : new TransactionSettings(
+                        tokenRetentionMillis,
+                        requestTimeoutMillis,
+                        newResendMillis,
+                        voteTimeoutMillis * newResendMillis / resendMillis,
+                        markWaitMillis,
+                        maxAttempts,
+                        maxLedgerBytes);
+    }
+
+    public TransactionSettings withRetentionAndAttempts(long newTokenRetentionMillis, int newMaxAttempts) {
+        return new TransactionSettings(
+                newTokenRetentionMillis,
+                requestTimeoutMillis,
+                resendMillis,
+                voteTimeoutMillis,
+                markWaitMillis,
+                newMaxAttempts,
+                maxLedgerBytes);
+    }
+
+    public TransactionSettings withMaxLedgerBytes(long bytes) {
+        return new TransactionSettings(
+                tokenRetentionMillis,
+                requestTimeoutMillis,
+                resendMillis,
+                voteTimeoutMillis,
+                markWaitMillis,
+                maxAttempts,
+                bytes);
+    }
+}

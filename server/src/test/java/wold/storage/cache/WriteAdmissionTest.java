@@ -1,0 +1,30 @@
+package wold.storage.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class WriteAdmissionTest {
+    private static final int INSERT_COUNT = 4 * WriteAdmission.MAX_DEBT;
+    private final WriteAdmission admission = new WriteAdmission();
+
+    @Test
+    void admitsWholeLoadIntoIdleStore() {
+        assertThat(countAdmittedInserts(() -> {})).isEqualTo(INSERT_COUNT);
+    }
+
+    @Test
+    void stopsAdmittingUnusedTableUntilItIsUsed() {
+        assertThat(countAdmittedInserts(() -> admission.recordUse(3))).isEqualTo(WriteAdmission.MAX_DEBT);
+        assertThat(countAdmittedInserts(() -> admission.recordUse(2))).isEqualTo(INSERT_COUNT);
+    }
+
+    private int countAdmittedInserts(Runnable beforeInsert) {
+        int admittedCount = 0;
+        for (int i = 0; i < INSERT_COUNT; i++) {
+            beforeInsert.run();
+            admittedCount += admission.admitInsert(2) ? 1 : 0;
+        }
+        return admittedCount;
+    }
+}

@@ -1,0 +1,31 @@
+package wold.transaction.loop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import wold.transaction.protocol.Position;
+
+class WatermarksTest {
+    private final Watermarks watermarks = new Watermarks(2);
+
+    @Test
+    void commitConfirmsOnlyEarlierEntriesOfItsOwnShardAndTerm() {
+        watermarks.recordCommit(1, 5, 100);
+
+        assertThat(watermarks.isCommitted(new Position(1, 5, 100))).isTrue();
+        assertThat(watermarks.isCommitted(new Position(1, 5, 99))).isTrue();
+        assertThat(watermarks.isCommitted(new Position(1, 5, 101))).isFalse();
+        assertThat(watermarks.isCommitted(new Position(1, 4, 99))).isFalse();
+        assertThat(watermarks.isCommitted(new Position(1, 6, 99))).isFalse();
+        assertThat(watermarks.isCommitted(new Position(0, 5, 99))).isFalse();
+    }
+
+    @Test
+    void commitThatDoesNotFitInAWordConfirmsNoOtherTerm() {
+        watermarks.recordCommit(0, 4, (1L << 40) + 7);
+        watermarks.recordCommit(1, (1L << 24) + 5, 7);
+
+        assertThat(watermarks.isCommitted(new Position(0, 5, 7))).isFalse();
+        assertThat(watermarks.isCommitted(new Position(1, 5, 7))).isFalse();
+    }
+}

@@ -1,0 +1,166 @@
+package wold.transaction.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import wold.item.Digest;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.DecodingException;
+import wold.runtime.KeyRange;
+import wold.runtime.Outbox;
+import wold.runtime.Row;
+
+class CodecTest {
+    private static final byte[] KEY = {0, 0, 0, 2, 9, 9, 9, 9, 1};
+    private static final byte[] VALUE = {7, 8};
+    private static final Digest TOKEN = new Digest(-1, 2);
+    private static final Digest PAYLOAD = new Digest(3, -4);
+    private static final Position ATTEMPT = new Position(1023, 5, 1L << 40);
+    private static final Position VOTE = new Position(7, 300, 9);
+    private static final Operation OPERATION = new Operation(KEY, VALUE);
+    private static final List<Reason> REASONS = List.of(Reason.NONE, new Reason(Reason.Code.CONDITION_FAILED, VALUE));
+    private static final Request.Keys KEYS = new Request.Keys(List.of(KEY), true);
+    private static final Request.Range RANGE = new Request.Range(new KeyRange(KEY, VALUE), true, 5, 6, false);
+
+    private static final List<Message> MESSAGES = List.of(
+            createCall(new Request.Submit(TOKEN, PAYLOAD, List.of(OPERATION, OPERATION), 43)),
+            createCall(new Request.Describe(TOKEN)),
+            createCall(new Request.Revoke(TOKEN)),
+            createCall(new Request.Write(TOKEN, OPERATION)),
+            createCall(new Request.Write(null, OPERATION)),
+            createCall(new Request.DropTable(4)),
+            createCall(new Request.Read(KEYS)),
+            createCall(new Request.Collect(8, RANGE, true)),
+            createCall(new Request.Inspect(ATTEMPT, true)),
+            createCall(new Request.Validate(8, VOTE, true)),
+            createCall(new Request.ReadShards(RANGE)),
+            new Message.Reply(1, new Result.Cancelled(REASONS, -1)),
+            new Message.Reply(1, new Result.Written(null, VALUE)),
+            new Message.Reply(1, new Result.Refused(Result.Cause.DISK_FULL)),
+            new Message.Reply(1, new Result.Items(Arrays.asList(null, VALUE), BitSet.valueOf(new byte[] {1}))),
+            new Message.Reply(1, new Result.Votes(List.of(VOTE), true)),
+            new Message.Reply(
+                    1,
+                    new Result.Versions(List.of(
+                            new ItemVersions(VALUE, null),
+                            new ItemVersions(null, new ItemVersions.PendingWrite(ATTEMPT, VOTE, VALUE))))),
+            new Message.Collected(1, new Result.Page(List.of(new Row(KEY, VALUE)), true), VOTE),
+            new Message.Notice(1, new Result.Committed(), List.of(ATTEMPT, VOTE), true),
+            new Message.Retry(1, 2, 3, true),
+            new Message.Watch(1, 2, VOTE, true),
+            new Message.Watched(1, VOTE),
+            new Message.NotLeader(1, 2),
+            new Message.Prepare(ATTEMPT, List.of(OPERATION), VOTE, true, false, 43, -7, 1_001),
+            new Message.Deferral(ATTEMPT, 5, 1_001),
+            new Message.ConditionalCommit(ATTEMPT, VOTE),
+            new Message.Resolve(ATTEMPT, 6, null, true),
+            new Message.Query(ATTEMPT, 6),
+            new Message.VoteReport(ATTEMPT, VOTE, true, REASONS, 44),
+            new Message.FinalizeAcknowledgement(ATTEMPT, 7),
+            new Message.QueryAnswer(ATTEMPT, 7, 6, VOTE, REASONS, true),
+            new Message.OrphanQuery(ATTEMPT, VOTE),
+            new Message.OrphanRelease(ATTEMPT, VOTE),
+            new Message.WatermarkReport(List.of(new Message.Watermark(7, 8, 1L << 40)), null),
+            new Message.WatermarkReport(List.of(), 0));
+
+    private static final class RecordingOutbox implements Outbox {
+        final ByteWriter writer = new ByteWriter(1);
+        int type;
+
+        @Override
+        public ByteWriter beginMessage(int nodeId, int address, int messageType) {
+            type = messageType;
+            return writer;
+        }
+
+        @Override
+        public void endMessage() {}
+    }
+
+    @Test
+    void decodesEveryMessageToWhatWasSent() {
+        for (Message message : MESSAGES) {
+            RecordingOutbox sent = encode(message);
+            ByteReader reader = new ByteReader(sent.writer.toByteArray());
+            assertThat(MessageCodec.readMessage(sent.type, reader))
+                    .hasSameClassAs(message)
+                    .usingRecursiveComparison()
+                    .isEqualTo(message);
+            assertThat(reader.hasRemaining()).isFalse();
+        }
+    }
+
+    @Test
+    void answersDamagedMessagesWithDecodingExceptionOnly() {
+        Random random = new Random(1);
+        int rejectedCount = 0;
+        for (int step = 0; step < 100_000; step++) {
+            RecordingOutbox sent = encode(MESSAGES.get(random.nextInt(MESSAGES.size())));
+            byte[] bytes = sent.writer.toByteArray();
+            bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+            try {
+                MessageCodec.readMessage(
+                        random.nextBoolean() ? sent.type : 48 + random.nextInt(32),
+                        new ByteReader(Arrays.copyOf(bytes, bytes.length - random.nextInt(2))));
+            } catch (DecodingException expected) {
+                rejectedCount++;
+            }
+        }
+        assertThat(rejectedCount).isGreaterThan(10_000);
+    }
+
+    @Test
+    void decodesEveryCommandToWhatWasStored() {
+        List<Command> commands = List.of(
+                new Command.Begin(TOKEN, PAYLOAD, new int[] {1023, 0, 1023}),
+                new Command.Decision(4, 5, VALUE, KEY),
+                new Command.End(new long[] {4, 300}),
+                new Command.DropVotes(new long[] {1L << 40}),
+                new Command.Vote(ATTEMPT, REASONS, VALUE),
+                new Command.Resolve(9, Command.Resolution.RELEASED, true),
+                new Command.Write(VALUE),
+                new Command.RecordOutcome(TOKEN, PAYLOAD, 5, VALUE, KEY),
+                new Command.Fence(3, 4),
+                new Command.AdvanceClock(5),
+                new Command.DropTable(6));
+        for (Command command : commands) {
+            ByteWriter writer = new ByteWriter(1);
+            CommandCodec.writeCommand(writer, command);
+            assertThat(readCommand(new ByteReader(writer.toByteArray())))
+                    .hasSameClassAs(command)
+                    .usingRecursiveComparison()
+                    .isEqualTo(command);
+        }
+    }
+
+    private static Command readCommand(ByteReader reader) {
+        return switch (CommandCodec.readType(reader)) {
+            case BEGIN -> CommandCodec.readBegin(reader);
+            case DECISION -> CommandCodec.readDecision(reader);
+            case END -> new Command.End(CommandCodec.readIndexes(reader));
+            case DROP_VOTES -> new Command.DropVotes(CommandCodec.readIndexes(reader));
+            case VOTE -> CommandCodec.readVote(reader);
+            case RESOLVE -> CommandCodec.readResolve(reader);
+            case WRITE -> new Command.Write(reader.readRaw(reader.getRemaining()));
+            case RECORD_OUTCOME -> CommandCodec.readRecordOutcome(reader);
+            case FENCE -> CommandCodec.readFence(reader);
+            case ADVANCE_CLOCK -> new Command.AdvanceClock(reader.readVarlong());
+            case DROP_TABLE -> new Command.DropTable(reader.readVarint());
+        };
+    }
+
+    private static Message createCall(Request request) {
+        return new Message.Call(-5, 2, 3, 2000, request);
+    }
+
+    private static RecordingOutbox encode(Message message) {
+        RecordingOutbox outbox = new RecordingOutbox();
+        new MessageCodec(outbox).sendMessage(1, 0, message);
+        return outbox;
+    }
+}
