@@ -49,7 +49,7 @@ purchase now has about 15 messages and 6.6 entries, and no mark is held longer.
 | How they travel | Pushed to the nodes that wait, at most 400 reports/s per loop. Loops share one array, so three nodes need no report | Asking every 100 ms: with 333 leader nodes, more packets than `Finalize` sent |
 | Who drops a vote | The leader, with one entry per sweep | Each replica by itself: their states would differ, and followers would need reports too |
 
-The [model](experiments/protocol-model/) got three rules, and fails without each. The simulator catches the four new
+The [model](protocol-models.md) got three rules, and fails without each. The simulator catches the four new
 mutations within 40 seeds.
 
 ## Compression

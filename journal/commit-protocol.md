@@ -15,7 +15,7 @@ step, takes 3 R and holds its marks for 2 R. A hot counter then misses its 10 pu
 
 We chose the last. Its outcome is implicit in several logs before any one log records it, and that is where
 [production systems had their bugs](production-systems.md). So the rules were written as
-[executable models](experiments/protocol-model/) before any server code, each rule with a switch that disables it.
+[executable models](protocol-models.md) before any server code, each rule with a switch that disables it.
 
 ## Flaws of the first draft
 

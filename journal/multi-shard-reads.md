@@ -12,7 +12,7 @@ of the time and written every 100 ms.
    arithmetic that succeeds with about 0.3 per item, and 0.2% for five. Not built.
 2. **First pass over the tail, from the leaders' site** (the second design; scans still use it). The passes are about a millisecond apart, and a failed
    round costs no round trip between sites. The second pass must reach the same leader in the same term, which the
-   [model](experiments/protocol-model/README.md) shows to be necessary. The leader remembers the selections between the
+   [model](protocol-models.md) shows to be necessary. The leader remembers the selections between the
    passes, so a write costs nothing while no such read runs. A round still needs a moment at which no item has a write
    mark: 0.58 per hot item by arithmetic.
 3. **Ignore a mark whose vote is newer than the read.** Wrong: the client's site can report that transaction before the
@@ -52,7 +52,7 @@ Ten counters with 10 purchases/s each, on a local cluster at 5,000/s. The column
 | `TransactGetItems` of 10 | 421, 707; about 60% cancelled | 95, 150; none of 1,300 |
 | `BatchGetItem` of 10 | 330, 393; 7.0 items | 95, 150; 10.0 items |
 
-`HotReadTest` reads 100 such items in the simulator. [`ReadModel`](experiments/protocol-model/README.md) checks the rule.
+`HotReadTest` reads 100 such items in the simulator. [`ReadModel`](protocol-models.md) checks the rule.
 Random seeds of the simulator catch five of its seven mutations. They missed the two about the coordinator's votes in 1,000
 seeds, so tests cover those.
 

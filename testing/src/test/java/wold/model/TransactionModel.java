@@ -1,9 +1,25 @@
+package wold.model;
+
+import com.google.errorprone.annotations.FormatMethod;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.*;
-import java.util.concurrent.atomic.*;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
-import java.util.stream.*;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Executable model of the parallel form of the commit protocol. Shard 0 coordinates; shards 1 and 2 own one item each.
@@ -15,6 +31,7 @@ import java.util.stream.*;
  *
  * <p>The network is a set that only grows, so an action that needs received messages tests for their presence.
  */
+@SuppressWarnings("ReferenceEquality")
 public class TransactionModel {
     static final int COORDINATOR = 0;
     static final int[] PARTICIPANTS = {1, 2};
@@ -26,52 +43,135 @@ public class TransactionModel {
 
     enum Rule {
         // Rules that the protocol states.
-        FENCE, COMMIT_VOTE_ID, KEEP_VOTE_UNTIL_FINALIZE, NO_COMMIT_AFTER_RELEASE, OUTCOME_AFTER_BEGIN_COMMITS,
-        RELEASED_VOTE_IS_VOID, FINALIZE_AFTER_DECISION_COMMITS, END_AFTER_ACKNOWLEDGEMENTS,
-        NO_COMMITTED_NOTICE_AFTER_RELEASE, NO_ABANDON_AFTER_NOTICE, NO_RELEASE_AFTER_COMMITTED_NOTICE,
-        NOTICE_BEGIN_POSITION, ORPHAN_RELEASE, ORPHAN_TERM_CHECK, ORPHAN_DECISION_COMMITTED, ORPHAN_VOTE_ID,
-        READ_WAITS_FOR_MARK, READ_CONFIRMS_TERM, READ_WAITS_FOR_COMMIT,
-        SECOND_PASS_COMPARISON, SECOND_PASS_MARK_CHECK, FIRST_PASS_AT_LEADER,
+        FENCE,
+        COMMIT_VOTE_ID,
+        KEEP_VOTE_UNTIL_FINALIZE,
+        NO_COMMIT_AFTER_RELEASE,
+        OUTCOME_AFTER_BEGIN_COMMITS,
+        RELEASED_VOTE_IS_VOID,
+        FINALIZE_AFTER_DECISION_COMMITS,
+        END_AFTER_ACKNOWLEDGEMENTS,
+        NO_COMMITTED_NOTICE_AFTER_RELEASE,
+        NO_ABANDON_AFTER_NOTICE,
+        NO_RELEASE_AFTER_COMMITTED_NOTICE,
+        NOTICE_BEGIN_POSITION,
+        ORPHAN_RELEASE,
+        ORPHAN_TERM_CHECK,
+        ORPHAN_DECISION_COMMITTED,
+        ORPHAN_VOTE_ID,
+        READ_WAITS_FOR_MARK,
+        READ_CONFIRMS_TERM,
+        READ_WAITS_FOR_COMMIT,
+        SECOND_PASS_COMPARISON,
+        SECOND_PASS_MARK_CHECK,
+        FIRST_PASS_AT_LEADER,
         // Rules that the first draft of the protocol omitted or left ambiguous.
-        RESOLVE_ONCE, FINALIZE_ALWAYS_APPENDS, EXPIRY_AFTER_END, ONLY_BEGIN_TERM_RELEASES, NO_NOTICE_AFTER_DECISION,
-        READ_WAITS_FOR_RESOLVE_ENTRY, SECOND_PASS_AFTER_BARRIER,
+        RESOLVE_ONCE,
+        FINALIZE_ALWAYS_APPENDS,
+        EXPIRY_AFTER_END,
+        ONLY_BEGIN_TERM_RELEASES,
+        NO_NOTICE_AFTER_DECISION,
+        READ_WAITS_FOR_RESOLVE_ENTRY,
+        SECOND_PASS_AFTER_BARRIER,
         // Rules that were added with CancelTransaction and with a first pass that returns tail values.
-        REVOKED_REPLY_AFTER_COMMIT, REVOKED_REPLAY_AFTER_COMMIT, NO_REVOKE_WHILE_RUNNING, NO_BEGIN_AFTER_REVOKE,
-        FIRST_PASS_WAITS_FOR_MARK, SECOND_PASS_SAME_TERM,
+        REVOKED_REPLY_AFTER_COMMIT,
+        REVOKED_REPLAY_AFTER_COMMIT,
+        NO_REVOKE_WHILE_RUNNING,
+        NO_BEGIN_AFTER_REVOKE,
+        FIRST_PASS_WAITS_FOR_MARK,
+        SECOND_PASS_SAME_TERM,
         // Rules that were added with watermarks.
-        DECIDED_WATERMARK_IS_COMMITTED, RESOLVED_WATERMARK_IS_COMMITTED, WATERMARK_DROPS_RESOLVED_ONLY,
+        DECIDED_WATERMARK_IS_COMMITTED,
+        RESOLVED_WATERMARK_IS_COMMITTED,
+        WATERMARK_DROPS_RESOLVED_ONLY,
         // Rules that were added with the conditional commit.
-        CONDITIONAL_AFTER_BEGIN_COMMITS, CONDITIONAL_AFTER_DURABLE_VOTES, NO_CONDITIONAL_AFTER_RELEASE,
-        NO_RELEASE_AFTER_CONDITIONAL, CONDITIONAL_VOTE_ID, CONDITIONAL_KEEPS_OTHER_VOTE, CONDITIONAL_WAITS_FOR_VOTE
+        CONDITIONAL_AFTER_BEGIN_COMMITS,
+        CONDITIONAL_AFTER_DURABLE_VOTES,
+        NO_CONDITIONAL_AFTER_RELEASE,
+        NO_RELEASE_AFTER_CONDITIONAL,
+        CONDITIONAL_VOTE_ID,
+        CONDITIONAL_KEEPS_OTHER_VOTE,
+        CONDITIONAL_WAITS_FOR_VOTE,
+        // Rules that were added with the last agent.
+        FINAL_AFTER_BEGIN_COMMITS,
+        FINAL_AFTER_DURABLE_VOTES,
+        NO_FINAL_AFTER_RELEASE,
+        NO_TIMEOUT_AFTER_FINAL,
+        FINAL_RELEASE_NEEDS_DURABLE_NO,
+        FINAL_SAME_TERM,
+        FINAL_NO_LATER_DROP,
+        FINAL_COUNTS_FINALIZE_DROPS,
+        FINAL_COUNTS_ORDINARY_DROPS,
+        FINAL_KEEPS_VOTE,
+        FINAL_OBEYS_FENCE,
+        FINAL_OBEYS_MARK,
+        DEFERRED_SHARD_VOTES
     }
 
-    enum ReaderMode { NONE, SINGLE, DOUBLE_COLLECT }
+    enum ReaderMode {
+        NONE,
+        SINGLE,
+        DOUBLE_COLLECT
+    }
 
     /**
      * With {@code isReduced}, shard 2 never fails over, and a shard that has no failover left commits each entry at
      * once. A later commit would only delay messages, which the network already does. {@code maxNotices} also counts
-     * conditional commits.
+     * conditional commits. With {@code maxDeferrals} of 0, no attempt has a last agent.
      */
-    record Bounds(String name, int tokenCount, int maxAttempts, int maxCoordinatorFailovers, int maxParticipantFailovers,
-            int maxNotices, boolean hasPlainWrite, boolean hasExpiry, ReaderMode reader, boolean isReduced, boolean hasRevoke) {}
+    record Bounds(
+            String name,
+            int tokenCount,
+            int maxAttempts,
+            int maxCoordinatorFailovers,
+            int maxParticipantFailovers,
+            int maxNotices,
+            boolean hasPlainWrite,
+            boolean hasExpiry,
+            ReaderMode reader,
+            boolean isReduced,
+            boolean hasRevoke,
+            int maxDeferrals) {}
 
     static final List<Bounds> EXHAUSTIVE_BOUNDS = List.of(
-            new Bounds("recovery", 1, 1, 2, 0, 1, true, true, ReaderMode.NONE, true, false),
-            new Bounds("notice", 1, 1, 0, 1, 2, true, true, ReaderMode.NONE, true, false),
-            new Bounds("read", 1, 1, 0, 1, 0, true, false, ReaderMode.SINGLE, true, false),
-            new Bounds("collect", 1, 1, 0, 1, 0, false, false, ReaderMode.DOUBLE_COLLECT, true, false),
-            new Bounds("resend", 1, 2, 0, 0, 1, false, false, ReaderMode.NONE, true, false),
-            new Bounds("conflict", 2, 2, 0, 0, 0, false, false, ReaderMode.NONE, true, false),
-            new Bounds("failover", 1, 1, 1, 1, 1, false, false, ReaderMode.NONE, true, false),
-            new Bounds("resend-recovery", 1, 2, 1, 0, 0, false, false, ReaderMode.NONE, true, false),
-            new Bounds("revoke", 1, 1, 2, 0, 1, false, true, ReaderMode.NONE, true, true),
-            new Bounds("revoke-resend", 1, 2, 1, 0, 0, false, false, ReaderMode.NONE, true, true));
+            new Bounds("recovery", 1, 1, 2, 0, 1, true, true, ReaderMode.NONE, true, false, 0),
+            new Bounds("notice", 1, 1, 0, 1, 2, true, true, ReaderMode.NONE, true, false, 0),
+            new Bounds("read", 1, 1, 0, 1, 0, true, false, ReaderMode.SINGLE, true, false, 0),
+            new Bounds("collect", 1, 1, 0, 1, 0, false, false, ReaderMode.DOUBLE_COLLECT, true, false, 0),
+            new Bounds("resend", 1, 2, 0, 0, 1, false, false, ReaderMode.NONE, true, false, 0),
+            new Bounds("conflict", 2, 2, 0, 0, 0, false, false, ReaderMode.NONE, true, false, 0),
+            new Bounds("failover", 1, 1, 1, 1, 1, false, false, ReaderMode.NONE, true, false, 0),
+            new Bounds("resend-recovery", 1, 2, 1, 0, 0, false, false, ReaderMode.NONE, true, false, 0),
+            new Bounds("revoke", 1, 1, 2, 0, 1, false, true, ReaderMode.NONE, true, true, 0),
+            new Bounds("revoke-resend", 1, 2, 1, 0, 0, false, false, ReaderMode.NONE, true, true, 0),
+            new Bounds("final-notice", 1, 1, 0, 1, 1, true, true, ReaderMode.NONE, true, false, 1),
+            new Bounds("final-recovery", 1, 1, 1, 0, 1, true, true, ReaderMode.NONE, true, true, 2),
+            new Bounds("final-read", 1, 1, 0, 1, 0, false, false, ReaderMode.SINGLE, true, false, 1),
+            new Bounds("final-collect", 1, 1, 0, 1, 0, false, false, ReaderMode.DOUBLE_COLLECT, true, false, 1),
+            new Bounds("final-failover", 1, 1, 1, 1, 0, false, false, ReaderMode.NONE, true, false, 1),
+            new Bounds("final-resend", 1, 2, 0, 0, 0, false, false, ReaderMode.NONE, true, false, 1),
+            new Bounds("final-conflict", 2, 2, 0, 0, 0, false, false, ReaderMode.NONE, true, false, 1));
 
-    enum Outcome { UNDECIDED, COMMITTED, CANCELLED, VOID, REVOKED }
+    enum Outcome {
+        UNDECIDED,
+        COMMITTED,
+        CANCELLED,
+        VOID,
+        REVOKED
+    }
 
-    enum Reason { NO_VOTE, YES, CONFLICT, CONDITION_FAILED }
+    enum Reason {
+        NO_VOTE,
+        YES,
+        CONFLICT,
+        CONDITION_FAILED
+    }
 
-    enum Resolution { UNRESOLVED, INSTALLED, RELEASED }
+    enum Resolution {
+        UNRESOLVED,
+        INSTALLED,
+        RELEASED
+    }
 
     /** The outcome of an attempt with the reason and vote id of each participant. */
     record Result(Outcome outcome, Reason reason1, Reason reason2, int voteId1, int voteId2) {
@@ -81,72 +181,120 @@ public class TransactionModel {
 
         static Result combineVotes(Vote first, Vote second) {
             boolean isUnanimous = first.reason == Reason.YES && second.reason == Reason.YES;
-            return new Result(isUnanimous ? Outcome.COMMITTED : Outcome.CANCELLED, first.reason, second.reason,
-                    first.voteId, second.voteId);
+            return new Result(
+                    isUnanimous ? Outcome.COMMITTED : Outcome.CANCELLED,
+                    first.reason,
+                    second.reason,
+                    first.voteId,
+                    second.voteId);
         }
 
-        int getVoteId(int shard) { return shard == 1 ? voteId1 : voteId2; }
+        int getVoteId(int shard) {
+            return shard == 1 ? voteId1 : voteId2;
+        }
 
         boolean isSameReply(Result other) {
             return outcome == other.outcome && reason1 == other.reason1 && reason2 == other.reason2;
         }
 
-        long computeHash() { return hashFields(outcome.ordinal(), reason1.ordinal(), reason2.ordinal(), voteId1, voteId2); }
+        long computeHash() {
+            return hashFields(outcome.ordinal(), reason1.ordinal(), reason2.ordinal(), voteId1, voteId2);
+        }
 
-        @Override public String toString() {
-            return voteId1 == 0 ? outcome.name() : "%s(%s:%d,%s:%d)".formatted(outcome, reason1, voteId1, reason2, voteId2);
+        @Override
+        public String toString() {
+            return voteId1 == 0
+                    ? outcome.name()
+                    : "%s(%s:%d,%s:%d)".formatted(outcome, reason1, voteId1, reason2, voteId2);
         }
     }
 
     record Vote(int attemptId, int voteId, Reason reason, long baseValue, Resolution resolution) {
         static final Vote ABSENT = new Vote(0, 0, Reason.NO_VOTE, 0, Resolution.UNRESOLVED);
 
-        boolean isPending() { return reason == Reason.YES && resolution == Resolution.UNRESOLVED; }
+        boolean isPending() {
+            return reason == Reason.YES && resolution == Resolution.UNRESOLVED;
+        }
 
-        long computeHash() { return hashFields(attemptId, voteId, reason.ordinal(), baseValue, resolution.ordinal()); }
+        long computeHash() {
+            return hashFields(attemptId, voteId, reason.ordinal(), baseValue, resolution.ordinal());
+        }
     }
 
     record Attempt(int attemptId, Result result, boolean hasEnd) {}
 
     // Messages are sent by the coordinator (Request), by a participant, or are observations for the invariants.
     sealed interface Message {}
-    sealed interface Request extends Message { int term(); int attemptId(); }
+
+    sealed interface Request extends Message {
+        int term();
+
+        int attemptId();
+    }
+
     record Prepare(int term, int attemptId) implements Request {}
+
+    record FinalPrepare(int term, int attemptId, Deferral deferral) implements Request {}
+
     record Commit(int term, int attemptId, Result result) implements Request {}
+
     record ConditionalCommit(int term, int attemptId, int shard, Result result) implements Request {}
+
     record Release(int term, int attemptId) implements Request {}
+
     record Finalize(int term, int attemptId, Result result) implements Request {}
+
     record Query(int term, int attemptId) implements Request {}
+
     record OrphanRelease(int term, int attemptId, int shard, int voteId) implements Request {}
+    /** Answers a Prepare with the tail position of a leader that has no vote. See {@link DropTracker} for the index. */
+    record Deferral(int shard, int attemptId, int term, int index) implements Message {}
+
     record TentativeVote(int shard, Vote vote) implements Message {}
+
     record DurableVote(int shard, Vote vote) implements Message {}
+
     record QueryReply(int shard, int term, int attemptId, Vote vote) implements Message {}
+
     record FinalizeAcknowledgement(int shard, int attemptId) implements Message {}
+
     record Notice(int attemptId, Result result) implements Message {}
     /** The Begin (voteId 0) or Vote entry is in the committed log, whether or not its leader knows. */
     record CommittedPosition(int shard, int attemptId, int voteId) implements Message {}
+
     record ClientReply(int attemptId, Result result) implements Message {}
+
     record PlainWriteReply() implements Message {}
+
     record ReadReply(int shard, long value) implements Message {}
 
     static long hashMessage(Message message) {
         return switch (message) {
             case Prepare(int term, int attemptId) -> hashFields(1, term, attemptId, 0, 0);
-            case Commit(int term, int attemptId, Result result) -> hashFields(2, term, attemptId, result.computeHash(), 0);
+            case Commit(int term, int attemptId, Result result) ->
+                hashFields(2, term, attemptId, result.computeHash(), 0);
             case Release(int term, int attemptId) -> hashFields(3, term, attemptId, 0, 0);
-            case Finalize(int term, int attemptId, Result result) -> hashFields(4, term, attemptId, result.computeHash(), 0);
+            case Finalize(int term, int attemptId, Result result) ->
+                hashFields(4, term, attemptId, result.computeHash(), 0);
             case Query(int term, int attemptId) -> hashFields(5, term, attemptId, 0, 0);
-            case OrphanRelease(int term, int attemptId, int shard, int voteId) -> hashFields(6, term, attemptId, shard, voteId);
+            case OrphanRelease(int term, int attemptId, int shard, int voteId) ->
+                hashFields(6, term, attemptId, shard, voteId);
             case TentativeVote(int shard, Vote vote) -> hashFields(7, shard, vote.computeHash(), 0, 0);
             case DurableVote(int shard, Vote vote) -> hashFields(8, shard, vote.computeHash(), 0, 0);
-            case QueryReply(int shard, int term, int attemptId, Vote vote) -> hashFields(9, shard, term, attemptId, vote.computeHash());
+            case QueryReply(int shard, int term, int attemptId, Vote vote) ->
+                hashFields(9, shard, term, attemptId, vote.computeHash());
             case FinalizeAcknowledgement(int shard, int attemptId) -> hashFields(10, shard, attemptId, 0, 0);
             case Notice(int attemptId, Result result) -> hashFields(11, attemptId, result.computeHash(), 0, 0);
             case CommittedPosition(int shard, int attemptId, int voteId) -> hashFields(12, shard, attemptId, voteId, 0);
             case ClientReply(int attemptId, Result result) -> hashFields(13, attemptId, result.computeHash(), 0, 0);
             case PlainWriteReply() -> hashFields(14, 0, 0, 0, 0);
             case ReadReply(int shard, long value) -> hashFields(15, shard, value, 0, 0);
-            case ConditionalCommit(int term, int attemptId, int shard, Result result) -> hashFields(16, term, attemptId, shard, result.computeHash());
+            case ConditionalCommit(int term, int attemptId, int shard, Result result) ->
+                hashFields(16, term, attemptId, shard, result.computeHash());
+            case Deferral(int shard, int attemptId, int term, int index) ->
+                hashFields(17, shard, attemptId, term, index);
+            case FinalPrepare(int term, int attemptId, Deferral deferral) ->
+                hashFields(18, term, attemptId, hashMessage(deferral), 0);
         };
     }
 
@@ -164,9 +312,13 @@ public class TransactionModel {
             return null;
         }
 
-        ShardState setItem(long newValue, int newMarkOwner) { return new ShardState(newValue, newMarkOwner, fenceTerm, votes, attempts); }
+        ShardState setItem(long newValue, int newMarkOwner) {
+            return new ShardState(newValue, newMarkOwner, fenceTerm, votes, attempts);
+        }
 
-        ShardState setFence(int term) { return new ShardState(value, markOwner, Math.max(term, fenceTerm), votes, attempts); }
+        ShardState setFence(int term) {
+            return new ShardState(value, markOwner, Math.max(term, fenceTerm), votes, attempts);
+        }
 
         /** Replaces the vote for {@code attemptId}; a null {@code vote} removes it. */
         ShardState setVote(int attemptId, Vote vote) {
@@ -189,7 +341,8 @@ public class TransactionModel {
         long computeHash() {
             long hash = hashFields(value, markOwner, fenceTerm, 0, 0);
             for (Vote vote : votes) hash = mixHash(hash, vote.computeHash());
-            for (Attempt attempt : attempts) hash = hashFields(hash, attempt.attemptId, attempt.result.computeHash(), attempt.hasEnd ? 1 : 0, 0);
+            for (Attempt attempt : attempts)
+                hash = hashFields(hash, attempt.attemptId, attempt.result.computeHash(), attempt.hasEnd ? 1 : 0, 0);
             return hash;
         }
     }
@@ -208,7 +361,42 @@ public class TransactionModel {
             return new Leader(committed, suffix, hash);
         }
 
-        ShardState getTail() { return suffix.isEmpty() ? committed : suffix.getLast().state; }
+        ShardState getTail() {
+            return suffix.isEmpty() ? committed : suffix.getLast().state;
+        }
+    }
+
+    /**
+     * A participant leader's volatile state. Log indexes matter only in relation to deferrals, so an index here is the
+     * number of deferrals that this leader had sent before. A vote that is absent from the map has index 0.
+     */
+    record DropTracker(int deferralCount, Map<Integer, Integer> voteIndexByAttempt, int highestDroppedIndex) {
+        static final DropTracker INITIAL = new DropTracker(0, Map.of(), 0);
+
+        DropTracker addDeferral() {
+            return new DropTracker(deferralCount + 1, voteIndexByAttempt, highestDroppedIndex);
+        }
+
+        DropTracker addVote(int attemptId) {
+            if (deferralCount == highestDroppedIndex) return this;
+            var indexes = new HashMap<>(voteIndexByAttempt);
+            indexes.put(attemptId, deferralCount);
+            return new DropTracker(deferralCount, Map.copyOf(indexes), highestDroppedIndex);
+        }
+
+        DropTracker dropVote(int attemptId) {
+            Integer index = voteIndexByAttempt.get(attemptId);
+            if (index == null) return this;
+            var indexes = new HashMap<>(voteIndexByAttempt);
+            indexes.values().removeIf(other -> other <= index);
+            return new DropTracker(deferralCount, Map.copyOf(indexes), index);
+        }
+
+        long computeHash() {
+            long indexHash = 0;
+            for (var entry : voteIndexByAttempt.entrySet()) indexHash += mixHash(entry.getKey(), entry.getValue());
+            return hashFields(deferralCount, indexHash, highestDroppedIndex, 0, 0);
+        }
     }
 
     /** One shard's part of a read. {@code passCount} is 0 before the request arrives, 1 after, 2 once answered. */
@@ -217,28 +405,52 @@ public class TransactionModel {
     }
 
     sealed interface Action {}
+
     record Submit(int term, int token) implements Action {}
+
     record Revoke(int term, int token) implements Action {}
     /** Answers a submit or a cancel of a token that the tail holds as revoked. */
     record ReplayRevocation(int term, int attemptId) implements Action {}
+
     record Deliver(int shard, int term, Request request) implements Action {}
+
     record CommitEntry(int shard) implements Action {}
+
     record Failover(int shard, int retainedCount) implements Action {}
+
     record ReleaseEarly(int term, int attemptId) implements Action {}
+
     record Abandon(int term, int attemptId) implements Action {}
+
     record SendNotice(int attemptId, Result result) implements Action {}
+
     record SendConditionalCommit(ConditionalCommit commit) implements Action {}
+
+    record Defer(int shard, int term, int attemptId) implements Action {}
+
+    record SendFinalPrepare(FinalPrepare prepare) implements Action {}
+
     record Decide(int term, int attemptId, Result result) implements Action {}
+
     record AppendEnd(int term, int attemptId) implements Action {}
+
     record DropVote(int shard, int term, int attemptId) implements Action {}
+
     record Expire(int token) implements Action {}
+
     record WritePlain(int term) implements Action {}
+
     record StartRead(int shard, int term) implements Action {}
+
     record ReadFollower(int shard, long value) implements Action {}
+
     record FinishRead(int shard, int term) implements Action {}
 
     static final class InvariantViolation extends RuntimeException {
-        InvariantViolation(String format, Object... arguments) { super(format.formatted(arguments), null, false, false); }
+        @FormatMethod
+        InvariantViolation(String format, Object... arguments) {
+            super(format.formatted(arguments), null, false, false);
+        }
     }
 
     /** The global state. Arrays are copied on write, so {@link #copyState} is shallow. */
@@ -247,11 +459,15 @@ public class TransactionModel {
         final Set<Rule> rules;
         /** Indexed by shard, then by term - 1. Only the last leader of a shard can commit. */
         Leader[][] leaders = new Leader[3][];
+        /** Keyed by 10 * shard + term. */
+        Map<Integer, DropTracker> dropTrackers = Map.of();
+
         Message[] network = {};
         long[] messageHashes = {};
         ReadProgress[] reads = {ReadProgress.INITIAL, ReadProgress.INITIAL, ReadProgress.INITIAL};
         /** Bit set of the writers that were reported committed before the read started; -1 before it starts. */
         int requiredWriters = -1;
+
         int expiredTokens;
         int attemptCount;
         boolean isPlainWriteSubmitted;
@@ -274,7 +490,10 @@ public class TransactionModel {
         long computeHash() {
             long networkHash = 0;
             for (long messageHash : messageHashes) networkHash += messageHash;
-            long hash = hashFields(networkHash, requiredWriters, expiredTokens, attemptCount, isPlainWriteSubmitted ? 1 : 0);
+            for (var entry : dropTrackers.entrySet())
+                networkHash += mixHash(entry.getKey(), entry.getValue().computeHash());
+            long hash = hashFields(
+                    networkHash, requiredWriters, expiredTokens, attemptCount, isPlainWriteSubmitted ? 1 : 0);
             for (int shard = 0; shard < leaders.length; shard++) {
                 for (Leader leader : leaders[shard]) hash = mixHash(hash, leader.hash + shard);
                 ReadProgress read = reads[shard];
@@ -283,7 +502,9 @@ public class TransactionModel {
             return hash;
         }
 
-        boolean isEnabled(Rule rule) { return rules.contains(rule); }
+        boolean isEnabled(Rule rule) {
+            return rules.contains(rule);
+        }
 
         // Network and replicated logs.
 
@@ -307,11 +528,28 @@ public class TransactionModel {
             messageHashes[network.length - 1] = hashMessage(message);
         }
 
-        int getCurrentTerm(int shard) { return leaders[shard].length; }
+        int getCurrentTerm(int shard) {
+            return leaders[shard].length;
+        }
 
-        Leader getLeader(int shard, int term) { return leaders[shard][term - 1]; }
+        Leader getLeader(int shard, int term) {
+            return leaders[shard][term - 1];
+        }
 
-        ShardState getCommittedState(int shard) { return getLeader(shard, getCurrentTerm(shard)).committed; }
+        DropTracker getDropTracker(int shard, int term) {
+            return dropTrackers.getOrDefault(10 * shard + term, DropTracker.INITIAL);
+        }
+
+        void setDropTracker(int shard, int term, DropTracker tracker) {
+            if (tracker == getDropTracker(shard, term)) return;
+            var trackers = new HashMap<>(dropTrackers);
+            trackers.put(10 * shard + term, tracker);
+            dropTrackers = Map.copyOf(trackers);
+        }
+
+        ShardState getCommittedState(int shard) {
+            return getLeader(shard, getCurrentTerm(shard)).committed;
+        }
 
         void setLeader(int shard, int term, ShardState committed, List<Entry> suffix) {
             leaders = leaders.clone();
@@ -326,7 +564,11 @@ public class TransactionModel {
             if (state.equals(leader.getTail())) {
                 if (isCurrent) for (Message output : outputs) sendAfterTailCommits(shard, term, output);
             } else if (isCurrent) {
-                setLeader(shard, term, leader.committed, appendElement(leader.suffix, new Entry(state, List.of(outputs))));
+                setLeader(
+                        shard,
+                        term,
+                        leader.committed,
+                        appendElement(leader.suffix, new Entry(state, List.of(outputs))));
             } else {
                 setLeader(shard, term, leader.committed, List.of(new Entry(state, List.of())));
             }
@@ -337,7 +579,8 @@ public class TransactionModel {
             Leader leader = getLeader(shard, term);
             if (leader.suffix.isEmpty()) {
                 sendMessage(message);
-            } else if (term == getCurrentTerm(shard) && !wasSent(message)
+            } else if (term == getCurrentTerm(shard)
+                    && !wasSent(message)
                     && leader.suffix.stream().noneMatch(entry -> entry.outputs.contains(message))) {
                 var suffix = new ArrayList<>(leader.suffix);
                 Entry last = suffix.removeLast();
@@ -350,7 +593,11 @@ public class TransactionModel {
             Leader leader = getLeader(shard, getCurrentTerm(shard));
             Entry entry = leader.suffix.getFirst();
             checkCommittedTransition(shard, leader.committed, entry.state);
-            setLeader(shard, getCurrentTerm(shard), entry.state, List.copyOf(leader.suffix.subList(1, leader.suffix.size())));
+            setLeader(
+                    shard,
+                    getCurrentTerm(shard),
+                    entry.state,
+                    List.copyOf(leader.suffix.subList(1, leader.suffix.size())));
             entry.outputs.forEach(this::sendMessage);
         }
 
@@ -366,7 +613,10 @@ public class TransactionModel {
             for (Entry entry : oldLeader.suffix.subList(0, retainedCount)) {
                 checkCommittedTransition(shard, state, entry.state);
                 state = entry.state;
-                for (Message output : entry.outputs) if (output instanceof CommittedPosition) sendMessage(output);
+                for (Message output : entry.outputs) {
+                    if (output instanceof CommittedPosition || (shard != COORDINATOR && output instanceof ClientReply))
+                        sendMessage(output);
+                }
             }
             if (!oldLeader.suffix.isEmpty()) {
                 setLeader(shard, oldTerm, oldLeader.committed, List.of(new Entry(oldLeader.getTail(), List.of())));
@@ -383,7 +633,10 @@ public class TransactionModel {
             for (Attempt attempt : getCommittedState(COORDINATOR).attempts) {
                 int attemptId = attempt.attemptId;
                 if (attempt.result.outcome == Outcome.UNDECIDED) {
-                    requests.add(getBeginTerm(attemptId) == term ? new Prepare(term, attemptId) : new Query(term, attemptId));
+                    requests.add(
+                            getBeginTerm(attemptId) == term
+                                    ? new Prepare(term, attemptId)
+                                    : new Query(term, attemptId));
                 } else if (!attempt.hasEnd) {
                     requests.add(new Finalize(term, attemptId, attempt.result));
                 }
@@ -393,10 +646,16 @@ public class TransactionModel {
 
         void beginAttempt(int term, int token) {
             int baseId = 100 * token + 10 * term;
-            int attemptId = baseId + 1 + countMessages(message -> message instanceof Prepare prepare && prepare.attemptId / 10 == baseId / 10);
+            int attemptId = baseId
+                    + 1
+                    + countMessages(
+                            message -> message instanceof Prepare prepare && prepare.attemptId / 10 == baseId / 10);
             attemptCount++;
             ShardState tail = getLeader(COORDINATOR, term).getTail();
-            appendEntry(COORDINATOR, term, tail.setAttempt(attemptId, new Attempt(attemptId, Result.UNDECIDED, false)),
+            appendEntry(
+                    COORDINATOR,
+                    term,
+                    tail.setAttempt(attemptId, new Attempt(attemptId, Result.UNDECIDED, false)),
                     new CommittedPosition(COORDINATOR, attemptId, 0));
             sendMessage(new Prepare(term, attemptId));
         }
@@ -405,7 +664,8 @@ public class TransactionModel {
             int attemptId = 100 * token + 10 * term;
             var reply = new ClientReply(attemptId, Result.REVOKED);
             ShardState tail = getLeader(COORDINATOR, term).getTail();
-            appendEntry(COORDINATOR, term, tail.setAttempt(attemptId, new Attempt(attemptId, Result.REVOKED, true)), reply);
+            appendEntry(
+                    COORDINATOR, term, tail.setAttempt(attemptId, new Attempt(attemptId, Result.REVOKED, true)), reply);
             if (!isEnabled(Rule.REVOKED_REPLY_AFTER_COMMIT)) sendMessage(reply);
         }
 
@@ -421,7 +681,10 @@ public class TransactionModel {
             appendEntry(COORDINATOR, term, tail.setAttempt(attemptId, new Attempt(attemptId, result, false)), finalize);
             if (!isEnabled(Rule.FINALIZE_AFTER_DECISION_COMMITS)) sendMessage(finalize);
             if (result.outcome != Outcome.VOID) sendMessage(new ClientReply(attemptId, result));
-            sendMessage(result.outcome == Outcome.COMMITTED ? new Commit(term, attemptId, result) : new Release(term, attemptId));
+            sendMessage(
+                    result.outcome == Outcome.COMMITTED
+                            ? new Commit(term, attemptId, result)
+                            : new Release(term, attemptId));
         }
 
         List<Vote> listVotes(int shard, int attemptId, boolean requiresDurable) {
@@ -429,7 +692,9 @@ public class TransactionModel {
             for (Message message : network) {
                 Vote vote = requiresDurable
                         ? message instanceof DurableVote durable && durable.shard == shard ? durable.vote : null
-                        : message instanceof TentativeVote tentative && tentative.shard == shard ? tentative.vote : null;
+                        : message instanceof TentativeVote tentative && tentative.shard == shard
+                                ? tentative.vote
+                                : null;
                 if (vote != null && vote.attemptId == attemptId) votes.add(vote);
             }
             return votes;
@@ -438,7 +703,8 @@ public class TransactionModel {
         List<Result> listResults(int attemptId, boolean requiresDurable) {
             var results = new ArrayList<Result>(2);
             for (Vote first : listVotes(1, attemptId, requiresDurable)) {
-                for (Vote second : listVotes(2, attemptId, requiresDurable)) results.add(Result.combineVotes(first, second));
+                for (Vote second : listVotes(2, attemptId, requiresDurable))
+                    results.add(Result.combineVotes(first, second));
             }
             return results;
         }
@@ -446,17 +712,23 @@ public class TransactionModel {
         void addDecisionActions(List<Action> actions, int term, int attemptId) {
             boolean wasReleased = wasSent(new Release(term, attemptId));
             if (getBeginTerm(attemptId) == term) {
-                boolean isBeginCommitted = getLeader(COORDINATOR, term).committed.findAttempt(attemptId) != null;
+                boolean isBeginCommitted =
+                        getLeader(COORDINATOR, term).committed.findAttempt(attemptId) != null;
                 if (!isBeginCommitted && isEnabled(Rule.OUTCOME_AFTER_BEGIN_COMMITS)) return;
                 for (Result result : listResults(attemptId, true)) {
-                    boolean isVoid = result.outcome == Outcome.COMMITTED && wasReleased && isEnabled(Rule.NO_COMMIT_AFTER_RELEASE);
+                    boolean isVoid = result.outcome == Outcome.COMMITTED
+                            && wasReleased
+                            && isEnabled(Rule.NO_COMMIT_AFTER_RELEASE);
                     actions.add(new Decide(term, attemptId, isVoid ? Result.VOID : result));
                 }
+                if (!isEnabled(Rule.DEFERRED_SHARD_VOTES))
+                    addCancellationsWithoutDeferredVote(actions, term, attemptId);
                 return;
             }
             var replies = new ArrayList<QueryReply>();
             for (Message message : network) {
-                if (message instanceof QueryReply reply && reply.term == term && reply.attemptId == attemptId) replies.add(reply);
+                if (message instanceof QueryReply reply && reply.term == term && reply.attemptId == attemptId)
+                    replies.add(reply);
             }
             for (QueryReply first : replies) {
                 if (first.vote.equals(Vote.ABSENT)) {
@@ -467,9 +739,40 @@ public class TransactionModel {
                     if (first.shard != 1 || second.shard != 2 || second.vote.equals(Vote.ABSENT)) continue;
                     Result result = Result.combineVotes(first.vote, second.vote);
                     boolean hasReleasedVote = isEnabled(Rule.RELEASED_VOTE_IS_VOID)
-                            && (first.vote.resolution == Resolution.RELEASED || second.vote.resolution == Resolution.RELEASED);
+                            && (first.vote.resolution == Resolution.RELEASED
+                                    || second.vote.resolution == Resolution.RELEASED);
                     boolean isVoid = result.outcome == Outcome.COMMITTED && (hasReleasedVote || wasReleased);
                     actions.add(new Decide(term, attemptId, isVoid ? Result.VOID : result));
+                }
+            }
+        }
+
+        /** The mutation of DEFERRED_SHARD_VOTES: a durable no cancels the attempt, and the deferred shard is never prepared. */
+        void addCancellationsWithoutDeferredVote(List<Action> actions, int term, int attemptId) {
+            for (Message message : network) {
+                if (!(message instanceof Deferral deferral) || deferral.attemptId != attemptId || deferral.shard != 2)
+                    continue;
+                for (Vote vote : listVotes(1, attemptId, true)) {
+                    if (vote.reason != Reason.YES)
+                        actions.add(new Decide(
+                                term,
+                                attemptId,
+                                new Result(Outcome.CANCELLED, vote.reason, Reason.YES, vote.voteId, 0)));
+                }
+            }
+        }
+
+        /** Any deferral may be echoed, also one that a late copy of Prepare caused. */
+        void addFinalPrepareActions(List<Action> actions, int term, int attemptId) {
+            if (wasSent(new Release(term, attemptId)) && isEnabled(Rule.NO_FINAL_AFTER_RELEASE)) return;
+            if (getLeader(COORDINATOR, term).committed.findAttempt(attemptId) == null
+                    && isEnabled(Rule.FINAL_AFTER_BEGIN_COMMITS)) return;
+            for (Message message : network) {
+                if (message instanceof Deferral deferral
+                        && deferral.attemptId == attemptId
+                        && listVotes(3 - deferral.shard, attemptId, isEnabled(Rule.FINAL_AFTER_DURABLE_VOTES)).stream()
+                                .anyMatch(vote -> vote.reason == Reason.YES)) {
+                    actions.add(new SendFinalPrepare(new FinalPrepare(term, attemptId, deferral)));
                 }
             }
         }
@@ -481,17 +784,34 @@ public class TransactionModel {
             boolean hasCommittedNotice = false;
             boolean hasConditionalCommit = false;
             boolean hasDurableNo = false;
+            boolean hasFinalPrepare = false;
+            boolean hasTentativeNo = false;
             for (Message message : network) {
                 if (isBeginTerm && message instanceof Notice notice && notice.attemptId == attemptId) {
                     hasNotice = true;
                     hasCommittedNotice |= notice.result.outcome == Outcome.COMMITTED;
                 }
-                hasConditionalCommit |= message instanceof ConditionalCommit commit && commit.term == term && commit.attemptId == attemptId;
-                hasDurableNo |= message instanceof DurableVote(_, Vote vote) && vote.attemptId == attemptId && vote.reason != Reason.YES;
+                hasConditionalCommit |= message instanceof ConditionalCommit commit
+                        && commit.term == term
+                        && commit.attemptId == attemptId;
+                hasFinalPrepare |= message instanceof FinalPrepare prepare
+                        && prepare.term == term
+                        && prepare.attemptId == attemptId;
+                hasTentativeNo |= message instanceof TentativeVote(int _, Vote vote)
+                        && vote.attemptId == attemptId
+                        && vote.reason != Reason.YES;
+                hasDurableNo |= message instanceof DurableVote(int _, Vote vote)
+                        && vote.attemptId == attemptId
+                        && vote.reason != Reason.YES;
             }
             if (!wasSent(new Release(term, attemptId))) {
-                boolean isBound = hasCommittedNotice && isEnabled(Rule.NO_RELEASE_AFTER_COMMITTED_NOTICE)
-                        || hasConditionalCommit && isEnabled(Rule.NO_RELEASE_AFTER_CONDITIONAL);
+                boolean isBound = (hasCommittedNotice && isEnabled(Rule.NO_RELEASE_AFTER_COMMITTED_NOTICE))
+                        || (hasConditionalCommit && isEnabled(Rule.NO_RELEASE_AFTER_CONDITIONAL))
+                        || (hasFinalPrepare
+                                && isEnabled(
+                                        hasTentativeNo
+                                                ? Rule.FINAL_RELEASE_NEEDS_DURABLE_NO
+                                                : Rule.NO_TIMEOUT_AFTER_FINAL));
                 if (!isBound || hasDurableNo) actions.add(new ReleaseEarly(term, attemptId));
             } else if (!hasNotice || !isEnabled(Rule.NO_ABANDON_AFTER_NOTICE)) {
                 actions.add(new Abandon(term, attemptId));
@@ -499,10 +819,13 @@ public class TransactionModel {
         }
 
         void addNoticeActions(List<Action> actions, int term, int attemptId) {
-            if (countMessages(message -> message instanceof Notice || message instanceof ConditionalCommit) >= bounds.maxNotices) return;
-            boolean isCommitExcluded = wasSent(new Release(term, attemptId)) && isEnabled(Rule.NO_COMMITTED_NOTICE_AFTER_RELEASE);
+            if (countMessages(message -> message instanceof Notice || message instanceof ConditionalCommit)
+                    >= bounds.maxNotices) return;
+            boolean isCommitExcluded =
+                    wasSent(new Release(term, attemptId)) && isEnabled(Rule.NO_COMMITTED_NOTICE_AFTER_RELEASE);
             for (Result result : listResults(attemptId, false)) {
-                if (result.outcome != Outcome.COMMITTED || !isCommitExcluded) actions.add(new SendNotice(attemptId, result));
+                if (result.outcome != Outcome.COMMITTED || !isCommitExcluded)
+                    actions.add(new SendNotice(attemptId, result));
                 if (result.outcome == Outcome.COMMITTED) addConditionalCommitActions(actions, term, attemptId, result);
             }
         }
@@ -510,9 +833,11 @@ public class TransactionModel {
         /** Either participant may be the last one. A deferral appends nothing, so it is the same as a lost Prepare. */
         void addConditionalCommitActions(List<Action> actions, int term, int attemptId, Result result) {
             if (wasSent(new Release(term, attemptId)) && isEnabled(Rule.NO_CONDITIONAL_AFTER_RELEASE)) return;
-            if (getLeader(COORDINATOR, term).committed.findAttempt(attemptId) == null && isEnabled(Rule.CONDITIONAL_AFTER_BEGIN_COMMITS)) return;
+            if (getLeader(COORDINATOR, term).committed.findAttempt(attemptId) == null
+                    && isEnabled(Rule.CONDITIONAL_AFTER_BEGIN_COMMITS)) return;
             for (int shard : PARTICIPANTS) {
-                boolean isOtherDurable = listVotes(3 - shard, attemptId, true).stream().anyMatch(vote -> vote.voteId == result.getVoteId(3 - shard));
+                boolean isOtherDurable = listVotes(3 - shard, attemptId, true).stream()
+                        .anyMatch(vote -> vote.voteId == result.getVoteId(3 - shard));
                 if (isOtherDurable || !isEnabled(Rule.CONDITIONAL_AFTER_DURABLE_VOTES)) {
                     actions.add(new SendConditionalCommit(new ConditionalCommit(term, attemptId, shard, result)));
                 }
@@ -529,26 +854,37 @@ public class TransactionModel {
                 if (outcome != Outcome.VOID && (outcome != Outcome.REVOKED || isEnabled(Rule.NO_BEGIN_AFTER_REVOKE))) {
                     blockedTokens |= 1 << getToken(attemptId);
                 }
-                if (outcome != Outcome.VOID && (outcome != Outcome.UNDECIDED || isEnabled(Rule.NO_REVOKE_WHILE_RUNNING))) {
+                if (outcome != Outcome.VOID
+                        && (outcome != Outcome.UNDECIDED || isEnabled(Rule.NO_REVOKE_WHILE_RUNNING))) {
                     irrevocableTokens |= 1 << getToken(attemptId);
                 }
                 if (outcome == Outcome.REVOKED && !isQuiescing) actions.add(new ReplayRevocation(term, attemptId));
                 if (outcome == Outcome.UNDECIDED) addDecisionActions(actions, term, attemptId);
                 if (outcome == Outcome.UNDECIDED && !isQuiescing) addTimeoutActions(actions, term, attemptId);
-                if (!isQuiescing && getBeginTerm(attemptId) == term
+                if (outcome == Outcome.UNDECIDED && getBeginTerm(attemptId) == term)
+                    addFinalPrepareActions(actions, term, attemptId);
+                if (!isQuiescing
+                        && getBeginTerm(attemptId) == term
                         && (outcome == Outcome.UNDECIDED || !isEnabled(Rule.NO_NOTICE_AFTER_DECISION))) {
                     addNoticeActions(actions, term, attemptId);
                 }
-                if (outcome == Outcome.UNDECIDED || term != getCurrentTerm(COORDINATOR)
+                if (outcome == Outcome.UNDECIDED
+                        || term != getCurrentTerm(COORDINATOR)
                         || !attempt.equals(leader.committed.findAttempt(attemptId))) continue;
-                boolean isAcknowledged = outcome != Outcome.COMMITTED || !isEnabled(Rule.END_AFTER_ACKNOWLEDGEMENTS)
-                        || isKnownResolved(1, attempt) && isKnownResolved(2, attempt);
+                boolean isAcknowledged = outcome != Outcome.COMMITTED
+                        || !isEnabled(Rule.END_AFTER_ACKNOWLEDGEMENTS)
+                        || (isKnownResolved(1, attempt) && isKnownResolved(2, attempt));
                 if (!attempt.hasEnd && isAcknowledged) actions.add(new AppendEnd(term, attemptId));
-                if (bounds.hasExpiry && !isQuiescing && outcome != Outcome.VOID && (attempt.hasEnd || !isEnabled(Rule.EXPIRY_AFTER_END))) {
+                if (bounds.hasExpiry
+                        && !isQuiescing
+                        && outcome != Outcome.VOID
+                        && (attempt.hasEnd || !isEnabled(Rule.EXPIRY_AFTER_END))) {
                     actions.add(new Expire(getToken(attemptId)));
                 }
             }
-            for (int token = 1; token <= bounds.tokenCount && attemptCount < bounds.maxAttempts && !isQuiescing; token++) {
+            for (int token = 1;
+                    token <= bounds.tokenCount && attemptCount < bounds.maxAttempts && !isQuiescing;
+                    token++) {
                 if ((blockedTokens & 1 << token) == 0) actions.add(new Submit(term, token));
             }
             for (int token = 1; token <= bounds.tokenCount && bounds.hasRevoke && !isQuiescing; token++) {
@@ -560,8 +896,10 @@ public class TransactionModel {
         boolean isKnownResolved(int shard, Attempt attempt) {
             if (wasSent(new FinalizeAcknowledgement(shard, attempt.attemptId))) return true;
             Leader leader = getLeader(shard, getCurrentTerm(shard));
-            Vote vote = (isEnabled(Rule.RESOLVED_WATERMARK_IS_COMMITTED) ? leader.committed : leader.getTail()).findVote(attempt.attemptId);
-            return !isQuiescing && (vote == null || vote.voteId != attempt.result.getVoteId(shard) || !vote.isPending());
+            Vote vote = (isEnabled(Rule.RESOLVED_WATERMARK_IS_COMMITTED) ? leader.committed : leader.getTail())
+                    .findVote(attempt.attemptId);
+            return !isQuiescing
+                    && (vote == null || vote.voteId != attempt.result.getVoteId(shard) || !vote.isPending());
         }
 
         /** Also true if another entry has taken the index of the attempt's Begin. */
@@ -569,7 +907,8 @@ public class TransactionModel {
             int term = getCurrentTerm(COORDINATOR);
             Leader leader = getLeader(COORDINATOR, term);
             if (leader.getTail().findAttempt(attemptId) == null) return true;
-            Attempt attempt = (isEnabled(Rule.DECIDED_WATERMARK_IS_COMMITTED) ? leader.committed : leader.getTail()).findAttempt(attemptId);
+            Attempt attempt = (isEnabled(Rule.DECIDED_WATERMARK_IS_COMMITTED) ? leader.committed : leader.getTail())
+                    .findAttempt(attemptId);
             return attempt != null && attempt.result.outcome != Outcome.UNDECIDED;
         }
 
@@ -585,12 +924,15 @@ public class TransactionModel {
         }
 
         boolean isOrphan(int term, int attemptId) {
-            if (!isEnabled(Rule.ORPHAN_RELEASE) || term < getBeginTerm(attemptId) && isEnabled(Rule.ORPHAN_TERM_CHECK)) return false;
+            if (!isEnabled(Rule.ORPHAN_RELEASE)
+                    || (term < getBeginTerm(attemptId) && isEnabled(Rule.ORPHAN_TERM_CHECK))) return false;
             Leader leader = getLeader(COORDINATOR, term);
             Attempt tailAttempt = leader.getTail().findAttempt(attemptId);
             if (tailAttempt == null || tailAttempt.hasEnd) return true;
-            Attempt attempt = (isEnabled(Rule.ORPHAN_DECISION_COMMITTED) ? leader.committed : leader.getTail()).findAttempt(attemptId);
-            return attempt != null && (attempt.result.outcome == Outcome.CANCELLED || attempt.result.outcome == Outcome.VOID);
+            Attempt attempt = (isEnabled(Rule.ORPHAN_DECISION_COMMITTED) ? leader.committed : leader.getTail())
+                    .findAttempt(attemptId);
+            return attempt != null
+                    && (attempt.result.outcome == Outcome.CANCELLED || attempt.result.outcome == Outcome.VOID);
         }
 
         /** Sends every orphan answer and gateway reply as early as permitted; network delay covers all later times. */
@@ -598,10 +940,12 @@ public class TransactionModel {
             for (Message message : network) {
                 if (message instanceof TentativeVote(int shard, Vote vote)) {
                     for (int term = 1; term <= getCurrentTerm(COORDINATOR); term++) {
-                        if (isOrphan(term, vote.attemptId)) sendMessage(new OrphanRelease(term, vote.attemptId, shard, vote.voteId));
+                        if (isOrphan(term, vote.attemptId))
+                            sendMessage(new OrphanRelease(term, vote.attemptId, shard, vote.voteId));
                     }
                 } else if (message instanceof Notice(int attemptId, Result result)
-                        && (wasSent(new CommittedPosition(COORDINATOR, attemptId, 0)) || !isEnabled(Rule.NOTICE_BEGIN_POSITION))
+                        && (wasSent(new CommittedPosition(COORDINATOR, attemptId, 0))
+                                || !isEnabled(Rule.NOTICE_BEGIN_POSITION))
                         && wasSent(new CommittedPosition(1, attemptId, result.voteId1))
                         && wasSent(new CommittedPosition(2, attemptId, result.voteId2))) {
                     sendMessage(new ClientReply(attemptId, result));
@@ -613,17 +957,21 @@ public class TransactionModel {
 
         void handleRequest(int shard, int term, Request request) {
             ShardState tail = getLeader(shard, term).getTail();
-            if (request.term() < tail.fenceTerm && isEnabled(Rule.FENCE)) return;
+            if (request.term() < tail.fenceTerm
+                    && isEnabled(request instanceof FinalPrepare ? Rule.FINAL_OBEYS_FENCE : Rule.FENCE)) return;
             int attemptId = request.attemptId();
             Vote vote = tail.findVote(attemptId);
             switch (request) {
-                case Prepare _ -> handlePrepare(shard, term, attemptId);
+                case Prepare _ -> handlePrepare(shard, term, attemptId, false);
+                case FinalPrepare prepare -> handlePrepare(shard, term, attemptId, isFirstVote(term, prepare.deferral));
                 case Commit commit -> appendEntry(shard, term, resolveVote(shard, tail, vote, commit.result));
                 case ConditionalCommit commit -> handleConditionalCommit(shard, term, commit);
                 case Release _ -> appendEntry(shard, term, resolveVote(shard, tail, vote, Result.VOID));
                 case Finalize finalize -> {
                     var acknowledgement = new FinalizeAcknowledgement(shard, attemptId);
-                    ShardState state = resolveVote(shard, tail, vote, finalize.result).setVote(attemptId, null);
+                    if (isEnabled(Rule.FINAL_COUNTS_FINALIZE_DROPS)) recordDrop(shard, term, attemptId);
+                    ShardState state =
+                            resolveVote(shard, tail, vote, finalize.result).setVote(attemptId, null);
                     if (finalize.result.outcome != Outcome.COMMITTED) {
                         appendEntry(shard, term, state);
                     } else if (vote == null && !isEnabled(Rule.FINALIZE_ALWAYS_APPENDS)) {
@@ -632,11 +980,21 @@ public class TransactionModel {
                         appendEntry(shard, term, state, acknowledgement);
                     }
                 }
-                case Query query -> appendEntry(shard, term, tail.setFence(query.term),
-                        new QueryReply(shard, query.term, attemptId, vote == null ? Vote.ABSENT : vote));
+                case Query query ->
+                    appendEntry(
+                            shard,
+                            term,
+                            tail.setFence(query.term),
+                            new QueryReply(shard, query.term, attemptId, vote == null ? Vote.ABSENT : vote));
                 case OrphanRelease orphan -> {
-                    if (vote != null && orphan.shard == shard && (vote.voteId == orphan.voteId || !isEnabled(Rule.ORPHAN_VOTE_ID))) {
-                        appendEntry(shard, term, resolveVote(shard, tail, vote, Result.VOID).setVote(attemptId, null));
+                    if (vote != null
+                            && orphan.shard == shard
+                            && (vote.voteId == orphan.voteId || !isEnabled(Rule.ORPHAN_VOTE_ID))) {
+                        recordDrop(shard, term, attemptId);
+                        appendEntry(
+                                shard,
+                                term,
+                                resolveVote(shard, tail, vote, Result.VOID).setVote(attemptId, null));
                     }
                 }
             }
@@ -649,42 +1007,86 @@ public class TransactionModel {
             Vote vote = tail.findVote(commit.attemptId);
             if (vote == null || !vote.isPending()) return;
             if (vote.voteId != commit.result.getVoteId(shard) && isEnabled(Rule.CONDITIONAL_VOTE_ID)) {
-                if (!isEnabled(Rule.CONDITIONAL_KEEPS_OTHER_VOTE)) appendEntry(shard, term, resolveVote(shard, tail, vote, Result.VOID));
+                if (!isEnabled(Rule.CONDITIONAL_KEEPS_OTHER_VOTE))
+                    appendEntry(shard, term, resolveVote(shard, tail, vote, Result.VOID));
                 return;
             }
             Vote committedVote = leader.committed.findVote(commit.attemptId);
-            if ((committedVote == null || committedVote.voteId != vote.voteId) && isEnabled(Rule.CONDITIONAL_WAITS_FOR_VOTE)) return;
+            if ((committedVote == null || committedVote.voteId != vote.voteId)
+                    && isEnabled(Rule.CONDITIONAL_WAITS_FOR_VOTE)) return;
             appendEntry(shard, term, resolveVote(shard, tail, vote, Result.combineVotes(vote, vote)));
             sendMessage(new ClientReply(commit.attemptId, commit.result));
         }
 
-        void handlePrepare(int shard, int term, int attemptId) {
+        void recordDrop(int shard, int term, int attemptId) {
+            setDropTracker(shard, term, getDropTracker(shard, term).dropVote(attemptId));
+        }
+
+        /** Returns whether the leader of {@code term} would still hold any vote that was cast since {@code deferral}. */
+        boolean isFirstVote(int term, Deferral deferral) {
+            return (deferral.term == term || !isEnabled(Rule.FINAL_SAME_TERM))
+                    && (getDropTracker(deferral.shard, term).highestDroppedIndex <= deferral.index
+                            || !isEnabled(Rule.FINAL_NO_LATER_DROP));
+        }
+
+        /** With {@code isLastAgent}, a yes vote is followed at once by the entry that installs it. */
+        void handlePrepare(int shard, int term, int attemptId, boolean isLastAgent) {
             Leader leader = getLeader(shard, term);
             ShardState tail = leader.getTail();
             Vote existing = tail.findVote(attemptId);
             if (existing != null) {
                 Vote committedVote = leader.committed.findVote(attemptId);
                 if (committedVote != null && committedVote.voteId == existing.voteId) {
-                    sendMessage(new DurableVote(shard, new Vote(attemptId, existing.voteId, existing.reason, existing.baseValue, Resolution.UNRESOLVED)));
+                    sendMessage(new DurableVote(
+                            shard,
+                            new Vote(
+                                    attemptId,
+                                    existing.voteId,
+                                    existing.reason,
+                                    existing.baseValue,
+                                    Resolution.UNRESOLVED)));
                 }
                 return;
             }
-            int voteCount = countMessages(message -> message instanceof TentativeVote tentative && tentative.shard == shard
-                    && tentative.vote.attemptId == attemptId && tentative.vote.voteId / 10 == term);
+            int voteCount = countMessages(message -> message instanceof TentativeVote tentative
+                    && tentative.shard == shard
+                    && tentative.vote.attemptId == attemptId
+                    && tentative.vote.voteId / 10 == term);
             if (voteCount >= MAX_VOTES_PER_ATTEMPT_AND_TERM && !isQuiescing) return;
-            Reason reason = tail.markOwner != 0 ? Reason.CONFLICT
+            Reason reason = tail.markOwner != 0 && (!isLastAgent || isEnabled(Rule.FINAL_OBEYS_MARK))
+                    ? Reason.CONFLICT
                     : countWrites(tail.value, PLAIN_WRITER) > 0 ? Reason.CONDITION_FAILED : Reason.YES;
             var vote = new Vote(attemptId, 10 * term + voteCount + 1, reason, tail.value, Resolution.UNRESOLVED);
-            ShardState state = tail.setVote(attemptId, vote).setItem(tail.value, reason == Reason.YES ? attemptId : tail.markOwner);
-            appendEntry(shard, term, state, new DurableVote(shard, vote), new CommittedPosition(shard, attemptId, vote.voteId));
+            ShardState state = tail.setVote(attemptId, vote)
+                    .setItem(tail.value, reason == Reason.YES ? attemptId : tail.markOwner);
+            var position = new CommittedPosition(shard, attemptId, vote.voteId);
+            if (isLastAgent || isEnabled(Rule.FINAL_COUNTS_ORDINARY_DROPS))
+                setDropTracker(shard, term, getDropTracker(shard, term).addVote(attemptId));
+            if (isLastAgent && reason == Reason.YES) {
+                // The commit of this vote is the commit point, so it is checked like a reply.
+                Result result = Result.combineVotes(vote, vote);
+                appendEntry(
+                        shard, term, state, new DurableVote(shard, vote), position, new ClientReply(attemptId, result));
+                ShardState installed = resolveVote(shard, state, vote, result);
+                appendEntry(
+                        shard, term, isEnabled(Rule.FINAL_KEEPS_VOTE) ? installed : installed.setVote(attemptId, null));
+                if (!isEnabled(Rule.FINAL_KEEPS_VOTE)) recordDrop(shard, term, attemptId);
+            } else {
+                appendEntry(shard, term, state, new DurableVote(shard, vote), position);
+            }
             sendMessage(new TentativeVote(shard, vote));
         }
 
         ShardState resolveVote(int shard, ShardState state, Vote vote, Result result) {
-            if (vote == null || vote.reason != Reason.YES || !vote.isPending() && isEnabled(Rule.RESOLVE_ONCE)) return state;
+            if (vote == null || vote.reason != Reason.YES || (!vote.isPending() && isEnabled(Rule.RESOLVE_ONCE)))
+                return state;
             boolean shouldInstall = result.outcome == Outcome.COMMITTED
                     && (result.getVoteId(shard) == vote.voteId || !isEnabled(Rule.COMMIT_VOTE_ID));
-            var resolved = new Vote(vote.attemptId, vote.voteId, vote.reason, vote.baseValue,
+            var resolved = new Vote(
+                    vote.attemptId,
+                    vote.voteId,
+                    vote.reason,
+                    vote.baseValue,
                     shouldInstall ? Resolution.INSTALLED : Resolution.RELEASED);
             return state.setItem(shouldInstall ? vote.baseValue * 10 + getToken(vote.attemptId) : state.value, 0)
                     .setVote(vote.attemptId, isEnabled(Rule.KEEP_VOTE_UNTIL_FINALIZE) ? resolved : null);
@@ -692,33 +1094,41 @@ public class TransactionModel {
 
         // Reader. A term is confirmed if its leader is current when the request arrives, which is the earliest time.
 
-        boolean canConfirmTerm(int shard, int term) { return term == getCurrentTerm(shard) || !isEnabled(Rule.READ_CONFIRMS_TERM); }
+        boolean canConfirmTerm(int shard, int term) {
+            return term == getCurrentTerm(shard) || !isEnabled(Rule.READ_CONFIRMS_TERM);
+        }
 
         void addReadActions(List<Action> actions, int shard) {
             ReadProgress read = reads[shard];
             boolean isSingle = bounds.reader == ReaderMode.SINGLE;
             if (isSingle && read.passCount == 1) {
-                boolean isResolved = read.awaitedAttemptId == 0 || getLeader(shard, read.term).getTail().markOwner != read.awaitedAttemptId;
+                boolean isResolved = read.awaitedAttemptId == 0
+                        || getLeader(shard, read.term).getTail().markOwner != read.awaitedAttemptId;
                 if (isResolved || !isEnabled(Rule.READ_WAITS_FOR_MARK)) actions.add(new FinishRead(shard, read.term));
                 return;
             }
             if (!isSingle && read.passCount == 0 && !isEnabled(Rule.FIRST_PASS_AT_LEADER)) {
                 // A follower returns any committed prefix of the history, without a mark check or a term confirmation.
-                for (long value = getCommittedState(shard).value; value > 0; value /= 10) actions.add(new ReadFollower(shard, value));
+                for (long value = getCommittedState(shard).value; value > 0; value /= 10)
+                    actions.add(new ReadFollower(shard, value));
                 actions.add(new ReadFollower(shard, 0));
                 return;
             }
             for (int term = 1; term <= getCurrentTerm(shard); term++) {
                 ShardState tail = getLeader(shard, term).getTail();
                 // The first pass confirms nothing, so a deposed leader can answer it from a tail that never commits.
-                boolean canStart = isSingle ? requiredWriters < 0 && canConfirmTerm(shard, term)
+                boolean canStart = isSingle
+                        ? requiredWriters < 0 && canConfirmTerm(shard, term)
                         : tail.markOwner == 0 || !isEnabled(Rule.FIRST_PASS_WAITS_FOR_MARK);
                 if (read.passCount == 0 && canStart) actions.add(new StartRead(shard, term));
-                if (!isSingle && read.passCount == 1 && canConfirmTerm(shard, term)
+                if (!isSingle
+                        && read.passCount == 1
+                        && canConfirmTerm(shard, term)
                         && (read.term == term || read.term == 0 || !isEnabled(Rule.SECOND_PASS_SAME_TERM))
                         && (reads[3 - shard].passCount > 0 || !isEnabled(Rule.SECOND_PASS_AFTER_BARRIER))
                         && (tail.markOwner == 0 || !isEnabled(Rule.SECOND_PASS_MARK_CHECK))
-                        && (getHistoryLength(tail.value) <= getHistoryLength(read.firstValue) || !isEnabled(Rule.SECOND_PASS_COMPARISON))) {
+                        && (getHistoryLength(tail.value) <= getHistoryLength(read.firstValue)
+                                || !isEnabled(Rule.SECOND_PASS_COMPARISON))) {
                     actions.add(new FinishRead(shard, term));
                 }
             }
@@ -730,16 +1140,19 @@ public class TransactionModel {
             if (requiredWriters >= 0) return;
             requiredWriters = wasSent(new PlainWriteReply()) ? 1 << PLAIN_WRITER : 0;
             for (Message message : network) {
-                if (message instanceof ClientReply reply && reply.result.outcome == Outcome.COMMITTED) requiredWriters |= 1 << getToken(reply.attemptId);
+                if (message instanceof ClientReply reply && reply.result.outcome == Outcome.COMMITTED)
+                    requiredWriters |= 1 << getToken(reply.attemptId);
             }
         }
 
         void finishRead(int shard, int term) {
             Leader leader = getLeader(shard, term);
-            var reply = new ReadReply(shard, bounds.reader == ReaderMode.SINGLE ? leader.getTail().value : reads[shard].firstValue);
+            var reply = new ReadReply(
+                    shard, bounds.reader == ReaderMode.SINGLE ? leader.getTail().value : reads[shard].firstValue);
             setReadProgress(shard, new ReadProgress(2, 0, 0, 0));
             boolean isLastWriteCommitted = reply.value == leader.committed.value;
-            if (!isEnabled(Rule.READ_WAITS_FOR_COMMIT) || isLastWriteCommitted && !isEnabled(Rule.READ_WAITS_FOR_RESOLVE_ENTRY)) {
+            if (!isEnabled(Rule.READ_WAITS_FOR_COMMIT)
+                    || (isLastWriteCommitted && !isEnabled(Rule.READ_WAITS_FOR_RESOLVE_ENTRY))) {
                 sendMessage(reply);
             } else {
                 sendAfterTailCommits(shard, term, reply);
@@ -750,30 +1163,43 @@ public class TransactionModel {
 
         boolean canFailOver(int shard) {
             if (shard == COORDINATOR) return getCurrentTerm(shard) <= bounds.maxCoordinatorFailovers;
-            return (shard == 1 || !bounds.isReduced) && getCurrentTerm(1) + getCurrentTerm(2) - 2 < bounds.maxParticipantFailovers;
+            return (shard == 1 || !bounds.isReduced)
+                    && getCurrentTerm(1) + getCurrentTerm(2) - 2 < bounds.maxParticipantFailovers;
         }
 
         List<Action> listActions() {
             var actions = new ArrayList<Action>(64);
+            boolean canDefer = countMessages(message -> message instanceof Deferral) < bounds.maxDeferrals;
             for (int term = 1; term <= getCurrentTerm(COORDINATOR); term++) addCoordinatorActions(actions, term);
             for (int shard = 0; shard < leaders.length; shard++) {
-                int suffixLength = getLeader(shard, getCurrentTerm(shard)).suffix.size();
+                int suffixLength =
+                        getLeader(shard, getCurrentTerm(shard)).suffix.size();
                 if (suffixLength > 0) actions.add(new CommitEntry(shard));
-                for (int count = 0; canFailOver(shard) && count <= suffixLength; count++) actions.add(new Failover(shard, count));
+                for (int count = 0; canFailOver(shard) && count <= suffixLength; count++)
+                    actions.add(new Failover(shard, count));
             }
             for (int shard : PARTICIPANTS) {
                 if (bounds.reader != ReaderMode.NONE) addReadActions(actions, shard);
                 for (int term = 1; term <= getCurrentTerm(shard); term++) {
                     ShardState tail = getLeader(shard, term).getTail();
                     for (Message message : network) {
-                        if (message instanceof Request request && canHaveEffect(shard, tail, request)) actions.add(new Deliver(shard, term, request));
+                        if (message instanceof Request request && canHaveEffect(shard, tail, request))
+                            actions.add(new Deliver(shard, term, request));
+                        if (canDefer
+                                && message instanceof Prepare prepare
+                                && prepare.term >= tail.fenceTerm
+                                && tail.findVote(prepare.attemptId) == null) {
+                            actions.add(new Defer(shard, term, prepare.attemptId));
+                        }
                     }
                     for (Vote vote : tail.votes) {
-                        if ((!vote.isPending() || !isEnabled(Rule.WATERMARK_DROPS_RESOLVED_ONLY)) && isBelowDecidedWatermark(vote.attemptId)) {
+                        if ((!vote.isPending() || !isEnabled(Rule.WATERMARK_DROPS_RESOLVED_ONLY))
+                                && isBelowDecidedWatermark(vote.attemptId)) {
                             actions.add(new DropVote(shard, term, vote.attemptId));
                         }
                     }
-                    if (shard == 1 && bounds.hasPlainWrite && !isPlainWriteSubmitted && tail.markOwner == 0) actions.add(new WritePlain(term));
+                    if (shard == 1 && bounds.hasPlainWrite && !isPlainWriteSubmitted && tail.markOwner == 0)
+                        actions.add(new WritePlain(term));
                 }
             }
             return actions;
@@ -783,6 +1209,7 @@ public class TransactionModel {
         boolean canHaveEffect(int shard, ShardState tail, Request request) {
             return switch (request) {
                 case Prepare _, Query _, Finalize _ -> true;
+                case FinalPrepare prepare -> prepare.deferral.shard == shard;
                 case Commit _, Release _ -> tail.findVote(request.attemptId()) != null;
                 case ConditionalCommit commit -> commit.shard == shard && tail.findVote(request.attemptId()) != null;
                 case OrphanRelease orphan -> orphan.shard == shard && tail.findVote(request.attemptId()) != null;
@@ -794,7 +1221,8 @@ public class TransactionModel {
             ModelState next = copyState();
             next.executeAction(action);
             if (next.leaders == leaders && next.network == network && next.reads == reads) return this;
-            for (int shard = 0; shard < leaders.length; shard++) if (bounds.isReduced && !next.canFailOver(shard)) next.commitSuffix(shard);
+            for (int shard = 0; shard < leaders.length; shard++)
+                if (bounds.isReduced && !next.canFailOver(shard)) next.commitSuffix(shard);
             next.sendDerivedMessages();
             next.checkInvariants();
             return next;
@@ -812,14 +1240,28 @@ public class TransactionModel {
                 case Abandon(int term, int attemptId) -> decideAttempt(term, attemptId, Result.VOID);
                 case SendNotice(int attemptId, Result result) -> sendMessage(new Notice(attemptId, result));
                 case SendConditionalCommit(ConditionalCommit commit) -> sendMessage(commit);
+                case Defer(int shard, int term, int attemptId) -> {
+                    sendMessage(new Deferral(shard, attemptId, term, getDropTracker(shard, term).deferralCount));
+                    setDropTracker(shard, term, getDropTracker(shard, term).addDeferral());
+                }
+                case SendFinalPrepare(FinalPrepare prepare) -> sendMessage(prepare);
                 case Decide(int term, int attemptId, Result result) -> decideAttempt(term, attemptId, result);
                 case AppendEnd(int term, int attemptId) -> {
                     ShardState tail = getLeader(COORDINATOR, term).getTail();
-                    appendEntry(COORDINATOR, term, tail.setAttempt(attemptId, new Attempt(attemptId, tail.findAttempt(attemptId).result, true)));
+                    appendEntry(
+                            COORDINATOR,
+                            term,
+                            tail.setAttempt(
+                                    attemptId, new Attempt(attemptId, tail.findAttempt(attemptId).result, true)));
                 }
                 case DropVote(int shard, int term, int attemptId) -> {
+                    recordDrop(shard, term, attemptId);
                     ShardState tail = getLeader(shard, term).getTail();
-                    appendEntry(shard, term, resolveVote(shard, tail, tail.findVote(attemptId), Result.VOID).setVote(attemptId, null));
+                    appendEntry(
+                            shard,
+                            term,
+                            resolveVote(shard, tail, tail.findVote(attemptId), Result.VOID)
+                                    .setVote(attemptId, null));
                 }
                 case Expire(int token) -> expireToken(token);
                 case WritePlain(int term) -> {
@@ -840,12 +1282,15 @@ public class TransactionModel {
 
         void checkCommittedTransition(int shard, ShardState before, ShardState after) {
             if (after.value != before.value && after.value / 10 != before.value) {
-                throw new InvariantViolation("lost update: shard=%d, history changed from %d to %d", shard, before.value, after.value);
+                throw new InvariantViolation(
+                        "lost update: shard=%d, history changed from %d to %d", shard, before.value, after.value);
             }
             for (Vote vote : after.votes) {
                 boolean isNew = before.findVote(vote.attemptId) == null;
                 if ((isNew || vote.isPending()) && vote.baseValue != after.value) {
-                    throw new InvariantViolation("condition on a value that is not the committed one: shard=%d, %s, value=%d", shard, vote, after.value);
+                    throw new InvariantViolation(
+                            "condition on a value that is not the committed one: shard=%d, %s, value=%d",
+                            shard, vote, after.value);
                 }
             }
         }
@@ -869,46 +1314,72 @@ public class TransactionModel {
             for (int token = 1; token <= bounds.tokenCount; token++) {
                 boolean isCommitted = replyByToken[token] != null && replyByToken[token].outcome == Outcome.COMMITTED;
                 for (int shard : PARTICIPANTS) {
-                    int writeCount = countWrites(getLeader(shard, getCurrentTerm(shard)).getTail().value, token);
-                    if (writeCount > (isCommitted ? 1 : 0)) {
-                        throw new InvariantViolation("excess application: token=%d, shard=%d, writeCount=%d, reply=%s", token, shard, writeCount, replyByToken[token]);
+                    int writeCount =
+                            countWrites(getLeader(shard, getCurrentTerm(shard)).getTail().value, token);
+                    if (writeCount > 1 || (writeCount == 1 && !isCommitted && !hasUncommittedFinalVote(shard, token))) {
+                        throw new InvariantViolation(
+                                "excess application: token=%d, shard=%d, writeCount=%d, reply=%s",
+                                token, shard, writeCount, replyByToken[token]);
                     }
                 }
-                if (readValues[1] >= 0 && readValues[2] >= 0 && countWrites(readValues[1], token) != countWrites(readValues[2], token)) {
-                    throw new InvariantViolation("fractured read: token=%d, values=%d and %d", token, readValues[1], readValues[2]);
+                if (readValues[1] >= 0
+                        && readValues[2] >= 0
+                        && countWrites(readValues[1], token) != countWrites(readValues[2], token)) {
+                    throw new InvariantViolation(
+                            "fractured read: token=%d, values=%d and %d", token, readValues[1], readValues[2]);
                 }
             }
             long firstHistory = removePlainWrite(getCommittedState(1).value);
             long secondHistory = getCommittedState(2).value;
             if (!isPrefix(firstHistory, secondHistory) && !isPrefix(secondHistory, firstHistory)) {
-                throw new InvariantViolation("different commit orders: histories=%d and %d", firstHistory, secondHistory);
+                throw new InvariantViolation(
+                        "different commit orders: histories=%d and %d", firstHistory, secondHistory);
             }
+        }
+
+        boolean hasUncommittedFinalVote(int shard, int token) {
+            return getLeader(shard, getCurrentTerm(shard)).suffix.stream()
+                    .flatMap(entry -> entry.outputs.stream())
+                    .anyMatch(output -> output instanceof ClientReply reply && getToken(reply.attemptId) == token);
         }
 
         void checkReply(ClientReply reply) {
             int token = getToken(reply.attemptId);
             Attempt attempt = getCommittedState(COORDINATOR).findAttempt(reply.attemptId);
-            boolean isLost = attempt == null && (expiredTokens & 1 << token) == 0
-                    && getLeader(COORDINATOR, getCurrentTerm(COORDINATOR)).getTail().findAttempt(reply.attemptId) == null;
-            if (isLost || attempt != null && attempt.result.outcome != Outcome.UNDECIDED && !attempt.result.isSameReply(reply.result)) {
+            boolean isLost = attempt == null
+                    && (expiredTokens & 1 << token) == 0
+                    && getLeader(COORDINATOR, getCurrentTerm(COORDINATOR))
+                                    .getTail()
+                                    .findAttempt(reply.attemptId)
+                            == null;
+            if (isLost
+                    || (attempt != null
+                            && attempt.result.outcome != Outcome.UNDECIDED
+                            && !attempt.result.isSameReply(reply.result))) {
                 throw new InvariantViolation("reply differs from the ledger: %s, ledger=%s", reply, attempt);
             }
             if (reply.result.outcome != Outcome.COMMITTED) return;
             for (int shard : PARTICIPANTS) {
                 ShardState state = getCommittedState(shard);
                 if (countWrites(state.value, token) == 0 && state.markOwner != reply.attemptId) {
-                    throw new InvariantViolation("atomicity: %s, but shard=%d has neither the write nor its mark", reply, shard);
+                    throw new InvariantViolation(
+                            "atomicity: %s, but shard=%d has neither the write nor its mark", reply, shard);
                 }
             }
         }
 
         void checkRead(int shard, long value) {
             if (!isPrefix(value, getCommittedState(shard).value)) {
-                throw new InvariantViolation("uncommitted read: shard=%d, value=%d, committed=%d", shard, value, getCommittedState(shard).value);
+                throw new InvariantViolation(
+                        "uncommitted read: shard=%d, value=%d, committed=%d",
+                        shard, value, getCommittedState(shard).value);
             }
             for (int writer = 1; writer <= PLAIN_WRITER; writer++) {
-                if ((requiredWriters & 1 << writer) != 0 && countWrites(value, writer) == 0 && (writer != PLAIN_WRITER || shard == 1)) {
-                    throw new InvariantViolation("stale read: shard=%d, value=%d, expected writer=%d", shard, value, writer);
+                if ((requiredWriters & 1 << writer) != 0
+                        && countWrites(value, writer) == 0
+                        && (writer != PLAIN_WRITER || shard == 1)) {
+                    throw new InvariantViolation(
+                            "stale read: shard=%d, value=%d, expected writer=%d", shard, value, writer);
                 }
             }
         }
@@ -921,27 +1392,39 @@ public class TransactionModel {
             state.messageHashes = new long[0];
             for (Message message : network) {
                 // These record sender state or observations. They are not delivered again.
-                if (message instanceof Release || message instanceof Notice || message instanceof TentativeVote
-                        || message instanceof CommittedPosition || message instanceof ClientReply) state.sendMessage(message);
+                if (message instanceof Release
+                        || message instanceof Notice
+                        || message instanceof TentativeVote
+                        || message instanceof CommittedPosition
+                        || message instanceof ClientReply) state.sendMessage(message);
             }
             for (int round = 0; round < MAX_QUIESCENCE_ROUNDS; round++) {
                 state.commitAllEntries();
                 if (state.isQuiescent()) return;
                 state.runRetransmissionRound();
             }
-            throw new InvariantViolation("no quiescence after %d rounds: %s, %s, %s", MAX_QUIESCENCE_ROUNDS,
-                    state.getCommittedState(0).attempts, state.getCommittedState(1).votes, state.getCommittedState(2).votes);
+            throw new InvariantViolation(
+                    "no quiescence after %d rounds: %s, %s, %s",
+                    MAX_QUIESCENCE_ROUNDS,
+                    state.getCommittedState(0).attempts,
+                    state.getCommittedState(1).votes,
+                    state.getCommittedState(2).votes);
         }
 
         void runRetransmissionRound() {
             int term = getCurrentTerm(COORDINATOR);
             List<Request> requests = listRetransmissions();
             // Finalize is repeated only for a committed outcome.
-            requests.removeIf(request -> request instanceof Finalize finalize && finalize.result.outcome != Outcome.COMMITTED);
+            requests.removeIf(
+                    request -> request instanceof Finalize finalize && finalize.result.outcome != Outcome.COMMITTED);
             for (int shard : PARTICIPANTS) {
                 for (Request request : requests) handleRequest(shard, getCurrentTerm(shard), request);
                 for (Vote vote : getCommittedState(shard).votes) {
-                    if (isOrphan(term, vote.attemptId)) handleRequest(shard, getCurrentTerm(shard), new OrphanRelease(term, vote.attemptId, shard, vote.voteId));
+                    if (isOrphan(term, vote.attemptId))
+                        handleRequest(
+                                shard,
+                                getCurrentTerm(shard),
+                                new OrphanRelease(term, vote.attemptId, shard, vote.voteId));
                 }
             }
             commitAllEntries();
@@ -949,7 +1432,8 @@ public class TransactionModel {
             addCoordinatorActions(actions, term);
             var decidedAttemptIds = new HashSet<Integer>();
             for (Action action : actions) {
-                if (!(action instanceof Decide decide) || decidedAttemptIds.add(decide.attemptId)) executeAction(action);
+                if (!(action instanceof Decide decide) || decidedAttemptIds.add(decide.attemptId))
+                    executeAction(action);
             }
         }
 
@@ -961,15 +1445,20 @@ public class TransactionModel {
 
         boolean isQuiescent() {
             for (int shard : PARTICIPANTS) {
-                if (getCommittedState(shard).markOwner != 0 || !getCommittedState(shard).votes.isEmpty()) return false;
+                if (getCommittedState(shard).markOwner != 0
+                        || !getCommittedState(shard).votes.isEmpty()) return false;
             }
             return getCommittedState(COORDINATOR).attempts.stream().allMatch(Attempt::hasEnd);
         }
     }
 
-    static int getToken(int attemptId) { return attemptId / 100; }
+    static int getToken(int attemptId) {
+        return attemptId / 100;
+    }
 
-    static int getBeginTerm(int attemptId) { return attemptId / 10 % 10; }
+    static int getBeginTerm(int attemptId) {
+        return attemptId / 10 % 10;
+    }
 
     static int countWrites(long history, int writer) {
         int count = 0;
@@ -978,7 +1467,9 @@ public class TransactionModel {
     }
 
     /** Stands for the log index of the last write: the second pass compares positions, not values. */
-    static int getHistoryLength(long history) { return history == 0 ? 0 : 1 + getHistoryLength(history / 10); }
+    static int getHistoryLength(long history) {
+        return history == 0 ? 0 : 1 + getHistoryLength(history / 10);
+    }
 
     static long removePlainWrite(long history) {
         if (history == 0) return 0;
@@ -1014,9 +1505,19 @@ public class TransactionModel {
     static Counterexample runSchedule(long seed, Set<Rule> rules) {
         var random = new SplittableRandom(seed);
         int tokenCount = 1 + random.nextInt(3);
-        var bounds = new Bounds("random", tokenCount, tokenCount + random.nextInt(3), random.nextInt(4), random.nextInt(4),
-                random.nextInt(4), random.nextInt(3) == 0, random.nextBoolean(), ReaderMode.values()[random.nextInt(3)], false,
-                random.nextInt(3) == 0);
+        var bounds = new Bounds(
+                "random",
+                tokenCount,
+                tokenCount + random.nextInt(3),
+                random.nextInt(4),
+                random.nextInt(4),
+                random.nextInt(4),
+                random.nextInt(3) == 0,
+                random.nextBoolean(),
+                ReaderMode.values()[random.nextInt(3)],
+                false,
+                random.nextInt(3) == 0,
+                random.nextInt(7));
         var state = new ModelState(bounds, rules);
         var trace = new ArrayList<Action>();
         long weightSeed = random.nextLong();
@@ -1027,11 +1528,15 @@ public class TransactionModel {
                 List<Action> actions = state.listActions();
                 int[] weights = new int[actions.size()];
                 int totalWeight = 0;
-                for (int index = 0; index < weights.length; index++) totalWeight += weights[index] = computeWeight(weightSeed, actions.get(index));
+                for (int index = 0; index < weights.length; index++) {
+                    weights[index] = computeWeight(weightSeed, actions.get(index));
+                    totalWeight += weights[index];
+                }
                 ModelState next = state;
                 while (next == state && totalWeight > 0) {
                     int index = 0;
-                    for (int remainder = random.nextInt(totalWeight); remainder >= weights[index]; index++) remainder -= weights[index];
+                    for (int remainder = random.nextInt(totalWeight); remainder >= weights[index]; index++)
+                        remainder -= weights[index];
                     totalWeight -= weights[index];
                     weights[index] = 0;
                     trace.add(actions.get(index));
@@ -1054,8 +1559,10 @@ public class TransactionModel {
             case CommitEntry commit -> commit.shard;
             default -> action.getClass().getName().hashCode();
         };
-        int weight = 1 << 2 * Math.floorMod(mixHash(weightSeed, category), 4);
-        return action instanceof Failover || action instanceof ReleaseEarly || action instanceof Revoke ? weight : 6 * weight;
+        int weight = 1 << (2 * Math.floorMod(mixHash(weightSeed, category), 4));
+        return action instanceof Failover || action instanceof ReleaseEarly || action instanceof Revoke
+                ? weight
+                : 6 * weight;
     }
 
     /** Returns the violation that {@code actions} cause, skipping actions that are not enabled, or null. */
@@ -1087,11 +1594,17 @@ public class TransactionModel {
     static boolean searchRandomly(String label, Set<Rule> rules, long scheduleCount) {
         final int batchSize = 20_000;
         for (long firstSeed = 0; firstSeed < scheduleCount; firstSeed += batchSize) {
-            List<Counterexample> failures = LongStream.range(firstSeed, Math.min(scheduleCount, firstSeed + batchSize)).parallel()
-                    .mapToObj(seed -> runSchedule(seed, rules)).filter(Objects::nonNull).toList();
+            List<Counterexample> failures = LongStream.range(firstSeed, Math.min(scheduleCount, firstSeed + batchSize))
+                    .parallel()
+                    .mapToObj(seed -> runSchedule(seed, rules))
+                    .filter(Objects::nonNull)
+                    .toList();
             if (failures.isEmpty()) continue;
-            Counterexample shortest = failures.stream().limit(30).map(failure -> minimizeCounterexample(failure, rules))
-                    .min(Comparator.comparingInt(failure -> failure.actions.size())).orElseThrow();
+            Counterexample shortest = failures.stream()
+                    .limit(30)
+                    .map(failure -> minimizeCounterexample(failure, rules))
+                    .min(Comparator.comparingInt(failure -> failure.actions.size()))
+                    .orElseThrow();
             printCounterexample(label + ", seed=" + shortest.seed.orElseThrow(), shortest);
             return false;
         }
@@ -1126,33 +1639,46 @@ public class TransactionModel {
         List<SearchNode> frontier = List.of(new SearchNode(new ModelState(bounds, rules), null));
         long stateCount = 1;
         int depth = 0;
-        for (; !frontier.isEmpty() && Instant.now().isBefore(deadline) && frontier.size() < MAX_FRONTIER_SIZE; depth++) {
-            frontier = frontier.parallelStream().<SearchNode>mapMulti((node, successors) -> {
-                for (Action action : node.state.listActions()) {
-                    try {
-                        ModelState next = node.state.applyAction(action);
-                        if (next == node.state || !visited.addHash(next.computeHash())) continue;
-                        next.checkLiveness();
-                        successors.accept(new SearchNode(next, new Trace(action, node.trace)));
-                    } catch (InvariantViolation violation) {
-                        List<Action> actions = Stream.iterate(new Trace(action, node.trace), Objects::nonNull, Trace::previous)
-                                .map(Trace::action).toList().reversed();
-                        failure.compareAndSet(null, new Counterexample(bounds, actions, violation.getMessage(), OptionalLong.empty()));
-                    }
-                }
-            }).toList();
+        for (;
+                !frontier.isEmpty() && Instant.now().isBefore(deadline) && frontier.size() < MAX_FRONTIER_SIZE;
+                depth++) {
+            frontier = frontier.parallelStream()
+                    .<SearchNode>mapMulti((node, successors) -> {
+                        for (Action action : node.state.listActions()) {
+                            try {
+                                ModelState next = node.state.applyAction(action);
+                                if (next == node.state || !visited.addHash(next.computeHash())) continue;
+                                next.checkLiveness();
+                                successors.accept(new SearchNode(next, new Trace(action, node.trace)));
+                            } catch (InvariantViolation violation) {
+                                List<Action> actions = Stream.iterate(
+                                                new Trace(action, node.trace), Objects::nonNull, Trace::previous)
+                                        .map(Trace::action)
+                                        .toList()
+                                        .reversed();
+                                failure.compareAndSet(
+                                        null,
+                                        new Counterexample(
+                                                bounds, actions, violation.getMessage(), OptionalLong.empty()));
+                            }
+                        }
+                    })
+                    .toList();
             stateCount += frontier.size();
             if (failure.get() != null) {
                 printCounterexample(bounds.name, failure.get());
                 return false;
             }
         }
-        System.out.printf("%s: no violation, %s, stateCount=%d, depth=%d%n", bounds, frontier.isEmpty() ? "complete" : "INCOMPLETE", stateCount, depth);
+        System.out.printf(
+                "%s: no violation, %s, stateCount=%d, depth=%d%n",
+                bounds, frontier.isEmpty() ? "complete" : "INCOMPLETE", stateCount, depth);
         return true;
     }
 
     static void printCounterexample(String label, Counterexample counterexample) {
-        System.out.printf("%s: VIOLATION stepCount=%d: %s%n", label, counterexample.actions.size(), counterexample.violation);
+        System.out.printf(
+                "%s: VIOLATION stepCount=%d: %s%n", label, counterexample.actions.size(), counterexample.violation);
         counterexample.actions.forEach(action -> System.out.println("    " + action));
     }
 
@@ -1165,22 +1691,29 @@ public class TransactionModel {
     public static void main(String[] arguments) {
         switch (arguments.length < 2 ? "" : arguments[0]) {
             case "random" -> {
-                boolean hasPassed = searchRandomly("random", selectRules(Arrays.stream(arguments).skip(2)), Long.parseLong(arguments[1]));
+                boolean hasPassed = searchRandomly(
+                        "random", selectRules(Arrays.stream(arguments).skip(2)), Long.parseLong(arguments[1]));
                 System.exit(hasPassed ? 0 : 1);
             }
             case "mutations" -> {
-                for (Rule rule : Rule.values()) searchRandomly("without " + rule, selectRules(Stream.of(rule.name())), Long.parseLong(arguments[1]));
+                for (Rule rule : Rule.values()) {
+                    if (arguments.length > 2 && !rule.name().matches(arguments[2])) continue;
+                    searchRandomly(
+                            "without " + rule, selectRules(Stream.of(rule.name())), Long.parseLong(arguments[1]));
+                }
             }
             case "exhaustive" -> {
                 for (Bounds bounds : EXHAUSTIVE_BOUNDS) {
                     if (arguments.length > 2 && !bounds.name.matches(arguments[2])) continue;
                     Duration timeout = Duration.ofSeconds(Long.parseLong(arguments[1]));
-                    if (!searchExhaustively(bounds, selectRules(Arrays.stream(arguments).skip(3)), timeout)) System.exit(1);
+                    if (!searchExhaustively(
+                            bounds, selectRules(Arrays.stream(arguments).skip(3)), timeout)) System.exit(1);
                 }
             }
             default -> {
-                System.err.println("usage: random SCHEDULE_COUNT [DISABLED_RULE...] | mutations SCHEDULE_COUNT"
-                        + " | exhaustive TIMEOUT_SECONDS [BOUNDS_REGEX [DISABLED_RULE...]]");
+                System.err.println(
+                        "usage: random SCHEDULE_COUNT [DISABLED_RULE...] | mutations SCHEDULE_COUNT [RULE_REGEX]"
+                                + " | exhaustive TIMEOUT_SECONDS [BOUNDS_REGEX [DISABLED_RULE...]]");
                 System.exit(2);
             }
         }

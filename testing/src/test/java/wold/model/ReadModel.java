@@ -1,3 +1,5 @@
+package wold.model;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -11,6 +13,7 @@ import java.util.SplittableRandom;
  * A model of the multi-shard read that returns write marks. Each shard holds one item. Random schedules run three
  * writers and two readers, and a search over all serial orders checks strict serializability.
  */
+@SuppressWarnings("ReferenceEquality")
 public class ReadModel {
     static final int SHARD_COUNT = 3;
     static final int WRITER_COUNT = 3;
@@ -20,8 +23,16 @@ public class ReadModel {
     static final int NEVER = Integer.MAX_VALUE;
 
     enum Rule {
-        READ_WAITS_FOR_ALL_VOTES, READ_COMPARES_VOTE_IDS, READ_NEEDS_FINAL_OUTCOME, SECOND_PASS_SAME_TERM,
-        SECOND_PASS_COMPARISON, SECOND_PASS_TENTATIVE_REPORT, SECOND_PASS_DURABLE_VOTE
+        READ_WAITS_FOR_ALL_VOTES,
+        READ_COMPARES_VOTE_IDS,
+        READ_NEEDS_FINAL_OUTCOME,
+        SECOND_PASS_SAME_TERM,
+        SECOND_PASS_COMPARISON,
+        SECOND_PASS_TENTATIVE_REPORT,
+        SECOND_PASS_DURABLE_VOTE,
+        // Rules that were added with the last agent.
+        SECOND_PASS_UNDISCLOSED_INSTALL,
+        READ_WAITS_FOR_INSTALLED_VOTE
     }
 
     /** A yes vote. It is durable on two sites before its leader knows. Identity is the vote id. */
@@ -36,17 +47,28 @@ public class ReadModel {
         }
     }
 
-    /** The value is the list of the item's writers. A lost resolution is repeated, so resolutions are never lost. */
+    /** The value is the list of the item's writers. A lost resolution is repeated, unless its vote is lost too. */
     static final class Shard {
         List<Writer> value = List.of();
         Vote mark;
+        /** The votes that this shard installed as a last agent, in log order. */
+        final List<Vote> finalVotes = new ArrayList<>();
+
         int term;
+
+        /** Returns those of {@code finalVotes} that precede {@code vote} in the log. */
+        List<Vote> listEarlierVotes(Vote vote) {
+            return finalVotes.stream()
+                    .filter(other -> vote.baseValue.contains(other.writer))
+                    .toList();
+        }
     }
 
     static class Call {
         final List<Integer> shardIndexes = new ArrayList<>();
         /** The value that each shard must have in front of this call in the serial order. */
         final Map<Integer, List<Writer>> seenValues = new HashMap<>();
+
         int startStep = NEVER, endStep = NEVER;
         boolean aborted;
     }
@@ -55,12 +77,15 @@ public class ReadModel {
         final Map<Integer, Vote> votes = new HashMap<>();
         /** What the coordinator holds. */
         final Map<Integer, Vote> heldVotes = new HashMap<>();
+
         boolean committed;
 
-        boolean holdsAllVotes() { return heldVotes.size() == shardIndexes.size(); }
+        boolean holdsAllVotes() {
+            return heldVotes.size() == shardIndexes.size();
+        }
     }
 
-    record FirstPass(int term, List<Writer> value, Vote mark) {}
+    record FirstPass(int term, List<Writer> value, Vote mark, List<Vote> finalVotes) {}
 
     static final class Reader extends Call {
         final Map<Integer, FirstPass> firstPasses = new HashMap<>();
@@ -68,7 +93,10 @@ public class ReadModel {
         final List<Integer> validatedIndexes = new ArrayList<>();
 
         List<Writer> listWriters() {
-            return firstPasses.values().stream().filter(pass -> pass.mark != null).map(pass -> pass.mark.writer).toList();
+            return firstPasses.values().stream()
+                    .filter(pass -> pass.mark != null)
+                    .map(pass -> pass.mark.writer)
+                    .toList();
         }
     }
 
@@ -87,7 +115,8 @@ public class ReadModel {
             Call call = index < WRITER_COUNT ? new Writer() : new Reader();
             int firstIndex = random.nextInt(SHARD_COUNT);
             int itemCount = index < WRITER_COUNT ? 1 + random.nextInt(2) : 2 + random.nextInt(2);
-            for (int offset = 0; offset < itemCount; offset++) call.shardIndexes.add((firstIndex + offset) % SHARD_COUNT);
+            for (int offset = 0; offset < itemCount; offset++)
+                call.shardIndexes.add((firstIndex + offset) % SHARD_COUNT);
             calls.add(call);
         }
     }
@@ -102,7 +131,8 @@ public class ReadModel {
             if (call instanceof Writer writer) writer.shardIndexes.forEach(index -> addWriterActions(writer, index));
             if (call instanceof Reader reader && !reader.aborted && reader.endStep == NEVER) addReaderActions(reader);
             if (failoverCount < MAX_FAILOVER_COUNT && random.nextInt(25) == 0) failOver(random.nextInt(SHARD_COUNT));
-            else if (!actions.isEmpty()) actions.get(random.nextInt(actions.size())).run();
+            else if (!actions.isEmpty())
+                actions.get(random.nextInt(actions.size())).run();
         }
     }
 
@@ -116,6 +146,12 @@ public class ReadModel {
             shard.mark.writer.votes.remove(index);
             shard.mark = null;
         }
+        while (!shard.finalVotes.isEmpty() && !shard.finalVotes.getLast().durable) {
+            Vote lost = shard.finalVotes.removeLast();
+            lost.writer.votes.remove(index);
+            shard.value = lost.baseValue;
+        }
+        shard.finalVotes.forEach(vote -> vote.knownDurable = true);
     }
 
     void addWriterActions(Writer writer, int index) {
@@ -125,17 +161,44 @@ public class ReadModel {
             if (writer.aborted) return;
             actions.add(() -> {
                 writer.aborted = shard.mark != null;
-                if (!writer.aborted) writer.votes.put(index, shard.mark = new Vote(writer, shard.value));
+                if (!writer.aborted) {
+                    shard.mark = new Vote(writer, shard.value);
+                    writer.votes.put(index, shard.mark);
+                }
             });
+            boolean isLastAgent = writer.shardIndexes.stream()
+                    .allMatch(other -> other == index
+                            || (writer.heldVotes.containsKey(other) && writer.heldVotes.get(other).knownDurable));
+            if (isLastAgent && shard.mark == null) {
+                actions.add(() -> {
+                    shard.finalVotes.add(new Vote(writer, shard.value));
+                    writer.votes.put(index, shard.finalVotes.getLast());
+                    shard.value = appendWriter(shard.value, writer);
+                });
+            }
             return;
         }
         if (!vote.reported && !vote.knownDurable) actions.add(() -> vote.reported = true);
-        if (!vote.durable) actions.add(() -> vote.durable = true);
-        if (vote.durable && !vote.knownDurable) actions.add(() -> vote.knownDurable = true);
-        if ((vote.reported || vote.knownDurable) && writer.heldVotes.get(index) != vote) actions.add(() -> writer.heldVotes.put(index, vote));
+        if (!vote.durable) {
+            actions.add(() -> {
+                vote.durable = true;
+                shard.listEarlierVotes(vote).forEach(earlier -> earlier.durable = true);
+            });
+        }
+        if (vote.durable && !vote.knownDurable) {
+            actions.add(() -> {
+                vote.knownDurable = true;
+                shard.listEarlierVotes(vote).forEach(earlier -> earlier.knownDurable = true);
+            });
+        }
+        if ((vote.reported || vote.knownDurable) && writer.heldVotes.get(index) != vote)
+            actions.add(() -> writer.heldVotes.put(index, vote));
         // A conditional commit installs a vote before the coordinator knows the outcome.
-        boolean mayInstall = writer.committed || !writer.aborted && writer.holdsAllVotes() && writer.heldVotes.get(index) == vote
-                && writer.heldVotes.values().stream().allMatch(held -> held.knownDurable);
+        boolean mayInstall = writer.committed
+                || (!writer.aborted
+                        && writer.holdsAllVotes()
+                        && writer.heldVotes.get(index) == vote
+                        && writer.heldVotes.values().stream().allMatch(held -> held.knownDurable));
         if (shard.mark == vote && (mayInstall || writer.aborted)) {
             actions.add(() -> {
                 if (mayInstall) shard.value = appendWriter(shard.value, writer);
@@ -144,14 +207,18 @@ public class ReadModel {
         }
         if (!writer.holdsAllVotes() || writer.aborted) return;
         // The client's site can answer before any leader knows that the votes are durable.
-        if (writer.endStep == NEVER && writer.heldVotes.values().stream().allMatch(held -> held.durable)) actions.add(() -> writer.endStep = step);
-        if (!writer.committed && writer.heldVotes.values().stream().allMatch(held -> held.knownDurable)) actions.add(() -> writer.committed = true);
+        if (writer.endStep == NEVER && writer.heldVotes.values().stream().allMatch(held -> held.durable))
+            actions.add(() -> writer.endStep = step);
+        if (!writer.committed && writer.heldVotes.values().stream().allMatch(held -> held.knownDurable))
+            actions.add(() -> writer.committed = true);
     }
 
     void addReaderActions(Reader reader) {
         for (int index : reader.shardIndexes) {
             Shard shard = shards[index];
-            if (!reader.firstPasses.containsKey(index)) actions.add(() -> reader.firstPasses.put(index, new FirstPass(shard.term, shard.value, shard.mark)));
+            if (!reader.firstPasses.containsKey(index))
+                actions.add(() -> reader.firstPasses.put(
+                        index, new FirstPass(shard.term, shard.value, shard.mark, List.copyOf(shard.finalVotes))));
         }
         if (!actions.isEmpty()) return;
         List<Writer> writers = reader.listWriters();
@@ -166,7 +233,12 @@ public class ReadModel {
             if (!reader.validatedIndexes.contains(index)) actions.add(() -> validateShard(reader, index));
         }
         boolean knowsOutcomes = writers.stream().allMatch(writer -> writer.committed || writer.aborted);
-        if (holdsAllVotes && reader.validatedIndexes.size() == reader.shardIndexes.size()
+        boolean isTailDurable = reader.firstPasses.values().stream()
+                .flatMap(pass -> pass.finalVotes.stream())
+                .allMatch(vote -> vote.durable);
+        if (holdsAllVotes
+                && reader.validatedIndexes.size() == reader.shardIndexes.size()
+                && (isTailDurable || !rules.contains(Rule.READ_WAITS_FOR_INSTALLED_VOTE))
                 && (knowsOutcomes || !rules.contains(Rule.READ_NEEDS_FINAL_OUTCOME))) {
             actions.add(() -> finishRead(reader));
         }
@@ -177,12 +249,19 @@ public class ReadModel {
         FirstPass pass = reader.firstPasses.get(index);
         boolean hasNewWrite = !shard.value.equals(pass.value)
                 && !(pass.mark != null && shard.value.equals(appendWriter(pass.value, pass.mark.writer)));
+        if (!rules.contains(Rule.SECOND_PASS_UNDISCLOSED_INSTALL) && !shard.finalVotes.isEmpty()) {
+            Vote last = shard.finalVotes.getLast();
+            hasNewWrite &=
+                    last.reported || last.knownDurable || !shard.value.equals(appendWriter(pass.value, last.writer));
+        }
         // A later leader knows neither the selection nor which of its inherited votes were reported.
         boolean isSameTerm = shard.term == pass.term;
-        boolean hasNewMark = shard.mark != null && shard.mark != pass.mark
-                && (shard.mark.reported && rules.contains(Rule.SECOND_PASS_TENTATIVE_REPORT)
-                        || shard.mark.knownDurable && rules.contains(Rule.SECOND_PASS_DURABLE_VOTE));
-        reader.aborted = isSameTerm ? hasNewMark || hasNewWrite && rules.contains(Rule.SECOND_PASS_COMPARISON)
+        boolean hasNewMark = shard.mark != null
+                && shard.mark != pass.mark
+                && ((shard.mark.reported && rules.contains(Rule.SECOND_PASS_TENTATIVE_REPORT))
+                        || (shard.mark.knownDurable && rules.contains(Rule.SECOND_PASS_DURABLE_VOTE)));
+        reader.aborted = isSameTerm
+                ? hasNewMark || (hasNewWrite && rules.contains(Rule.SECOND_PASS_COMPARISON))
                 : rules.contains(Rule.SECOND_PASS_SAME_TERM);
         reader.validatedIndexes.add(index);
     }
@@ -193,7 +272,8 @@ public class ReadModel {
             if (includesMark) {
                 Writer writer = pass.mark.writer;
                 reader.aborted |= writer.heldVotes.get(index) != pass.mark
-                        || rules.contains(Rule.READ_COMPARES_VOTE_IDS) && !writer.heldVotes.equals(reader.inspectedVotes.get(writer));
+                        || (rules.contains(Rule.READ_COMPARES_VOTE_IDS)
+                                && !writer.heldVotes.equals(reader.inspectedVotes.get(writer)));
             }
             includedMarkCount += includesMark ? 1 : 0;
             reader.seenValues.put(index, includesMark ? appendWriter(pass.value, pass.mark.writer) : pass.value);
@@ -224,11 +304,14 @@ public class ReadModel {
     static boolean hasSerialOrder(List<Call> remaining, Map<Integer, List<Writer>> values) {
         for (Call call : remaining) {
             if (remaining.stream().anyMatch(other -> other.endStep < call.startStep)
-                    || call.shardIndexes.stream().anyMatch(index -> !call.seenValues.get(index).equals(values.getOrDefault(index, List.of())))) {
+                    || call.shardIndexes.stream()
+                            .anyMatch(index ->
+                                    !call.seenValues.get(index).equals(values.getOrDefault(index, List.of())))) {
                 continue;
             }
             Map<Integer, List<Writer>> nextValues = new HashMap<>(values);
-            if (call instanceof Writer writer) writer.seenValues.forEach((index, value) -> nextValues.put(index, appendWriter(value, writer)));
+            if (call instanceof Writer writer)
+                writer.seenValues.forEach((index, value) -> nextValues.put(index, appendWriter(value, writer)));
             if (hasSerialOrder(remaining.stream().filter(other -> other != call).toList(), nextValues)) return true;
         }
         return remaining.isEmpty();
@@ -246,14 +329,17 @@ public class ReadModel {
                 return true;
             }
         }
-        System.out.printf("%-40s no violation in %d schedules; reads included %d marks%n", label, scheduleCount, includedMarkCount);
+        System.out.printf(
+                "%-40s no violation in %d schedules; reads included %d marks%n",
+                label, scheduleCount, includedMarkCount);
         return false;
     }
 
     public static void main(String[] arguments) {
         int scheduleCount = Integer.parseInt(arguments[0]);
         boolean failed = searchSchedules("all rules", EnumSet.allOf(Rule.class), scheduleCount);
-        for (Rule rule : Rule.values()) failed |= !searchSchedules("without " + rule, EnumSet.complementOf(EnumSet.of(rule)), scheduleCount);
+        for (Rule rule : Rule.values())
+            failed |= !searchSchedules("without " + rule, EnumSet.complementOf(EnumSet.of(rule)), scheduleCount);
         System.exit(failed ? 1 : 0);
     }
 }

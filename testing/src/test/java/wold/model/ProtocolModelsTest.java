@@ -1,0 +1,51 @@
+package wold.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.EnumSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Short seeded searches of each model. The searches with a disabled rule show that they can find a violation. */
+class ProtocolModelsTest {
+    @Test
+    void findsNoViolationOfTheCommitProtocol() {
+        assertThat(TransactionModel.searchRandomly("all rules", EnumSet.allOf(TransactionModel.Rule.class), 20_000))
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"COMMIT_VOTE_ID", "NO_COMMIT_AFTER_RELEASE", "NO_TIMEOUT_AFTER_FINAL"})
+    void findsAViolationWithoutACommitRule(TransactionModel.Rule rule) {
+        assertThat(TransactionModel.searchRandomly("without " + rule, EnumSet.complementOf(EnumSet.of(rule)), 500))
+                .isFalse();
+    }
+
+    @Test
+    void findsNoViolationOfTheReadProtocol() {
+        assertThat(ReadModel.searchSchedules("all rules", EnumSet.allOf(ReadModel.Rule.class), 30_000))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void findsAViolationWithoutAReadRule(ReadModel.Rule rule) {
+        assertThat(ReadModel.searchSchedules("without " + rule, EnumSet.complementOf(EnumSet.of(rule)), 30_000))
+                .isTrue();
+    }
+
+    @Test
+    void findsNoViolationOfReplicaRecovery() {
+        var rules = EnumSet.allOf(ReplicaModel.Rule.class);
+        assertThat(ReplicaModel.searchRandomly("all rules", rules, 20_000)).isTrue();
+        assertThat(ReplicaModel.runScenarios("all rules", rules)).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = "MARKER_CHECK")
+    void findsAViolationWithoutARecoveryRule(ReplicaModel.Rule rule) {
+        assertThat(ReplicaModel.searchRandomly("without " + rule, EnumSet.complementOf(EnumSet.of(rule)), 500))
+                .isFalse();
+    }
+}
