@@ -10,6 +10,10 @@ AWS_DEFAULT_REGION=$(jq -er .region "$cluster_file")
 export AWS_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY AWS_DEFAULT_REGION AWS_PAGER="" AWS_EC2_METADATA_DISABLED=true
 unset AWS_REGION AWS_SESSION_TOKEN
 endpoint=$(jq -er '.nodes[0].endpoint' "$cluster_file")
+if ca_file=$(jq -er .ca_file "$cluster_file"); then
+  [[ $ca_file == /* ]] || ca_file=$(dirname "$cluster_file")/$ca_file
+  export AWS_CA_BUNDLE=$ca_file
+fi
 
 call_api() {
   aws dynamodb --endpoint-url "$endpoint" "$@"
@@ -32,21 +36,31 @@ call_ignoring ConditionalCheckFailedException put-item --table-name example_acco
   --item '{"member_id": {"S": "cli-member"}, "balance": {"N": "100"}}' \
   --condition-expression 'attribute_not_exists(member_id)'
 
-# The payment row keeps the order from being paid twice after the token's ten minutes.
-items=$(jq -n --arg order_id "$order_id" '[
-  {Update: {TableName: "example_accounts", Key: {member_id: {S: "cli-member"}},
-            UpdateExpression: "SET balance = balance - :amount", ConditionExpression: "balance >= :amount",
-            ExpressionAttributeValues: {":amount": {N: "30"}}}},
-  {Put: {TableName: "example_payments", Item: {idempotency_key: {S: $order_id}},
+debit='{"TableName": "example_accounts", "Key": {"member_id": {"S": "cli-member"}},
+        "UpdateExpression": "SET balance = balance - :amount", "ConditionExpression": "balance >= :amount",
+        "ExpressionAttributeValues": {":amount": {"N": "30"}}}'
+# After the token's ten minutes, the payment row prevents a second payment, and its digest identifies the purchase.
+digest=$(jq -cS . <<<"$debit" | sha256sum | cut -c1-64)
+payment_key=$(jq -n --arg order_id "$order_id" '{idempotency_key: {S: $order_id}}')
+items=$(jq -n --argjson debit "$debit" --argjson key "$payment_key" --arg digest "$digest" '[
+  {Update: $debit},
+  {Put: {TableName: "example_payments", Item: ($key + {payload_digest: {S: $digest}}),
          ConditionExpression: "attribute_not_exists(idempotency_key)"}}]')
 
+readonly refused="refused, because another purchase has this order id"
 outcome="unresolved; run again with the same order id"
 for token_index in {0..19}; do
   token=$(printf '%s/%d' "$order_id" "$token_index" | sha256sum | cut -c1-36)
   error=$(call_api transact-write-items --client-request-token "$token" --transact-items "$items" 2>&1) &&
     outcome=committed && break
   case $error in
-    *", ConditionalCheckFailed]"*) outcome=committed && break ;;
+    *", ConditionalCheckFailed]"*)
+      stored_digest=$(call_api get-item --table-name example_payments --key "$payment_key" \
+        --query Item.payload_digest.S --output text)
+      if [[ $stored_digest == "$digest" ]]; then outcome=committed; else outcome=$refused; fi
+      break
+      ;;
+    *IdempotentParameterMismatchException*) outcome=$refused && break ;;
     *TransactionConflict*) sleep "0.$((RANDOM % 3))$((RANDOM % 10))" ;;
     *TransactionCanceledException*) outcome=declined && break ;;
     *) echo "$error" >&2 && exit 1 ;;

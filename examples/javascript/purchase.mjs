@@ -1,20 +1,23 @@
 // Pays 30 points for an order, at most once. Usage: node purchase.mjs CLUSTER_JSON ORDER_ID
 import { createHash, randomInt } from "node:crypto";
 import { readFileSync } from "node:fs";
+import { dirname, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { DynamoDB } from "@aws-sdk/client-dynamodb";
 
 const MEMBER_KEY = { member_id: { S: "javascript-member" } };
 const MAX_TOKENS = 20;
+const REFUSED = "refused, because another purchase has this order id";
 
 function createClient(clusterFile) {
   const cluster = JSON.parse(readFileSync(clusterFile, "utf8"));
+  const ca = cluster.ca_file ? readFileSync(resolve(dirname(clusterFile), cluster.ca_file)) : undefined;
   return new DynamoDB({
     endpoint: cluster.nodes[0].endpoint,
     region: cluster.region,
     credentials: { accessKeyId: cluster.access_key_id, secretAccessKey: cluster.secret_access_key },
     // The SDK resends the same token after a timeout, a 5xx status or "in progress".
-    requestHandler: { connectionTimeout: 1000, requestTimeout: 1000, throwOnRequestTimeout: true },
+    requestHandler: { connectionTimeout: 1000, requestTimeout: 1000, throwOnRequestTimeout: true, httpsAgent: { ca } },
   });
 }
 
@@ -48,11 +51,13 @@ async function payOrder(client, orderId, amount) {
     ConditionExpression: "balance >= :amount",
     ExpressionAttributeValues: { ":amount": { N: String(amount) } },
   };
-  // This row keeps the order from being paid twice after the token's ten minutes.
+  // After the token's ten minutes, this row prevents a second payment, and its digest identifies the purchase.
+  const digest = createHash("sha256").update(JSON.stringify(debit)).digest("hex");
   const payment = {
     TableName: "example_payments",
-    Item: { idempotency_key: { S: orderId } },
+    Item: { idempotency_key: { S: orderId }, payload_digest: { S: digest } },
     ConditionExpression: "attribute_not_exists(idempotency_key)",
+    ReturnValuesOnConditionCheckFailure: "ALL_OLD",
   };
   for (let tokenIndex = 0; tokenIndex < MAX_TOKENS; tokenIndex++) {
     const token = createHash("sha256").update(`${orderId}/${tokenIndex}`).digest("hex").slice(0, 36);
@@ -60,9 +65,12 @@ async function payOrder(client, orderId, amount) {
       await client.transactWriteItems({ ClientRequestToken: token, TransactItems: [{ Update: debit }, { Put: payment }] });
       return "committed";
     } catch (error) {
+      if (error.name === "IdempotentParameterMismatchException") return REFUSED;
       if (error.name !== "TransactionCanceledException") throw error;
       const codes = error.CancellationReasons.map((reason) => reason.Code);
-      if (codes.at(-1) === "ConditionalCheckFailed") return "committed";
+      if (codes.at(-1) === "ConditionalCheckFailed") {
+        return error.CancellationReasons.at(-1).Item.payload_digest?.S === digest ? "committed" : REFUSED;
+      }
       if (!codes.includes("TransactionConflict")) return "declined";
       await sleep(Number(error.$response.headers["x-amz-retry-after"] ?? randomInt(100)));
     }

@@ -13,6 +13,7 @@ from botocore.config import Config
 
 MEMBER_KEY = {"member_id": {"S": "python-member"}}
 MAX_TOKENS = 20
+REFUSED = "refused, because another purchase has this order id"
 
 
 def create_client(cluster_file):
@@ -21,6 +22,7 @@ def create_client(cluster_file):
         "dynamodb",
         endpoint_url=cluster["nodes"][0]["endpoint"],
         region_name=cluster["region"],
+        verify=str(pathlib.Path(cluster_file).parent / cluster["ca_file"]) if cluster.get("ca_file") else None,
         aws_access_key_id=cluster["access_key_id"],
         aws_secret_access_key=cluster["secret_access_key"],
         # boto3 resends the same token after a timeout, a 5xx status or "in progress".
@@ -53,21 +55,26 @@ def pay_order(client, order_id, amount):
         "ConditionExpression": "balance >= :amount",
         "ExpressionAttributeValues": {":amount": {"N": str(amount)}},
     }
-    # This row keeps the order from being paid twice after the token's ten minutes.
+    # After the token's ten minutes, this row prevents a second payment, and its digest identifies the purchase.
+    digest = {"S": hashlib.sha256(json.dumps(debit, sort_keys=True).encode()).hexdigest()}
     payment = {
         "TableName": "example_payments",
-        "Item": {"idempotency_key": {"S": order_id}},
+        "Item": {"idempotency_key": {"S": order_id}, "payload_digest": digest},
         "ConditionExpression": "attribute_not_exists(idempotency_key)",
+        "ReturnValuesOnConditionCheckFailure": "ALL_OLD",
     }
     for token_index in range(MAX_TOKENS):
         token = hashlib.sha256(f"{order_id}/{token_index}".encode()).hexdigest()[:36]
         try:
             client.transact_write_items(ClientRequestToken=token, TransactItems=[{"Update": debit}, {"Put": payment}])
             return "committed"
+        except client.exceptions.IdempotentParameterMismatchException:
+            return REFUSED
         except client.exceptions.TransactionCanceledException as error:
-            codes = [reason["Code"] for reason in error.response["CancellationReasons"]]
+            reasons = error.response["CancellationReasons"]
+            codes = [reason["Code"] for reason in reasons]
             if codes[-1] == "ConditionalCheckFailed":
-                return "committed"
+                return "committed" if reasons[-1]["Item"].get("payload_digest") == digest else REFUSED
             if "TransactionConflict" not in codes:
                 return "declined"
             headers = error.response["ResponseMetadata"]["HTTPHeaders"]
