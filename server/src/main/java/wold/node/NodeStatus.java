@@ -34,6 +34,7 @@ public record NodeStatus(
     /** {@code joinRefusal} says why the cluster does not accept this node. */
     public record Loop(
             boolean canReachMajority,
+            boolean hasClusterTime,
             @Nullable String joinRefusal,
             LoopStorage.Pressure pressure,
             long expiredItemCount,
@@ -46,12 +47,12 @@ public record NodeStatus(
         return entry != null && entry.member().equals(self) ? entry.state() : null;
     }
 
-    /** Returns whether the node is a member, reaches another site, and has no settled replica that waits. */
+    /** Returns whether the node is a member, reaches another site, has cluster time and no settled replica that waits. */
     public boolean isReady() {
         NodeEntry.State state = getState();
         return state != null
                 && state != NodeEntry.State.REMOVED
-                && loops.stream().allMatch(Loop::canReachMajority)
+                && loops.stream().allMatch(loop -> loop.canReachMajority() && loop.hasClusterTime())
                 && getWaitingReplicas().stream().noneMatch(replica -> isSettled(replica.shard()));
     }
 

@@ -6,6 +6,8 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.ClusterClock;
 import wold.runtime.DecodingException;
 import wold.runtime.LoopContext;
 import wold.runtime.Network;
@@ -20,6 +22,7 @@ final class FailureDetector implements PeerStatus {
     private final LoopContext context;
     private final TransportSettings settings;
     private final FrameOutbox outbox;
+    private final ClusterClock clusterClock;
     private final long incarnation;
     private final List<PeerMonitor> monitors = new ArrayList<>();
     /** Copied on write, so that a query takes no lock. */
@@ -28,7 +31,8 @@ final class FailureDetector implements PeerStatus {
     private long lastTickNanos;
     private long previousElapsedNanos;
 
-    FailureDetector(LoopContext context, Network network, TransportSettings settings) {
+    FailureDetector(LoopContext context, Network network, TransportSettings settings, ClusterClock clusterClock) {
+        this.clusterClock = clusterClock;
         this.context = context;
         this.settings = settings;
         outbox = new FrameOutbox(
@@ -97,9 +101,7 @@ final class FailureDetector implements PeerStatus {
             PeerMonitor monitor = monitors.get(i);
             boolean wasSuspected = monitor.suspected;
             if (monitor.advanceTime(nowNanos, stallNanos)) {
-                outbox.beginMessage(monitor.nodeId, 0, PING)
-                        .writeLong(incarnation)
-                        .writeLong(nowNanos);
+                beginProbe(monitor.nodeId, PING).writeLong(incarnation).writeLong(nowNanos);
                 outbox.endMessage();
             }
             logChange(monitor, wasSuspected, monitor.suspected ? "ping timeout" : "no longer monitored");
@@ -110,10 +112,11 @@ final class FailureDetector implements PeerStatus {
         if (type != PING && type != PONG) {
             throw new DecodingException("unknown transport message type=" + type);
         }
+        clusterClock.mergeTime(body);
         long pingIncarnation = body.readLong();
         long pingNanos = body.readLong();
         if (type == PING) {
-            outbox.beginMessage(senderId, 0, PONG)
+            beginProbe(senderId, PONG)
                     .writeLong(pingIncarnation)
                     .writeLong(pingNanos)
                     .writeLong(incarnation);
@@ -131,6 +134,12 @@ final class FailureDetector implements PeerStatus {
 
     void flushProbes() {
         outbox.flushFrames();
+    }
+
+    private ByteWriter beginProbe(int nodeId, int type) {
+        ByteWriter writer = outbox.beginMessage(nodeId, 0, type);
+        clusterClock.writeTime(writer);
+        return writer;
     }
 
     private boolean isPeer(int nodeId) {

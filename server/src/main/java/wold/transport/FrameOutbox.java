@@ -101,11 +101,6 @@ final class FrameOutbox {
         freeBuffers.push(buffer);
     }
 
-    void discardFrames() {
-        usedBuffers.forEach(buffer -> buffer.frame.truncate(0));
-        flushFrames();
-    }
-
     private Buffer getBuffer(int destination) {
         Buffer buffer = bufferByDestination.get(destination);
         if (buffer == null) {

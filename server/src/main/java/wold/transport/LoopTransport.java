@@ -1,7 +1,5 @@
 package wold.transport;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -29,15 +27,6 @@ public final class LoopTransport implements Outbox {
     /** Few enough that the state of the first is still in the cache when the last is handled. */
     private static final int PREFETCHED_MESSAGES = 64;
 
-    /**
-     * A loop that was stopped for this long drops the messages that it holds for other nodes. Otherwise a paused node could
-     * deliver a submit after the token's ledger entry has expired.
-     */
-    private static final long MAX_STALL_NANOS = SECONDS.toNanos(5);
-
-    /** Long enough to drain the sockets and task queues that filled during a stall. */
-    private static final long STALL_DRAIN_NANOS = SECONDS.toNanos(1);
-
     private final Transport transport;
     private final Network network;
     private final SharedLinks sharedLinks;
@@ -53,7 +42,6 @@ public final class LoopTransport implements Outbox {
     private @Nullable Routes routes;
     private @Nullable Forwarder forwarder;
     private long lastFlushNanos;
-    private long drainEndNanos;
 
     @SuppressWarnings("UnusedVariable")
     private long prefetchSum;
@@ -69,7 +57,7 @@ public final class LoopTransport implements Outbox {
         maxInboxBytes = settings.maxInboxBytes();
         this.network = network;
         lastFlushNanos = context.clock().getNanos();
-        drainEndNanos = lastFlushNanos;
+
         peerOutbox = new FrameOutbox(this::dispatchFrame);
         sharedLinks = new SharedLinks(this::sendFrame, settings.sharedFramesPerSecond() / context.loopCount());
         siblingOutbox = new FrameOutbox(
@@ -135,11 +123,7 @@ public final class LoopTransport implements Outbox {
         long nowNanos = context.clock().getNanos();
         long elapsedNanos = nowNanos - lastFlushNanos;
         lastFlushNanos = nowNanos;
-        if (elapsedNanos > MAX_STALL_NANOS) {
-            drainEndNanos = nowNanos + STALL_DRAIN_NANOS;
-            peerOutbox.discardFrames();
-            sharedLinks.discardFrames();
-        }
+
         if (forwarder != null) {
             forwarder.advanceTime(elapsedNanos);
         }
@@ -180,11 +164,7 @@ public final class LoopTransport implements Outbox {
             return;
         }
         byte[] copy = frame.toByteArray();
-        owner.context.executor().execute(() -> {
-            if (!owner.isDrainingStall()) {
-                owner.sharedLinks.addFrame(nodeId, copy, copy.length);
-            }
-        });
+        owner.context.executor().execute(() -> owner.sharedLinks.addFrame(nodeId, copy, copy.length));
     }
 
     private void sendFrame(int nodeId, ByteWriter frame) {
@@ -192,17 +172,12 @@ public final class LoopTransport implements Outbox {
         network.sendFrame(context.loopIndex(), nodeId, frame.getArray(), frame.getLength());
     }
 
-    private boolean isDrainingStall() {
-        long nowNanos = context.clock().getNanos();
-        return nowNanos - lastFlushNanos > MAX_STALL_NANOS || nowNanos - drainEndNanos < 0;
-    }
-
     private void postLocalFrame(byte[] frame) {
         context.executor().execute(() -> deliverFrame(context.nodeId(), frame));
     }
 
     private void deliverFrame(int senderId, byte[] frame) {
-        boolean isStale = isDrainingStall();
+
         // Another core may have written the frame, and each header is found only through the one before it.
         prefetchSum += CacheLines.prefetchBytes(frame, 0, frame.length);
         FrameCursor cursor = new FrameCursor(frame);
@@ -211,7 +186,7 @@ public final class LoopTransport implements Outbox {
             if (messageIndex % PREFETCHED_MESSAGES == 0) {
                 prefetchMessages(prefetchCursor);
             }
-            if (!isAddressedHere(cursor) || (isStale && cursor.getType() == Forwarder.ENVELOPE)) {
+            if (!isAddressedHere(cursor)) {
                 continue;
             }
             try {

@@ -31,8 +31,4 @@ final class SharedLinks {
             outbox.flushOldestFrame();
         }
     }
-
-    void discardFrames() {
-        outbox.discardFrames();
-    }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wold.runtime.ClusterClock;
 import wold.runtime.DecodingException;
 import wold.runtime.Invariants;
 import wold.runtime.LoopContext;
@@ -20,6 +21,7 @@ public final class Transport implements Network.Receiver {
     private final TransportCounters counters = new TransportCounters();
     private final UnreachableNodes unreachableNodes = new UnreachableNodes();
     private final FailureDetector detector;
+    private final ClusterClock clusterClock;
     private final TransportSettings settings;
 
     /** Creates the transport for {@code contexts}, which holds every loop of the node in index order. */
@@ -28,7 +30,8 @@ public final class Transport implements Network.Receiver {
             throw Invariants.createViolation("loopCount=%d exceeds %d", contexts.size(), MAX_LOOP_COUNT);
         }
         this.settings = settings;
-        detector = new FailureDetector(contexts.getFirst(), network, settings);
+        clusterClock = new ClusterClock(contexts.getFirst().clock());
+        detector = new FailureDetector(contexts.getFirst(), network, settings, clusterClock);
         for (LoopContext context : contexts) {
             loops.add(new LoopTransport(this, context, network, settings));
         }
@@ -36,6 +39,11 @@ public final class Transport implements Network.Receiver {
 
     public LoopTransport getLoop(int loopIndex) {
         return loops.get(loopIndex);
+    }
+
+    /** Returns the clock that every ping and pong carries. */
+    public ClusterClock getClusterClock() {
+        return clusterClock;
     }
 
     public PeerStatus getPeerStatus() {

@@ -14,6 +14,7 @@ import wold.raft.StateMachine;
 import wold.routing.Router;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
+import wold.runtime.ClusterClock;
 import wold.runtime.FaultInjector;
 import wold.runtime.KeyRange;
 import wold.runtime.LoopContext;
@@ -152,7 +153,13 @@ final class CommitCpuBenchmark {
             var context = new LoopContext(nodeId, 0, 1, clock, random.split(), Runnable::run, FaultInjector.NONE);
             var storage = new EmptyStorage();
             host = new TransactionHost(
-                    context, this, this, storage, new Watermarks(SHARD_COUNT + 1), TransactionSettings.DEFAULT);
+                    context,
+                    this,
+                    this,
+                    storage,
+                    new Watermarks(SHARD_COUNT + 1),
+                    new ClusterClock(clock),
+                    TransactionSettings.DEFAULT);
             for (int shard = 0; shard < SHARD_COUNT; shard++) {
                 var replica = new FakeReplica(this, shard);
                 replica.stateMachine = host.createStateMachine(replica, storage);

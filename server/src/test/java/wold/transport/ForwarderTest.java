@@ -84,18 +84,6 @@ class ForwarderTest {
     }
 
     @Test
-    void dropsMessagesThatWaitedAtStalledHop() {
-        middle.paused = true;
-        first.sendValue(0, 3, 0, 1);
-        advanceTime(6000 * MILLISECOND, () -> {});
-        middle.paused = false;
-        advanceTime(1100 * MILLISECOND, () -> {});
-        first.sendValue(0, 3, 0, 2);
-        advanceTime(10 * MILLISECOND, () -> {});
-        assertThat(last.deliveries).extracting(Delivery::value).containsExactly(2);
-    }
-
-    @Test
     void dropsMessageThatTravelsInCycle() {
         first.sendValue(0, 4, 0, 1);
         advanceTime(100 * MILLISECOND, () -> {});

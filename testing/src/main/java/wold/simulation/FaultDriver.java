@@ -117,6 +117,7 @@ final class FaultDriver {
                         .filter(this::mayLoseMarker)
                         .forEach(target -> target.cutPower(drawDowntime(durationNanos)));
             case PAUSE -> drawGroup(machine).forEach(target -> pauseProcess(target, durationNanos));
+            case SUSPEND -> drawGroup(machine).forEach(target -> suspendMachine(target, durationNanos));
             case STARVED_CPU -> drawGroup(machine).forEach(target -> starveProcessor(target, durationNanos));
             case ISOLATE_SITE -> scheduleRepair(durationNanos, cluster.isolateSite(machine.site));
             case PARTITION -> scheduleRepair(durationNanos, networkFaults.cutOff(drawGroup(machine)));
@@ -200,6 +201,17 @@ final class FaultDriver {
         SimulatedProcess process = machine.getProcess();
         if (process != null && process.getRemainingPauseNanos() == 0) {
             process.pauseFor(Math.min(durationNanos, SimulatedNetwork.MAX_FRAME_AGE_NANOS));
+        }
+    }
+
+    /** With a short token window, the suspension outlasts the ledger entries of the requests that it holds. */
+    private void suspendMachine(SimulatedMachine machine, long durationNanos) {
+        SimulatedProcess process = machine.getProcess();
+        if (process != null && process.getRemainingPauseNanos() == 0) {
+            process.suspendFor(
+                    cluster.settings.hasShortTokenWindow()
+                            ? durationNanos + cluster.settings.getTokenWindowNanos() * 3 / 2
+                            : 2 * durationNanos);
         }
     }
 

@@ -51,6 +51,7 @@ record FaultPlan(
         EMPTY_DISK,
         CORRUPT_DISK,
         CLOCK_JUMP,
+        SUSPEND,
         ADD_NODE,
         REMOVE_NODE,
         REPLACE_NODE

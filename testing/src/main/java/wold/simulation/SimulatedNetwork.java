@@ -184,8 +184,9 @@ final class SimulatedNetwork {
                 reportConnectionFailure(receiver, sender);
             }
         } else if (process.getRemainingPauseNanos() > 0) {
+            long ageOriginNanos = sentNanos + process.getRemainingSuspensionNanos();
             scheduler.scheduleTask(
-                    process.getRemainingPauseNanos(), () -> deliverFrame(sender, receiver, frame, sentNanos));
+                    process.getRemainingPauseNanos(), () -> deliverFrame(sender, receiver, frame, ageOriginNanos));
         } else {
             process.receiveFrame(sender.getId(), frame);
         }

@@ -47,6 +47,8 @@ final class SimulatedProcess {
     private boolean alive = true;
     private boolean inBackgroundTask;
     private long pauseEndNanos;
+    private long suspensionEndNanos;
+    private long totalSuspendedNanos;
 
     SimulatedProcess(SimulatedCluster cluster, SimulatedMachine machine) {
         this.cluster = cluster;
@@ -118,6 +120,21 @@ final class SimulatedProcess {
 
     void pauseFor(long durationNanos) {
         pauseEndNanos = Math.max(pauseEndNanos, scheduler.getNanos() + durationNanos);
+    }
+
+    /** Pauses a running process together with its clocks. Frames for it wait in socket buffers, however long. */
+    void suspendFor(long durationNanos) {
+        pauseFor(durationNanos);
+        suspensionEndNanos = scheduler.getNanos() + durationNanos;
+        totalSuspendedNanos += durationNanos;
+    }
+
+    long getRemainingSuspensionNanos() {
+        return Math.max(0, suspensionEndNanos - scheduler.getNanos());
+    }
+
+    private long getUnsuspendedNanos() {
+        return scheduler.getNanos() - totalSuspendedNanos + getRemainingSuspensionNanos();
     }
 
     long getRemainingPauseNanos() {
@@ -221,14 +238,14 @@ final class SimulatedProcess {
         return new Clock() {
             @Override
             public long getNanos() {
-                return originNanos + (long) ((scheduler.getNanos() - startNanos) * rate);
+                return originNanos + (long) ((getUnsuspendedNanos() - startNanos) * rate);
             }
 
             @Override
             public long getWallMillis() {
                 return WALL_EPOCH_MILLIS
                         + machine.wallOffsetMillis
-                        + (long) (scheduler.getNanos() * rate) / MILLISECOND;
+                        + (long) (getUnsuspendedNanos() * rate) / MILLISECOND;
             }
         };
     }

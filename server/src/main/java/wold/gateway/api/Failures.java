@@ -22,6 +22,8 @@ public final class Failures {
     private static final Response NO_MAJORITY =
             ApiError.UNAVAILABLE.toResponse(NOT_STARTED + "this node cannot reach a majority of the sites");
     private static final Response DISK_FULL = ApiError.UNAVAILABLE.toResponse(NOT_STARTED + "a node's disk is full");
+    private static final Response STALE =
+            ApiError.UNAVAILABLE.toResponse(NOT_STARTED + "it may have waited too long in a paused or starting node");
     private static final Response IN_PROGRESS = ApiError.TRANSACTION_IN_PROGRESS.toResponse(
             "The transaction with the given request token is already in progress. Send the same token again");
     private static final Response MISMATCH = ApiError.PARAMETER_MISMATCH.toResponse(
@@ -36,6 +38,7 @@ public final class Failures {
                     case OVERLOADED -> OVERLOADED;
                     case NO_MAJORITY -> NO_MAJORITY;
                     case DISK_FULL -> DISK_FULL;
+                    case STALE -> STALE;
                     case TABLE_DELETED -> TABLE_DELETED;
                 };
             case Result.Unknown _ -> UNKNOWN;

@@ -43,6 +43,10 @@ public record ProcessSnapshot(
         if (!status.loops().stream().allMatch(NodeStatus.Loop::canReachMajority)) {
             return "cut off from the other sites";
         }
+        if (status.getWaitingReplicas().isEmpty()
+                && !status.loops().stream().allMatch(NodeStatus.Loop::hasClusterTime)) {
+            return "synchronizing with cluster time";
+        }
         if (!status.isReady()) {
             return status.getWaitingReplicas().size() + " replicas are waiting";
         }

@@ -36,6 +36,7 @@ public final class RequestRouter {
         Request request;
 
         final long deadlineMillis;
+        final long clusterMillis = services.arrivalClock.getMillis();
         /** Null once the request is answered. */
         @Nullable
         BiConsumer<Result, @Nullable Position> callback;
@@ -276,6 +277,7 @@ public final class RequestRouter {
                         ++pending.sendCount,
                         services.context.loopIndex(),
                         timeoutMillis,
+                        pending.clusterMillis,
                         Objects.requireNonNull(pending.request)));
         pending.outstanding = pending.targetId != PeerStatus.NO_NODE;
     }

@@ -65,7 +65,7 @@ public final class TokenRequests {
 
     public void handleRevoke(ShardLeader leader, Caller caller, Digest token) {
         if (!answerIfKnown(leader, caller, token)) {
-            Result result = services.admission.findRefusal();
+            Result result = findRefusal(caller);
             if (result == null) {
                 result = new Result.Revoked();
                 coordinator.forgetVoidAttempt(leader, token);
@@ -96,7 +96,7 @@ public final class TokenRequests {
             leader.requestRetry(caller, false);
             return;
         }
-        Result refusal = services.admission.findRefusal();
+        Result refusal = findRefusal(caller);
         if (refusal != null) {
             leader.sendReply(caller, refusal);
             return;
@@ -113,6 +113,10 @@ public final class TokenRequests {
             }
         }
         coordinator.startAttempt(leader, caller, submit, operations, operationShards, voidAttempt);
+    }
+
+    private @Nullable Result findRefusal(Caller caller) {
+        return services.isStale(caller) ? new Result.Refused(Result.Cause.STALE) : services.admission.findRefusal();
     }
 
     private void postponeSubmit(ShardLeader leader, Caller caller, Request.Submit submit) {

@@ -3,7 +3,9 @@ package wold.transaction.loop;
 import org.agrona.collections.Long2LongHashMap;
 import wold.ledger.PagePool;
 import wold.routing.Router;
+import wold.runtime.ArrivalClock;
 import wold.runtime.ByteWriter;
+import wold.runtime.ClusterClock;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.Outbox;
@@ -11,6 +13,7 @@ import wold.runtime.PeerStatus;
 import wold.runtime.TimerWheel;
 import wold.transaction.contention.ContentionTracker;
 import wold.transaction.coordinator.Attempt;
+import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.MessageCodec;
 import wold.transaction.support.BatchClock;
@@ -22,6 +25,8 @@ public final class LoopServices {
     public final Router router;
 
     public final TimerWheel timers;
+    public final ClusterClock clusterClock;
+    public final ArrivalClock arrivalClock;
     public final PagePool ledgerPages = new PagePool();
     /** For the ages of marks. The ledger needs the exact clock. */
     public final BatchClock markClock;
@@ -54,16 +59,27 @@ public final class LoopServices {
             Router router,
             LoopStorage storage,
             Watermarks watermarks,
+            ClusterClock clusterClock,
             TransactionSettings settings) {
         this.watermarks = watermarks;
         this.context = context;
         this.router = router;
         this.settings = settings;
+        this.clusterClock = clusterClock;
+        arrivalClock =
+                new ArrivalClock(clusterClock, settings.getMaxRequestAgeMillis(), settings.requestTimeoutMillis());
         timers = new TimerWheel(context.clock());
         markClock = new BatchClock(context.clock());
         contention = new ContentionTracker(timers, markClock, context.random());
         admission = new Admission(storage, ledgerPages, settings);
         codec = new MessageCodec(outbox);
+    }
+
+    /** Returns whether the ledger may have expired an entry that it held when the request reached its gateway. */
+    public boolean isStale(Caller caller) {
+        // A ledger expires entries only after a round of replication, so the time of the last tick is recent enough.
+        long clusterMillis = timers.getNowMillis() + clusterClock.getOffsetMillis();
+        return clusterMillis - caller.clusterMillis() > settings.getMaxRequestAgeMillis();
     }
 
     /** Sends to the loop that owns {@code address}, a shard or a loop index. A message to no node is lost. */

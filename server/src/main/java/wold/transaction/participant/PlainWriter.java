@@ -1,6 +1,7 @@
 package wold.transaction.participant;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import wold.expression.WritePrograms;
 import wold.item.Digest;
 import wold.ledger.LedgerEntry;
@@ -48,8 +49,7 @@ public final class PlainWriter {
             leader.requestRetry(caller, false);
             return;
         }
-        // The metadata group is exempt, so that an operator can add nodes to an overloaded or full cluster.
-        Result refusal = leader.shard == services.router.getShardCount() ? null : services.admission.findRefusal();
+        Result refusal = findRefusal(leader, caller);
         if (refusal != null) {
             leader.sendReply(caller, refusal);
             return;
@@ -71,6 +71,15 @@ public final class PlainWriter {
     /** The leader's term has ended, so its writes will not be seen to commit. */
     public void abandonWrites(ShardLeader leader) {
         releaseWrites(leader, leader.uncommittedWriteCount);
+    }
+
+    private @Nullable Result findRefusal(ShardLeader leader, Caller caller) {
+        // An operator must be able to add nodes to an overloaded or full cluster. A write of the map is conditional on
+        // the map's version, so a stale one cannot apply twice.
+        if (leader.shard == services.router.getShardCount()) {
+            return null;
+        }
+        return services.isStale(caller) ? new Result.Refused(Result.Cause.STALE) : services.admission.findRefusal();
     }
 
     private void releaseWrites(ShardLeader leader, int count) {

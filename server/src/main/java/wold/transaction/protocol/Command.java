@@ -36,6 +36,9 @@ public sealed interface Command {
 
     record AdvanceClock(long clockMillis) implements Command {}
 
+    /** Cluster time is at least the shard's clock plus {@code offsetMillis}. */
+    record SetClockOffset(long offsetMillis) implements Command {}
+
     record DropTable(int tableId) implements Command {}
 
     /** The state of a vote. It leaves PENDING once. */

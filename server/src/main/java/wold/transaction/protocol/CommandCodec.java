@@ -20,7 +20,8 @@ public final class CommandCodec {
         FENCE,
         ADVANCE_CLOCK,
         DROP_TABLE,
-        DROP_VOTES
+        DROP_VOTES,
+        SET_CLOCK_OFFSET
     }
 
     private static final Type[] TYPES = Type.values();
@@ -72,6 +73,8 @@ public final class CommandCodec {
                         .writeVarint(fence.term());
             case Command.AdvanceClock advance ->
                 writeType(writer, Type.ADVANCE_CLOCK).writeVarint(advance.clockMillis());
+            case Command.SetClockOffset offset ->
+                writeType(writer, Type.SET_CLOCK_OFFSET).writeVarint(offset.offsetMillis());
             case Command.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
         }
     }

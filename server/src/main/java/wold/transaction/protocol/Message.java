@@ -22,8 +22,11 @@ public sealed interface Message {
         int participantShard();
     }
 
-    /** The {@code sendCount}th transmission of a request from loop {@code loopIndex} of the sender. */
-    record Call(long requestId, int sendCount, int loopIndex, int timeoutMillis, Request request)
+    /**
+     * The {@code sendCount}th transmission of a request from loop {@code loopIndex} of the sender, which
+     * received it no earlier than {@code clusterMillis}.
+     */
+    record Call(long requestId, int sendCount, int loopIndex, int timeoutMillis, long clusterMillis, Request request)
             implements LeaderMessage {}
 
     record Reply(long requestId, Result result) implements Message {}

@@ -55,7 +55,8 @@ public final class MessageCodec {
                                 .writeLong(call.requestId())
                                 .writeVarint(call.sendCount())
                                 .writeVarint(call.loopIndex())
-                                .writeVarint(call.timeoutMillis()),
+                                .writeVarint(call.timeoutMillis())
+                                .writeVarint(call.clusterMillis()),
                         call.request());
             case Message.Reply reply ->
                 ResultCodec.writeResult(
@@ -159,6 +160,7 @@ public final class MessageCodec {
                         reader.readVarint(),
                         reader.readVarint(),
                         reader.readVarint(),
+                        reader.readVarlong(),
                         RequestCodec.readRequest(reader));
             case REPLY -> new Message.Reply(reader.readLong(), ResultCodec.readResult(reader));
             case NOTICE ->

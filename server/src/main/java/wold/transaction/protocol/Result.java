@@ -78,6 +78,8 @@ public sealed interface Result {
         OVERLOADED,
         NO_MAJORITY,
         DISK_FULL,
-        TABLE_DELETED
+        TABLE_DELETED,
+        /** The request is too old for the ledger to prove that it has not applied. */
+        STALE
     }
 }

@@ -152,6 +152,7 @@ public final class ShardState {
                 fenceTermsByShard.put(fence.coordinatorShard(), fence.term());
             }
             case ADVANCE_CLOCK -> ledger.advanceClock(command.readVarlong());
+            case SET_CLOCK_OFFSET -> ledger.setClockOffsetMillis(command.readVarlong());
             case DROP_TABLE -> dropTable(command.readVarint());
         }
     }

@@ -4,7 +4,7 @@ package wold.transaction.support;
  * Timeouts and limits of one loop. No safety rule depends on them, except that a token is forgotten after
  * {@code tokenRetentionMillis}.
  *
- * @param tokenRetentionMillis ten minutes, plus a margin for the drift of monotonic clocks
+ * @param tokenRetentionMillis ten minutes, plus margins for the drift of monotonic clocks and for a request's age
  * @param requestTimeoutMillis how long a gateway carries a request across failovers
  * @param resendMillis the silence after which a message is sent again, although its target has not changed
  * @param voteTimeoutMillis how long a coordinator waits for votes before it releases the items and voids the attempt
@@ -22,11 +22,16 @@ public record TransactionSettings(
         long maxLedgerBytes) {
 
     public static final TransactionSettings DEFAULT =
-            new TransactionSettings(605_000, 2_000, 400, 700, 200, 30_000, 1L << 30);
+            new TransactionSettings(615_000, 2_000, 400, 700, 200, 30_000, 1L << 30);
 
     /** Returns the time until the next copy of a message whose last copy followed the first by {@code ageMillis}. */
     public long getResendIntervalMillis(long ageMillis) {
         return Math.clamp(ageMillis, resendMillis, 8L * resendMillis);
+    }
+
+    /** Returns the cluster time since a write reached its gateway beyond which a leader does not start it. */
+    public long getMaxRequestAgeMillis() {
+        return 2L * requestTimeoutMillis;
     }
 
     /** Returns the age at which a resolved vote or a committed attempt stops waiting for a watermark, and asks. */

@@ -127,6 +127,7 @@ class CodecTest {
                 new Command.RecordOutcome(TOKEN, PAYLOAD, 5, VALUE, KEY),
                 new Command.Fence(3, 4),
                 new Command.AdvanceClock(5),
+                new Command.SetClockOffset(1L << 36),
                 new Command.DropTable(6));
         for (Command command : commands) {
             ByteWriter writer = new ByteWriter(1);
@@ -149,13 +150,14 @@ class CodecTest {
             case WRITE -> new Command.Write(reader.readRaw(reader.getRemaining()));
             case RECORD_OUTCOME -> CommandCodec.readRecordOutcome(reader);
             case FENCE -> CommandCodec.readFence(reader);
+            case SET_CLOCK_OFFSET -> new Command.SetClockOffset(reader.readVarlong());
             case ADVANCE_CLOCK -> new Command.AdvanceClock(reader.readVarlong());
             case DROP_TABLE -> new Command.DropTable(reader.readVarint());
         };
     }
 
     private static Message createCall(Request request) {
-        return new Message.Call(-5, 2, 3, 2000, request);
+        return new Message.Call(-5, 2, 3, 2000, 1L << 36, request);
     }
 
     private static RecordingOutbox encode(Message message) {

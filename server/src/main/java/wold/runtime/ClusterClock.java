@@ -1,0 +1,51 @@
+package wold.runtime;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A node's view of cluster time: its monotonic clock plus an offset that rises to match any clock that is ahead. It
+ * therefore counts time during which this machine was suspended and another one ran. Any thread may call it.
+ */
+public final class ClusterClock {
+    private final Clock clock;
+    private final AtomicLong offsetMillis;
+    private volatile boolean isSynchronized;
+
+    public ClusterClock(Clock clock) {
+        this.clock = clock;
+        offsetMillis = new AtomicLong(-clock.getNanos() / 1_000_000);
+    }
+
+    public long getMillis() {
+        return clock.getNanos() / 1_000_000 + offsetMillis.get();
+    }
+
+    /** Returns cluster time minus monotonic time. It never decreases. */
+    public long getOffsetMillis() {
+        return offsetMillis.get();
+    }
+
+    /** Returns whether the time descends from the metadata group's log, and so continues that of earlier processes. */
+    public boolean isSynchronized() {
+        return isSynchronized;
+    }
+
+    /** Raises the time to {@code millis} less 1 ms, without which rounding errors would accumulate between peers. */
+    public void advanceTo(long millis, boolean isSourceSynchronized) {
+        offsetMillis.accumulateAndGet(millis - clock.getNanos() / 1_000_000 - 1, Math::max);
+        if (isSourceSynchronized) {
+            isSynchronized = true;
+        }
+    }
+
+    public void writeTime(ByteWriter writer) {
+        // The flag is read first, so that it never accompanies a time from before the synchronization.
+        writer.writeBoolean(isSynchronized).writeVarint(getMillis());
+    }
+
+    /** Reads a peer's {@link #writeTime} and advances to it. */
+    public void mergeTime(ByteReader reader) {
+        boolean isPeerSynchronized = reader.readBoolean();
+        advanceTo(reader.readVarlong(), isPeerSynchronized);
+    }
+}

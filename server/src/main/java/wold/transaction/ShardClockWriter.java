@@ -1,0 +1,55 @@
+package wold.transaction;
+
+import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.Command;
+import wold.transaction.replica.ShardLeader;
+
+/**
+ * Logs a shard's clock and its offset from cluster time during one term. A later leader so learns a cluster time that
+ * includes all the time by which the ledger has aged, even if every node has restarted.
+ */
+final class ShardClockWriter {
+    /** An idle shard's ledger expires by clock entries; they come this many times per retention period. */
+    private static final int CLOCK_ENTRIES_PER_RETENTION = 60;
+
+    private static final int MAX_OFFSET_ERROR_MILLIS = 1_000;
+
+    private final LoopServices services;
+    private final ShardLeader leader;
+    private final boolean isMetadataGroup;
+    private final long entryIntervalMillis;
+    private long loggedOffsetMillis;
+
+    ShardClockWriter(LoopServices services, ShardLeader leader) {
+        this.services = services;
+        this.leader = leader;
+        isMetadataGroup = leader.shard == services.router.getShardCount();
+        entryIntervalMillis = services.settings.tokenRetentionMillis() / CLOCK_ENTRIES_PER_RETENTION;
+        loggedOffsetMillis = leader.ledger.getClockOffsetMillis();
+    }
+
+    /** Must precede the leader's first request. */
+    void restoreClusterTime() {
+        long clusterMillis = leader.getClockMillis() + loggedOffsetMillis;
+        if (isMetadataGroup && !services.clusterClock.isSynchronized() && leader.ledger.getClockMillis() > 0) {
+            // Every node has restarted. Skipping the time that can have passed unlogged keeps cluster time monotonic.
+            clusterMillis += entryIntervalMillis + services.settings.getMaxRequestAgeMillis();
+        }
+        services.clusterClock.advanceTo(clusterMillis, isMetadataGroup);
+    }
+
+    void appendDueEntries() {
+        if (leader.ledger.getRecordCount() == 0 && !isMetadataGroup) {
+            return;
+        }
+        long clusterMillis = services.clusterClock.getMillis();
+        long clockMillis = leader.getClockMillis();
+        if (clusterMillis - clockMillis > loggedOffsetMillis + MAX_OFFSET_ERROR_MILLIS) {
+            loggedOffsetMillis = clusterMillis - clockMillis;
+            leader.appendCommand(new Command.SetClockOffset(loggedOffsetMillis), false);
+        } else if (leader.isCommitted(leader.getTailPosition().index())
+                && clockMillis - leader.ledger.getClockMillis() > entryIntervalMillis) {
+            leader.appendCommand(new Command.AdvanceClock(clockMillis), false);
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package wold.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scenario.COORDINATOR_SHARD;
+import static wold.simulation.Scenario.SITE_A;
+import static wold.simulation.Scenario.SITE_B;
+import static wold.simulation.Scenario.SITE_C;
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wold.simulation.RecordingClient.Write;
+import wold.transaction.protocol.Result;
+
+/** A site and its clocks stop while it holds a request, which commits elsewhere and expires from the ledger. */
+class SuspensionTest {
+    private static final long SUSPENSION_NANOS = 12 * 60 * SECOND;
+
+    private final Scenario scenario = new Scenario();
+    private final Scheduler scheduler = scenario.scheduler;
+    private final String key = scenario.createKey(COORDINATOR_SHARD);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesRequestOfSuspendedGatewayOnce(boolean isPlain) {
+        Write write = isPlain ? scenario.createPlainWrite(key) : scenario.createTransaction(key);
+        suspendGatewayWithRequest(write);
+        scenario.commitWrite(SITE_B, write);
+        assertAppliedOnceAfterResume(write);
+    }
+
+    @Test
+    void appliesRequestOnceWhenAllOtherNodesRestartDuringSuspension() {
+        scheduler.runFor(2 * SUSPENSION_NANOS);
+        Write write = scenario.createTransaction(key);
+        suspendGatewayWithRequest(write);
+        scenario.cluster
+                .listMachines(machine -> machine.site != SITE_C)
+                .forEach(machine -> machine.killProcess(SECOND));
+        scenario.commitWrite(SITE_B, write);
+        assertAppliedOnceAfterResume(write);
+    }
+
+    @Test
+    void appliesRequestInSocketBufferOfSuspendedCoordinatorOnce() {
+        Write write = scenario.createTransaction(key);
+        suspendSite(SITE_A);
+        scenario.commitWrite(SITE_B, write);
+        assertAppliedOnceAfterResume(write);
+    }
+
+    @Test
+    void refusesRequestThatGatewayReadsAfterLearningClusterTime() {
+        Write write = scenario.createTransaction(key);
+        suspendSite(SITE_C);
+        long resumeNanos = scheduler.getNanos() + SUSPENSION_NANOS;
+        scenario.commitWrite(SITE_B, write);
+        scheduler.runFor(resumeNanos + SECOND - scheduler.getNanos());
+        assertThat(scenario.sendOnce(SITE_C, write)).isEqualTo(new Result.Refused(Result.Cause.STALE));
+        scheduler.runFor(2 * SECOND);
+        Write next = scenario.createTransaction(key);
+        assertThat(scenario.sendOnce(SITE_C, next)).isEqualTo(new Result.Committed());
+        scenario.assertApplied(key, write, next);
+    }
+
+    /** The first transmission is lost, so the gateway resends the request when it resumes. */
+    private void suspendGatewayWithRequest(Write write) {
+        Runnable reconnect = scenario.cluster.isolateSite(SITE_C);
+        scenario.startWrite(SITE_C, write, _ -> {});
+        scheduler.runFor(5 * MILLISECOND);
+        suspendSite(SITE_C);
+        reconnect.run();
+    }
+
+    private void suspendSite(int site) {
+        scenario.cluster.listSite(site).forEach(machine -> machine.getProcess().suspendFor(SUSPENSION_NANOS));
+    }
+
+    private void assertAppliedOnceAfterResume(Write write) {
+        scheduler.runFor(SUSPENSION_NANOS + 10 * SECOND);
+        scenario.assertApplied(key, write);
+        scenario.finishScenario();
+    }
+}
