@@ -81,7 +81,7 @@ class BenchCommandTest {
 
     @ParameterizedTest
     @CsvSource({
-        "--variant single-table --http 1.1",
+        "--variant single-table --client stock",
         "--key-type number --items 25 --rate 20",
         "--key-type binary --item-bytes 2048",
         "--variant single-counter --clients 5"

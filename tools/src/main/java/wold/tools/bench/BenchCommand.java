@@ -63,7 +63,7 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private int runBenchmark(PrintWriter output, Progress progress) throws IOException {
-        LoadPlan plan = workload.createPlan();
+        LoadPlan plan = workload.createPlan(generator.clientKind);
         generator.checkOptions();
         int previousSeconds = 0;
         for (int seconds : generator.phaseEndSeconds) {
@@ -138,7 +138,8 @@ public final class BenchCommand implements Callable<Integer> {
                 .add("key_type", workload.keyType.toString())
                 .add("items", workload.fixedItemCount == 0 ? "mix" : workload.fixedItemCount)
                 .add("item_bytes", workload.itemBytes == 0 ? "standard" : workload.itemBytes)
-                .add("http", generator.httpVersion)
+                .add("client", generator.clientKind.toString())
+                .add("http", generator.isHttp2() ? "2" : "1.1")
                 .add("generators", generator.getGenerator().count());
         target.addConditions(line);
         if (label != null) {

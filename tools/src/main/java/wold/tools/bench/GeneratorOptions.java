@@ -4,11 +4,19 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import wold.tools.bench.driver.ClientKind;
 
 /** The options that say how this process produces its share of the load. */
 final class GeneratorOptions {
-    @Option(names = "--http", paramLabel = "VERSION", description = "2 or 1.1.")
-    String httpVersion = "2";
+    @Option(
+            names = "--client",
+            paramLabel = "NAME",
+            description = "wold: the client library's retries. stock: an AWS SDK's, without hints.")
+    ClientKind clientKind = ClientKind.WOLD;
+
+    @Option(names = "--http", paramLabel = "VERSION", description = "2 or 1.1. Default: 2, or 1.1 with --client stock.")
+    @Nullable
+    String httpVersion;
 
     @Option(names = "--threads", paramLabel = "N", description = "Event loops. Default: one per 20000/s, 2 or more.")
     @Nullable
@@ -79,7 +87,7 @@ final class GeneratorOptions {
     int barrierSeconds = 900;
 
     void checkOptions() {
-        if (!httpVersion.equals("2") && !httpVersion.equals("1.1")) {
+        if (httpVersion != null && !httpVersion.equals("2") && !httpVersion.equals("1.1")) {
             throw new BenchException("--http must be 2 or 1.1, got '" + httpVersion + "'");
         }
         WorkloadOptions.checkRange("--threads", threadCount == null ? 1 : threadCount, 1, 256);
@@ -100,7 +108,7 @@ final class GeneratorOptions {
     }
 
     boolean isHttp2() {
-        return httpVersion.equals("2");
+        return httpVersion == null ? clientKind == ClientKind.WOLD : httpVersion.equals("2");
     }
 
     int getThreadCount(double peakRatePerSecond) {

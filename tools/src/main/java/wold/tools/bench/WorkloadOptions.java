@@ -3,6 +3,7 @@ package wold.tools.bench;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import wold.client.RetryPolicy;
+import wold.tools.bench.driver.ClientKind;
 import wold.tools.bench.driver.LoadPlan;
 import wold.tools.bench.workload.Dataset;
 import wold.tools.bench.workload.KeyType;
@@ -69,7 +70,7 @@ final class WorkloadOptions {
     int tickMicros = 1000;
 
     /** Throws a {@link BenchException} that names the option if one is out of range. */
-    LoadPlan createPlan() {
+    LoadPlan createPlan(ClientKind clientKind) {
         checkOptions();
         int hotMerchantCount =
                 variant == Variant.SINGLE_COUNTER ? 1 : Math.max(1, ratePerSecond / TRANSACTIONS_PER_HOT_MERCHANT);
@@ -94,6 +95,7 @@ final class WorkloadOptions {
                         RetryPolicy.DEFAULT.requestTimeoutMillis(),
                         deadlineMillis,
                         !isSingleCounter && variant != Variant.NO_JITTER),
+                clientKind,
                 isSingleCounter ? clientCount : 0,
                 tickMicros);
     }

@@ -24,6 +24,8 @@ abstract sealed class Call permits TransactionCall, ReadCall {
     final long arrivalNanos;
     private final boolean measured;
     private int retryCount;
+    /** The number of the current token's latest request. The client library makes each request a first attempt. */
+    int attemptNumber = 1;
 
     Call(LoopDriver driver, int site, long arrivalNanos) {
         this.driver = driver;
@@ -43,7 +45,10 @@ abstract sealed class Call permits TransactionCall, ReadCall {
 
     /** Handles a reply that carries no outcome. */
     final void handleError(Reply reply) {
-        if (reply.isIndeterminate()) {
+        if (reply.isUnsent()) {
+            incrementCounter(Counter.DROPPED);
+            giveUp();
+        } else if (reply.isIndeterminate()) {
             recordError(reply.status() == 0 ? Counter.NO_REPLY : Counter.SERVER_ERRORS, reply);
             retryCall(Failure.UNAVAILABLE, reply);
         } else if (reply.isThrottled()) {
@@ -60,9 +65,7 @@ abstract sealed class Call permits TransactionCall, ReadCall {
 
     final void retryCall(Failure failure, Reply reply) {
         long elapsedNanos = System.nanoTime() - arrivalNanos;
-        RetryPolicy.Decision decision = driver.policy.decideRetry(
-                failure, retryCount++, reply.retryAfterMillis(), NANOSECONDS.toMillis(elapsedNanos), driver.random);
-        switch (decision) {
+        switch (decideRetry(failure, reply, NANOSECONDS.toMillis(elapsedNanos))) {
             case RetryPolicy.GiveUp _ -> giveUp();
             case RetryPolicy.Retry(int delayMillis, boolean newToken) -> {
                 // A refused request started nothing, so a client whose own timeout has passed can drop it.
@@ -79,6 +82,17 @@ abstract sealed class Call permits TransactionCall, ReadCall {
                 }
             }
         }
+    }
+
+    private RetryPolicy.Decision decideRetry(Failure failure, Reply reply, long elapsedMillis) {
+        if (driver.clientKind == ClientKind.WOLD) {
+            return driver.policy.decideRetry(
+                    failure, retryCount++, reply.retryAfterMillis(), elapsedMillis, driver.random);
+        }
+        int failedAttemptNumber = attemptNumber;
+        attemptNumber = failure == Failure.CONFLICT ? 1 : attemptNumber + 1;
+        return ClientKind.decideStockRetry(
+                failure, failedAttemptNumber, driver.policy.deadlineMillis() - elapsedMillis, driver.random);
     }
 
     /** Records the latency of an arrival that ends now, and returns it in nanoseconds. */

@@ -17,5 +17,6 @@ public record LoadPlan(
         TransactionFactory.Mix mix,
         Schedule schedule,
         RetryPolicy policy,
+        ClientKind clientKind,
         int closedLoopClientCount,
         int tickMicros) {}

@@ -1,6 +1,7 @@
 package wold.tools.bench.driver;
 
 import io.netty.channel.EventLoop;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +37,8 @@ public final class LoadRun implements AutoCloseable {
             var client = new LoopClient(
                     source.loops().get(index), source.settings(), plan.policy().requestTimeoutMillis());
             int loopClientCount = (int) new Generator(index, loopCount).countOwned(clientCount);
-            var share = new LoopDriver.Share(ratePerSecond, loopClientCount, source.sites());
+            var share =
+                    new LoopDriver.Share(ratePerSecond, loopClientCount, source.sites(), new SecureRandom().nextLong());
             var driver = new LoopDriver(client, plan, factory, share, startNanos);
             drivers.add(driver);
             tickers.add(driver.start());

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.util.AsciiString;
-import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
@@ -40,7 +39,8 @@ final class LoopDriver {
     private static final long MAX_LAG_NANOS = MILLISECONDS.toNanos(500);
 
     final RetryPolicy policy;
-    final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+    final ClientKind clientKind;
+    final RandomGenerator random;
     final RequestWriter writer;
     final RequestDigests digests = new RequestDigests();
     final Audit audit = Audit.createEmpty();
@@ -64,7 +64,7 @@ final class LoopDriver {
     private @Nullable Reply lastError;
 
     /** One loop's part of the load: its rate or its closed-loop clients, and the sites where they arrive. */
-    record Share(double ratePerSecond, int clientCount, int[] sites) {}
+    record Share(double ratePerSecond, int clientCount, int[] sites, long randomSeed) {}
 
     private record DelayedStep(long dueNanos, Runnable step) {}
 
@@ -74,7 +74,9 @@ final class LoopDriver {
         this.factory = factory;
         this.share = share;
         this.startNanos = startNanos;
+        random = new SplittableRandom(share.randomSeed());
         policy = plan.policy();
+        clientKind = plan.clientKind();
         writer = new RequestWriter(plan.dataset());
         measurements = Measurements.createEmpty(client.getSiteCount());
         warmupMeasurements = Measurements.createEmpty(client.getSiteCount());
@@ -152,9 +154,15 @@ final class LoopDriver {
         busyClientCount--;
     }
 
-    void send(int site, int fallbackOffset, AsciiString target, byte[] body, Consumer<Reply> callback) {
+    void send(
+            int site,
+            int fallbackOffset,
+            int attemptNumber,
+            AsciiString target,
+            byte[] body,
+            Consumer<Reply> callback) {
         pendingStepCount++;
-        client.sendWithFallback(site, fallbackOffset, target, body, reply -> {
+        client.sendWithFallback(site, fallbackOffset, attemptNumber, target, body, reply -> {
             pendingStepCount--;
             runStep(() -> callback.accept(reply));
         });

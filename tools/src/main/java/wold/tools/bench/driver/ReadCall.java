@@ -19,7 +19,8 @@ final class ReadCall extends Call {
 
     @Override
     void sendRequest(boolean newToken) {
-        driver.send(site, fallbackOffset, TARGET, driver.writer.writeBalanceRead(member), this::handleReply);
+        driver.send(
+                site, fallbackOffset, attemptNumber, TARGET, driver.writer.writeBalanceRead(member), this::handleReply);
     }
 
     private void handleReply(Reply reply) {

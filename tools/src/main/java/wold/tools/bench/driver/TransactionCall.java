@@ -52,14 +52,15 @@ final class TransactionCall extends Call {
                 scheduleDuplicate(token);
             }
         }
-        sendToken(site, token, this::handleReply);
+        sendToken(site, token, attemptNumber, this::handleReply);
     }
 
-    private void sendToken(int targetSite, Token sentToken, Consumer<Reply> callback) {
+    private void sendToken(int targetSite, Token sentToken, int sentAttemptNumber, Consumer<Reply> callback) {
         incrementCounter(Counter.REQUESTS);
         driver.send(
                 targetSite,
                 fallbackOffset,
+                sentAttemptNumber,
                 WRITE_TARGET,
                 driver.writer.writeTransaction(transaction, sentToken.id),
                 callback);
@@ -70,7 +71,7 @@ final class TransactionCall extends Call {
         duplicated.recordUnknownEffect();
         driver.runLater(
                 driver.random.nextInt(MAX_DUPLICATE_DELAY_MILLIS + 1),
-                () -> sendToken(driver.drawOtherSite(site), duplicated, duplicated::acceptReply));
+                () -> sendToken(driver.drawOtherSite(site), duplicated, 1, duplicated::acceptReply));
     }
 
     private void handleReply(Reply reply) {
@@ -130,7 +131,7 @@ final class TransactionCall extends Call {
             driver.audit.recordViolation("the outcome of token " + token.id + " stayed unknown for 9 minutes");
             return;
         }
-        driver.send(site, fallbackOffset, CANCEL_TARGET, token.requestCancellation(), reply -> {
+        driver.send(site, fallbackOffset, 1, CANCEL_TARGET, token.requestCancellation(), reply -> {
             token.acceptCancelReply(reply);
             if (token.isUnsettled()) {
                 driver.runLater(driver.random.nextInt(MAX_SETTLEMENT_BACKOFF_MILLIS), this::settleToken);

@@ -27,6 +27,9 @@ final class Exchange {
     @Nullable
     AsciiString invocationId;
 
+    /** The value of {@code attempt} in the {@code amz-sdk-request} header. */
+    int attemptNumber = 1;
+
     /** The HTTP/2 stream, or 0 until the request is written. */
     int streamId;
 

@@ -80,23 +80,34 @@ public final class LoopClient implements AutoCloseable {
 
     private void sendToNode(
             NodeClient node, AsciiString target, byte[] body, boolean hasInvocationId, Consumer<Reply> callback) {
+        node.send(addExchange(node, target, body, hasInvocationId, callback));
+    }
+
+    private Exchange addExchange(
+            NodeClient node, AsciiString target, byte[] body, boolean hasInvocationId, Consumer<Reply> callback) {
         var exchange = new Exchange(target, body, hasInvocationId, System.nanoTime() + timeoutNanos, node, callback);
         exchanges.add(exchange);
-        node.send(exchange);
+        return exchange;
     }
 
     /** As {@link #send}, with an invocation id that the caller repeats when it resends a plain write. */
     void sendInvocation(int site, AsciiString target, byte[] body, AsciiString invocationId, Consumer<Reply> callback) {
-        var exchange = new Exchange(target, body, true, System.nanoTime() + timeoutNanos, selectNode(site), callback);
+        Exchange exchange = addExchange(selectNode(site), target, body, true, callback);
         exchange.invocationId = invocationId;
-        exchanges.add(exchange);
         exchange.node.send(exchange);
     }
 
     /** As {@link #send}. While {@code site} is down, requests with one {@code fallbackOffset} go to one other site. */
     public void sendWithFallback(
-            int site, int fallbackOffset, AsciiString target, byte[] body, Consumer<Reply> callback) {
-        sendToNode(selectNode(site, fallbackOffset), target, body, true, callback);
+            int site,
+            int fallbackOffset,
+            int attemptNumber,
+            AsciiString target,
+            byte[] body,
+            Consumer<Reply> callback) {
+        Exchange exchange = addExchange(selectNode(site, fallbackOffset), target, body, true, callback);
+        exchange.attemptNumber = attemptNumber;
+        exchange.node.send(exchange);
     }
 
     /** A random offset splits a failed site's clients evenly between the other sites. */

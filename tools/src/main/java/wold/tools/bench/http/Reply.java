@@ -7,10 +7,14 @@ import wold.client.RetryPolicy;
 /**
  * An HTTP response, or the absence of one.
  *
- * @param status 0 after a timeout or a connection failure, whose description is then the body
+ * @param status 0 after a timeout or a connection failure, and -1 for a request that was never sent; the body
+ *     then describes the cause
  */
 public record Reply(int status, byte[] body, int retryAfterMillis) {
     static final Reply TIMEOUT = createFailure("the request timed out");
+
+    static final Reply UNSENT =
+            new Reply(-1, "no connection became free before the timeout".getBytes(UTF_8), RetryPolicy.NO_HINT);
 
     static Reply createFailure(String description) {
         return new Reply(0, description.getBytes(UTF_8), RetryPolicy.NO_HINT);
@@ -18,6 +22,10 @@ public record Reply(int status, byte[] body, int retryAfterMillis) {
 
     public boolean isSuccess() {
         return status == 200;
+    }
+
+    public boolean isUnsent() {
+        return status < 0;
     }
 
     /** Returns whether a write that received this reply may or may not apply. */
@@ -56,6 +64,6 @@ public record Reply(int status, byte[] body, int retryAfterMillis) {
     }
 
     public String describe() {
-        return status == 0 ? getText() : "HTTP " + status + " " + getText();
+        return status <= 0 ? getText() : "HTTP " + status + " " + getText();
     }
 }

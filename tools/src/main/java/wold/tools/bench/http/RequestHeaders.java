@@ -41,7 +41,8 @@ final class RequestHeaders {
         headers[8] = HttpHeaderNames.AUTHORIZATION;
         headers[9] = signature.authorization();
         headers[10] = SDK_REQUEST;
-        headers[11] = FIRST_ATTEMPT;
+        headers[11] =
+                exchange.attemptNumber == 1 ? FIRST_ATTEMPT : new AsciiString("attempt=" + exchange.attemptNumber);
         headers[12] = HttpHeaderNames.CONTENT_LENGTH;
         headers[13] = new AsciiString(Integer.toString(body.length));
         if (exchange.hasInvocationId) {
