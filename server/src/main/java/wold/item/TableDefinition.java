@@ -16,7 +16,42 @@ public record TableDefinition(
         long creationMillis,
         boolean deletionProtected,
         @Nullable String timeToLiveAttribute,
-        boolean deleting) {
+        boolean deleting,
+        ConflictMode conflictMode) {
+
+    public TableDefinition(
+            int id,
+            String name,
+            KeyAttribute partitionKey,
+            @Nullable KeyAttribute sortKey,
+            long creationMillis,
+            boolean deletionProtected,
+            @Nullable String timeToLiveAttribute,
+            boolean deleting) {
+        this(
+                id,
+                name,
+                partitionKey,
+                sortKey,
+                creationMillis,
+                deletionProtected,
+                timeToLiveAttribute,
+                deleting,
+                ConflictMode.EXCLUSIVE);
+    }
+
+    public TableDefinition withConflictMode(ConflictMode mode) {
+        return new TableDefinition(
+                id,
+                name,
+                partitionKey,
+                sortKey,
+                creationMillis,
+                deletionProtected,
+                timeToLiveAttribute,
+                deleting,
+                mode);
+    }
 
     /** The name and type of a key attribute. */
     public record KeyAttribute(String name, KeyType type) {}

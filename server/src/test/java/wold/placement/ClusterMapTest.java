@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import wold.item.ConflictMode;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.item.TableDefinition.KeyType;
@@ -48,7 +49,8 @@ class ClusterMapTest {
         KeyAttribute id = new KeyAttribute("id", KeyType.S);
         ClusterMap changed = map.withVersion(9)
                 .withTable(new TableDefinition(2, "plain", id, null, 5, false, null, true))
-                .withTable(new TableDefinition(7, "full", id, new KeyAttribute("é", KeyType.B), 6, true, "ttl", false))
+                .withTable(new TableDefinition(7, "full", id, new KeyAttribute("é", KeyType.B), 6, true, "ttl", false)
+                        .withConflictMode(ConflictMode.PIPELINED))
                 .withTopology(Topologies.setState(map.topology(), 5, State.DRAINING)
                         .withMoves(List.of(new Move(0, 1, 5, 8)))
                         .withLeaderSites(List.of("b", "c", "a")));

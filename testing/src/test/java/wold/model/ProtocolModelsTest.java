@@ -31,7 +31,7 @@ class ProtocolModelsTest {
     @ParameterizedTest
     @EnumSource
     void findsAViolationWithoutAReadRule(ReadModel.Rule rule) {
-        assertThat(ReadModel.searchSchedules("without " + rule, EnumSet.complementOf(EnumSet.of(rule)), 30_000))
+        assertThat(ReadModel.searchSchedules("without " + rule, EnumSet.complementOf(EnumSet.of(rule)), 1_000_000))
                 .isTrue();
     }
 

@@ -12,6 +12,7 @@ import wold.tools.command.DeployCommand;
 import wold.tools.command.KeyCommand;
 import wold.tools.command.ServerCommand;
 import wold.tools.command.StatusPageCommand;
+import wold.tools.command.TableCommand;
 import wold.tools.command.TransactionCommand;
 
 /** The command line. The {@code wold} script chooses the JVM, and handles the commands that the footer lists. */
@@ -33,6 +34,7 @@ import wold.tools.command.TransactionCommand;
             DeployCommand.class,
             BenchCommand.class,
             StatusPageCommand.class,
+            TableCommand.class,
             TransactionCommand.class,
             KeyCommand.class
         })

@@ -2,12 +2,14 @@ package wold.gateway.api;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import wold.gateway.json.JsonReader;
+import wold.item.ConflictMode;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.placement.catalog.Catalog;
@@ -57,19 +59,35 @@ final class TableRequests {
         JsonReader json = call.getJson();
         String tableName = null;
         Boolean enabled = null;
+        ConflictMode conflictMode = null;
         for (String name; (name = json.nextMember()) != null; ) {
             switch (name) {
                 case "TableName" -> tableName = json.readString();
                 case "DeletionProtectionEnabled" -> enabled = json.readBoolean();
+                case "ConflictMode" -> conflictMode = json.readEnum(ConflictMode.values());
                 default -> throw json.createUnsupportedError();
             }
         }
         String name = Tables.parseName(tableName);
-        boolean protect = Parameters.require(enabled, "DeletionProtectionEnabled");
+        return createUpdateTask(
+                call,
+                name,
+                conflictMode == null ? Parameters.require(enabled, "DeletionProtectionEnabled") : enabled,
+                conflictMode);
+    }
+
+    /** A null parameter leaves its property unchanged. */
+    private static Runnable createUpdateTask(
+            Call call, String name, @Nullable Boolean deletionProtected, @Nullable ConflictMode conflictMode) {
         return () -> updateTable(
                 call,
                 name,
-                table -> copyTable(table, protect, table.timeToLiveAttribute(), table.deleting()),
+                table -> copyTable(
+                                table,
+                                Objects.requireNonNullElse(deletionProtected, table.deletionProtected()),
+                                table.timeToLiveAttribute(),
+                                table.deleting())
+                        .withConflictMode(Objects.requireNonNullElse(conflictMode, table.conflictMode())),
                 table -> respondWithTable(call, "TableDescription", table));
     }
 
@@ -128,7 +146,8 @@ final class TableRequests {
                 table.creationMillis(),
                 deletionProtected,
                 timeToLiveAttribute,
-                deleting);
+                deleting,
+                table.conflictMode());
     }
 
     static void respondWithFailure(Call call, Catalog.Status status, String name) {
@@ -144,7 +163,8 @@ final class TableRequests {
                             "TableArn", Tables.formatArn(call.getContext().region(), table.name()))
                     .writeStringProperty("TableStatus", table.deleting() ? "DELETING" : "ACTIVE")
                     .writeNumberProperty("CreationDateTime", BigDecimal.valueOf(table.creationMillis(), 3))
-                    .writeBooleanProperty("DeletionProtectionEnabled", table.deletionProtected());
+                    .writeBooleanProperty("DeletionProtectionEnabled", table.deletionProtected())
+                    .writeStringProperty("ConflictMode", table.conflictMode().name());
             writeKeys(json, table, "KeySchema", "KeyType", key -> key.equals(table.partitionKey()) ? "HASH" : "RANGE");
             writeKeys(
                     json,

@@ -134,6 +134,7 @@ public final class MapCatalog implements Catalog {
                 table.creationMillis(),
                 table.deletionProtected(),
                 table.timeToLiveAttribute(),
-                deleting);
+                deleting,
+                table.conflictMode());
     }
 }

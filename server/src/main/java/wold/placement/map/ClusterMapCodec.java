@@ -16,6 +16,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import wold.item.ConflictMode;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.routing.Member;
@@ -29,6 +30,10 @@ import wold.runtime.DecodingException;
 /** The one encoding of the map, for its item, its file and gossip. Gzip supplies the compression and the checksum. */
 public final class ClusterMapCodec {
     private static final int FORMAT_VERSION = 1;
+
+    // The flags of a table.
+    private static final int DELETING_FLAG = 1;
+    private static final int PIPELINED_FLAG = 2;
 
     private ClusterMapCodec() {}
 
@@ -167,19 +172,29 @@ public final class ClusterMapCodec {
         if (table.timeToLiveAttribute() != null) {
             writeString(writer, table.timeToLiveAttribute());
         }
-        writer.writeBoolean(table.deleting());
+        writer.writeByte((table.deleting() ? DELETING_FLAG : 0)
+                | (table.conflictMode() == ConflictMode.PIPELINED ? PIPELINED_FLAG : 0));
     }
 
     private static TableDefinition readTable(ByteReader reader) {
+        int id = reader.readVarint();
+        String name = readString(reader);
+        KeyAttribute partitionKey = readKeyAttribute(reader);
+        KeyAttribute sortKey = reader.readBoolean() ? readKeyAttribute(reader) : null;
+        long creationMillis = reader.readVarlong();
+        boolean deletionProtected = reader.readBoolean();
+        String timeToLiveAttribute = reader.readBoolean() ? readString(reader) : null;
+        int flags = reader.readByte();
         return new TableDefinition(
-                reader.readVarint(),
-                readString(reader),
-                readKeyAttribute(reader),
-                reader.readBoolean() ? readKeyAttribute(reader) : null,
-                reader.readVarlong(),
-                reader.readBoolean(),
-                reader.readBoolean() ? readString(reader) : null,
-                reader.readBoolean());
+                id,
+                name,
+                partitionKey,
+                sortKey,
+                creationMillis,
+                deletionProtected,
+                timeToLiveAttribute,
+                (flags & DELETING_FLAG) != 0,
+                (flags & PIPELINED_FLAG) != 0 ? ConflictMode.PIPELINED : ConflictMode.EXCLUSIVE);
     }
 
     private static void writeKeyAttribute(ByteWriter writer, KeyAttribute attribute) {

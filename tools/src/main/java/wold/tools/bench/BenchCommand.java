@@ -14,6 +14,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tools.jackson.databind.json.JsonMapper;
+import wold.item.ConflictMode;
 import wold.tools.bench.driver.LoadPlan;
 import wold.tools.bench.report.Figures;
 import wold.tools.bench.report.Report;
@@ -35,6 +36,13 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Mixin
     private GeneratorOptions generator = new GeneratorOptions();
+
+    @Option(
+            names = "--conflict-mode",
+            paramLabel = "exclusive|pipelined",
+            defaultValue = "exclusive",
+            description = "The conflict mode to set for the merchants' tables.")
+    private ConflictMode conflictMode;
 
     @Option(names = "--timeline", paramLabel = "FILE", description = "Write a CSV row for every 100 ms.")
     private @Nullable Path timelineFile;
@@ -82,7 +90,7 @@ public final class BenchCommand implements Callable<Integer> {
         try (var target = new Target(clusterFile, generator, plan.schedule().getPeakRate())) {
             addConditions(report, plan, target);
             var run = new BenchRun(target, plan, generator, progress);
-            run.loadTables();
+            run.loadTables(conflictMode);
             if (generator.loadOnly) {
                 return 0;
             }
@@ -132,6 +140,7 @@ public final class BenchCommand implements Callable<Integer> {
         Report.Line line = report.addLine("conditions")
                 .add("variant", workload.variant.toString())
                 .add("seconds", workload.seconds)
+                .add("conflict_mode", conflictMode.getLabel())
                 .add("members", plan.dataset().memberCount())
                 .add("merchants", plan.dataset().merchantCount())
                 .add("hot_merchants", plan.mix().hotMerchantCount())

@@ -7,6 +7,7 @@ import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import wold.item.ConflictMode;
 import wold.tools.bench.audit.Audit;
 import wold.tools.bench.audit.AuditScanner;
 import wold.tools.bench.driver.LoadPlan;
@@ -49,10 +50,11 @@ final class BenchRun {
     }
 
     /** Joins the other generators and loads the tables. Precedes a run. */
-    void loadTables() {
-        rendezvous.joinRun(plan + ", filler " + options.fillerItemCount + ", load only " + options.loadOnly);
+    void loadTables(ConflictMode conflictMode) {
+        rendezvous.joinRun(
+                plan + ", " + conflictMode + ", filler " + options.fillerItemCount + ", load only " + options.loadOnly);
         try {
-            loader.loadDataset(rendezvous, generator, options.loadConcurrency, progress);
+            loader.loadDataset(rendezvous, generator, options.loadConcurrency, conflictMode, progress);
             if (options.fillerItemCount > 0) {
                 loader.loadFiller(rendezvous, options, progress);
             }

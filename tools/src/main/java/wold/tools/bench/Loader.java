@@ -2,6 +2,7 @@ package wold.tools.bench;
 
 import java.util.List;
 import java.util.Optional;
+import wold.item.ConflictMode;
 import wold.tools.bench.http.BlockingClient;
 import wold.tools.bench.workload.Dataset;
 import wold.tools.bench.workload.Dataset.Entity;
@@ -29,9 +30,11 @@ final class Loader {
         size = "--members %d --merchants %d".formatted(dataset.memberCount(), dataset.merchantCount());
     }
 
-    void loadDataset(Rendezvous rendezvous, Generator generator, int concurrency, Progress progress) {
+    void loadDataset(
+            Rendezvous rendezvous, Generator generator, int concurrency, ConflictMode conflictMode, Progress progress) {
         if (generator.index() == 0) {
             prepareTables();
+            Tables.setMerchantConflictMode(client, dataset, conflictMode);
         }
         rendezvous.awaitAll("tables");
         if (controlTable.findValue(TOPIC, part).equals(Optional.of(LOADED + size))) {

@@ -3,9 +3,12 @@ package wold.tools.bench;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import wold.item.ConflictMode;
 import wold.tools.bench.http.BlockingClient;
 import wold.tools.bench.http.Reply;
+import wold.tools.bench.workload.Dataset;
 
 /** Creates and fills tables through the API. */
 public final class Tables {
@@ -42,6 +45,22 @@ public final class Tables {
         if (!reply.isError("ResourceInUseException")) {
             BlockingClient.requireSuccess("CreateTable", reply);
         }
+    }
+
+    /** Sets the mode of the merchants' rows and counters. The other tables stay exclusive, unless there is only one. */
+    static void setMerchantConflictMode(BlockingClient client, Dataset dataset, ConflictMode mode) {
+        Stream.of(Dataset.Entity.MERCHANT, Dataset.Entity.COUNTER)
+                .map(entity -> dataset.getTable(entity).name())
+                .filter(name -> getConflictMode(client, name) != mode)
+                .forEach(name -> client.callRaw(
+                        "UpdateTable",
+                        BlockingClient.encodeRequest(Map.of("TableName", name, "ConflictMode", mode.name()))));
+    }
+
+    private static ConflictMode getConflictMode(BlockingClient client, String name) {
+        Reply reply = client.callRaw("DescribeTable", BlockingClient.encodeRequest(Map.of("TableName", name)));
+        return ConflictMode.valueOf(
+                BlockingClient.parseBody(reply).at("/Table/ConflictMode").asString(ConflictMode.EXCLUSIVE.name()));
     }
 
     /** Sends a BatchWriteItem body, and then its unprocessed items, until all are written. */

@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Gatherers;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import tools.jackson.core.JacksonException;
@@ -30,6 +32,7 @@ public final class AdminClient implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(8);
     private static final int MAX_TRIED_NODES = 12;
+    private static final int MAX_CONCURRENT_CALLS = 64;
 
     private final ClusterFile file;
     private final HttpClient http;
@@ -61,6 +64,21 @@ public final class AdminClient implements AutoCloseable {
             }
         }
         throw new CommandException("no node answered " + operation + ":\n  " + String.join("\n  ", failures));
+    }
+
+    /** Sends an operation to every node, and returns a description of each node that gave no answer. */
+    public List<String> callEveryNode(String operation, Map<String, ?> request) {
+        return file.nodes().stream()
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_CALLS, node -> {
+                    try {
+                        callNode(node, operation, request, STATUS_TIMEOUT);
+                        return Optional.<String>empty();
+                    } catch (IOException exception) {
+                        return Optional.of(node.name() + ": " + describeFailure(exception));
+                    }
+                }))
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     <T> T fetchReport(ClusterFile.Node node, String operation, Class<T> type) throws IOException {

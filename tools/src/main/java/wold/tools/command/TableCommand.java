@@ -1,0 +1,38 @@
+package wold.tools.command;
+
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import wold.item.ConflictMode;
+import wold.tools.cluster.AdminClient;
+
+@Command(name = "table", description = "Show and change the table settings that the AWS tools do not know.")
+public final class TableCommand {
+    @Command(name = "describe", description = "Print a table's definition and conflict mode, as JSON.")
+    void describeTable(@Mixin ClusterFileOption cluster, @Parameters(paramLabel = "TABLE") String tableName) {
+        cluster.printResponse("DescribeTable", Map.of("TableName", tableName));
+    }
+
+    @Command(name = "set-conflict-mode", description = "Choose how concurrent transactions use a table's items.")
+    void setConflictMode(
+            @Mixin ClusterFileOption cluster,
+            @Parameters(paramLabel = "TABLE") String tableName,
+            @Parameters(
+                            paramLabel = "exclusive|pipelined",
+                            description = {
+                                "exclusive: one pending transaction per item (the default).",
+                                "pipelined: several in flight on one item can all commit."
+                            })
+                    ConflictMode mode) {
+        try (var client = new AdminClient(cluster.readFile())) {
+            client.callCluster("UpdateTable", Map.of("TableName", tableName, "ConflictMode", mode.name()));
+            // DescribeTable makes a node read the current cluster map, which it would otherwise receive by gossip.
+            for (String failure : client.callEveryNode("DescribeTable", Map.of("TableName", tableName))) {
+                System.err.println(
+                        "wold: no answer from " + failure + "; it adopts the mode with its next cluster map");
+            }
+        }
+        System.out.println("Table " + tableName + " is " + mode.getLabel() + ".");
+    }
+}
