@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * its last checkpoint or installed snapshot.
  *
  * <p>Every key starts with a four-byte table id. Table 0 holds internal rows, which are read only by {@link #scan} and
- * are not worth caching; their fifth byte is 0 for raft, 1 for transaction and 2 for ledger.
+ * are not worth caching; their fifth byte is 0 for raft, 1 for transaction, 2 for ledger, and 3 and 4 for
+ * {@code transaction.snapshot}.
  */
 public interface ShardStore {
     /** Returned by {@link #get}, and compared by identity, when the answer needs a disk read. */
@@ -32,8 +33,8 @@ public interface ShardStore {
     /** Copies a row in. A null {@code value} deletes the row. */
     void put(byte[] key, byte @Nullable [] value);
 
-    /** Reclaims the space of a table that is never read or written again. Its rows may disappear at any later time. */
-    void discardTable(int tableId);
+    /** Reclaims the space of keys that are never read or written again. Their rows may disappear at any later time. */
+    void discardRange(KeyRange range);
 
     /**
      * Reads rows as they are at the time of this call. Stops after {@code maxRows}, or after the row with which the

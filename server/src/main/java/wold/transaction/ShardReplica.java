@@ -15,9 +15,10 @@ import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Message;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.replica.ShardState;
+import wold.transaction.snapshot.SnapshotHost;
 
 /** The state machine of one replica: applies commands, and passes messages to the leader's roles while it serves. */
-final class ShardReplica implements StateMachine {
+final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
     private static final int HOLD_CHECK_MILLIS = 10;
 
     private record HeldMessage(int senderId, Message.LeaderMessage message, long arrivalMillis) {}
@@ -45,13 +46,19 @@ final class ShardReplica implements StateMachine {
                 store, new TokenLedger(services.ledgerPages, store, services.settings.tokenRetentionMillis()));
     }
 
-    ShardState getState() {
+    @Override
+    public ShardState getState() {
         return state;
     }
 
-    @Nullable
-    ShardLeader getLeader() {
+    @Override
+    public @Nullable ShardLeader getLeader() {
         return leader;
+    }
+
+    @Override
+    public int getLeaderId() {
+        return replica.getLeaderId();
     }
 
     void addWatch(int gatewayId, Message.Watch watch) {

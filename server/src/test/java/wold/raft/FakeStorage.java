@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import wold.node.process.Listener;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.KeyRange;
@@ -193,7 +194,7 @@ final class FakeStorage implements LoopStorage {
         }
 
         @Override
-        public void discardTable(int tableId) {
+        public void discardRange(KeyRange range) {
             throw new UnsupportedOperationException();
         }
 

@@ -308,7 +308,7 @@ class DiskFaultTest {
             node.getStore(0).put(new byte[] {0, 0, 0, 3}, new byte[1]);
             node.getStore(1).put(KEY, new byte[1]);
             installSnapshot(node, 2, 1);
-            node.getStore(0).discardTable(2);
+            node.getStore(0).discardRange(new KeyRange(new byte[] {0, 0, 0, 2}, new byte[] {0, 0, 0, 3}));
             node.completeCheckpoint();
             assertThat(node.readRows(0)).extracting(Row::key).containsExactly(new byte[] {0, 0, 0, 3});
         });

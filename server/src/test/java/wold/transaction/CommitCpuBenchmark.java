@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import wold.item.Digest;
 import wold.item.KeyLayout;
 import wold.item.Value;
+import wold.node.process.Listener;
 import wold.raft.Replica;
 import wold.raft.StateMachine;
 import wold.routing.Router;
@@ -473,7 +474,7 @@ final class CommitCpuBenchmark {
         public void put(byte[] key, byte[] value) {}
 
         @Override
-        public void discardTable(int tableId) {}
+        public void discardRange(KeyRange range) {}
 
         @Override
         public void scan(KeyRange range, boolean descending, int maxRows, int maxBytes, Consumer<List<Row>> onRows) {

@@ -28,7 +28,7 @@ enum Promise {
     static Promise findByRule(Rule rule) {
         return switch (rule) {
             case NO_LOST_WRITE -> DURABILITY;
-            case STRICT_SERIALIZABILITY -> CONSISTENT_READS;
+            case STRICT_SERIALIZABILITY, SNAPSHOT -> CONSISTENT_READS;
             case AT_MOST_ONCE, SAME_OUTCOME -> IDEMPOTENCY;
             case TOKEN_WINDOW -> TOKEN_WINDOW;
             case PAYLOAD_MISMATCH -> PAYLOAD_MISMATCH;

@@ -19,4 +19,10 @@ public sealed interface Event {
      * with {@link ItemState#ABSENT} for those that it did not return.
      */
     record Read(long startNanos, long endNanos, Map<String, ItemState> items) implements Event {}
+
+    /**
+     * A snapshot of every key. It follows every call that ended before {@code startNanos} and precedes every call that
+     * started after {@code endNanos}. Between those, it respects only the order of requests that share an item.
+     */
+    record Snapshot(long startNanos, long endNanos, Map<String, ItemState> items) implements Event {}
 }

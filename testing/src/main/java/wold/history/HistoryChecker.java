@@ -27,6 +27,19 @@ public final class HistoryChecker {
         var summaries = new LedgerChecker(limits.tokenWindowNanos, violations).checkEvents(events);
         ConflictChecker.checkConflicts(summaries.values(), limits, violations);
         new SerializabilityChecker(summaries, violations).checkEvents(events);
+        if (violations.isEmpty() && events.stream().anyMatch(Event.Snapshot.class::isInstance)) {
+            return findSnapshotViolations(SnapshotHistory.convertEvents(events), limits);
+        }
         return violations;
+    }
+
+    private static List<Violation> findSnapshotViolations(List<Event> converted, Limits limits) {
+        // The ledger's rules were checked with the real times.
+        var summaries = new LedgerChecker(limits.tokenWindowNanos, new ArrayList<>()).checkEvents(converted);
+        var violations = new ArrayList<Violation>();
+        new SerializabilityChecker(summaries, violations).checkEvents(converted);
+        return violations.stream()
+                .map(violation -> new Violation(Violation.Rule.SNAPSHOT, violation.message()))
+                .toList();
     }
 }

@@ -35,7 +35,7 @@ final class LedgerChecker {
                     callsByToken
                             .computeIfAbsent(lookup.token(), _ -> new TokenCalls())
                             .addLookup(lookup);
-                case Event.Read _ -> {}
+                case Event.Read _, Event.Snapshot _ -> {}
             }
         }
         callsByToken.values().forEach(TokenCalls::checkAnswers);

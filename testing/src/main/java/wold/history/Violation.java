@@ -26,7 +26,9 @@ public record Violation(Rule rule, String message) {
         /** A balance is the sum of its writes, and is never negative. */
         BALANCE,
         /** One serial order that respects real time explains every call. */
-        STRICT_SERIALIZABILITY
+        STRICT_SERIALIZABILITY,
+        /** A snapshot holds whole requests, every earlier commit, and each request that an included one depends on. */
+        SNAPSHOT
     }
 
     @FormatMethod

@@ -63,7 +63,9 @@ final class SeedRunner {
         var workload = new RandomWorkload(cluster, simulation.client, table);
         var operator = new SimulatedOperator(cluster, simulation.inspector);
         var faults = new FaultDriver(cluster, plan, simulation.inspector, operator);
+        var snapshots = new SnapshotWorkload(cluster, simulation.client, table);
         workload.startClients();
+        snapshots.startClients();
         faults.scheduleNextFault();
         scheduler.runFor(plan.safetyPhaseNanos()
                 + (cluster.settings.hasShortTokenWindow() ? cluster.settings.getTokenWindowNanos() : 0));
@@ -72,6 +74,7 @@ final class SeedRunner {
         faults.stopFaults();
         simulation.firstFaultNanos = faults.getFirstFaultNanos();
         workload.stopClients();
+        snapshots.stopClients();
         scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, workload::isIdle, () -> "a request has no outcome");
         scheduler.runUntil(
                 LIVENESS_TIMEOUT_NANOS,
@@ -80,6 +83,7 @@ final class SeedRunner {
         writeEveryKey(workload);
         workload.replayTokens();
         scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, workload::isIdle, () -> "a replayed token has no outcome");
+        snapshots.takeFinalSnapshot();
         simulation.auditCluster(table);
         if (cluster.settings.hasShortTokenWindow() && scheduler.drawChance(0.2)) {
             scheduler.runUntil(

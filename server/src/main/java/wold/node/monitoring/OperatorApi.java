@@ -1,5 +1,6 @@
 package wold.node.monitoring;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
@@ -17,6 +18,7 @@ import wold.gateway.GatewayExtensions;
 import wold.gateway.api.ApiError;
 import wold.gateway.http.Response;
 import wold.node.NodeLoop;
+import wold.node.snapshot.SnapshotApi;
 import wold.placement.Membership;
 
 /** What a node offers to operators on its client port: three unsigned pages, and operations for admin keys. */
@@ -48,21 +50,22 @@ public final class OperatorApi {
     }
 
     public GatewayExtensions createExtensions(NodeLoop loop) {
+        var operations = new HashMap<>(
+                new SnapshotApi(loop.getTransactions().getSnapshots(), loop.getCatalog()).createOperations());
+        operations.put("DescribeNode", (_, callback) -> renderJson(NodeReport::createFrom, callback));
+        operations.put(
+                "DescribeCluster",
+                (_, callback) -> renderJson(
+                        current ->
+                                ClusterReport.createFrom(current.status().map().topology()),
+                        callback));
+        operations.put("RemoveNode", (body, callback) -> removeNode(loop.getMembership(), body, callback));
         return new GatewayExtensions(
                 Map.of(
                         "/health", callback -> callback.accept(Response.createText(200, TEXT, "ok\n")),
                         "/ready", callback -> renderSnapshot(OperatorApi::renderReadiness, callback),
                         "/metrics", callback -> renderSnapshot(Metrics::renderMetrics, callback)),
-                Map.of(
-                        "DescribeNode",
-                        (_, callback) -> renderJson(NodeReport::createFrom, callback),
-                        "DescribeCluster",
-                        (_, callback) -> renderJson(
-                                current -> ClusterReport.createFrom(
-                                        current.status().map().topology()),
-                                callback),
-                        "RemoveNode",
-                        (body, callback) -> removeNode(loop.getMembership(), body, callback)));
+                operations);
     }
 
     private void renderJson(Function<ProcessSnapshot, Object> createReport, Consumer<Response> callback) {

@@ -42,6 +42,8 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         long voteTerm;
         /** 0 while there is no vote. */
         long voteIndex;
+        /** The snapshot epoch that was reported with the vote. */
+        int epoch;
         /** Empty for a yes vote. */
         List<Reason> reasons = List.of();
         /** Whether the answer that the current phase waits for has arrived. */
@@ -250,6 +252,15 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         }
     }
 
+    /** Returns the highest snapshot epoch of the votes held now. Every message that lets a vote install carries it. */
+    int getEpoch() {
+        int epoch = 0;
+        for (Part part : parts) {
+            epoch = Math.max(epoch, part.epoch);
+        }
+        return epoch;
+    }
+
     boolean hasAllAnswers() {
         for (Part part : parts) {
             if (!part.answered) {
@@ -307,11 +318,12 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         return scratch.toByteArray();
     }
 
-    void decodeVoteIds(byte[] encoded) {
-        ByteReader reader = new ByteReader(encoded);
+    void restoreVotes(Command.Decision decision) {
+        ByteReader reader = new ByteReader(decision.voteIds());
         for (int partIndex = 0; reader.hasRemaining(); partIndex++) {
             parts[partIndex].voteTerm = reader.readVarlong();
             parts[partIndex].voteIndex = reader.readVarlong();
+            parts[partIndex].epoch = decision.epoch();
         }
     }
 

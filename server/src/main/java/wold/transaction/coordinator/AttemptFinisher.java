@@ -48,7 +48,11 @@ final class AttemptFinisher {
                     senderId,
                     part.shard,
                     new Message.Resolve(
-                            query.attempt(), leader.term, part.getVoteId(), attempt.hasCommittedDecision()));
+                            query.attempt(),
+                            leader.term,
+                            part.getVoteId(),
+                            attempt.hasCommittedDecision(),
+                            attempt.getEpoch()));
         }
     }
 
@@ -103,6 +107,10 @@ final class AttemptFinisher {
         services.sendToPart(
                 part,
                 new Message.Resolve(
-                        attempt.getId(), attempt.leader.term, attempt.isCommitted() ? part.getVoteId() : null, true));
+                        attempt.getId(),
+                        attempt.leader.term,
+                        attempt.isCommitted() ? part.getVoteId() : null,
+                        true,
+                        attempt.getEpoch()));
     }
 }

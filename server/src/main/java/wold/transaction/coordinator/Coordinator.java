@@ -67,7 +67,7 @@ public final class Coordinator {
                 continue;
             }
             attempt.recordDecision(Outcome.decode(stored.decision().outcome()), 0);
-            attempt.decodeVoteIds(stored.decision().voteIds());
+            attempt.restoreVotes(stored.decision());
             finisher.finalizeAttempt(attempt);
             if (attempt.isVoid()) {
                 // The ledger has it, or the outcome of a later attempt.
@@ -251,6 +251,7 @@ public final class Coordinator {
         }
         part.setVoteId(report.voteId());
         part.reasons = report.reasons();
+        part.epoch = report.epoch();
         part.answered = report.durable();
         attempt.slotDelayMillis = Math.max(attempt.slotDelayMillis, report.slotDelayMillis());
         for (int index = 0; index < part.reasons.size(); index++) {
@@ -285,7 +286,8 @@ public final class Coordinator {
             attempt.commitPromised = true;
             services.sendToShard(
                     part.shard,
-                    new Message.ConditionalCommit(attempt.getId(), Objects.requireNonNull(part.getVoteId())));
+                    new Message.ConditionalCommit(
+                            attempt.getId(), Objects.requireNonNull(part.getVoteId()), attempt.getEpoch()));
             services.reachFaultPoint("coordinator.afterConditionalCommit");
         }
     }
@@ -356,6 +358,7 @@ public final class Coordinator {
         part.answered = true;
         part.setVoteId(answer.voteId());
         part.reasons = answer.reasons();
+        part.epoch = answer.epoch();
         attempt.released |= answer.released();
         if (attempt.hasAllAnswers()) {
             services.reachFaultPoint("coordinator.afterRecoveryAnswers");
@@ -369,7 +372,9 @@ public final class Coordinator {
         // Callers and participants already have an outcome that durable votes fixed in this term.
         boolean isAwaited = isRecovered || outcome instanceof Outcome.Voided;
         long decisionIndex = leader.appendCommand(
-                new Command.Decision(attempt.index, leader.getClockMillis(), outcome.encode(), voteIds), isAwaited);
+                new Command.Decision(
+                        attempt.index, leader.getClockMillis(), outcome.encode(), voteIds, attempt.getEpoch()),
+                isAwaited);
         attempt.recordDecision(outcome, decisionIndex);
         services.admission.addUndecided(-1);
         countOutcome(outcome);
@@ -451,7 +456,7 @@ public final class Coordinator {
     }
 
     private void sendResolve(Attempt attempt, Part part, @Nullable Position voteId) {
-        var resolve = new Message.Resolve(attempt.getId(), attempt.leader.term, voteId, false);
+        var resolve = new Message.Resolve(attempt.getId(), attempt.leader.term, voteId, false, attempt.getEpoch());
         if (voteId == null) {
             // The part may still wait for the answer to its Prepare.
             services.sendToShard(part.shard, resolve);

@@ -260,10 +260,11 @@ public final class Participant {
         if (vote != null) {
             vote.coordinatorId = senderId;
             // A vote under another id came from a duplicate Prepare after the committed vote was dropped.
-            resolveVote(
-                    vote,
-                    vote.getId().equals(resolve.voteId()) ? Resolution.INSTALLED : Resolution.RELEASED,
-                    resolve.drop());
+            if (vote.getId().equals(resolve.voteId())) {
+                installVote(vote, resolve.epoch(), resolve.drop());
+            } else {
+                resolveVote(vote, Resolution.RELEASED, resolve.drop());
+            }
             services.reachFaultPoint(
                     resolve.drop() ? "participant.afterFinalizeAppended" : "participant.afterResolveAppended");
         }
@@ -281,13 +282,21 @@ public final class Participant {
         Vote vote = findVote(leader, commit.attempt());
         // A vote under another id may replace one that a failover lost, and then the attempt can still commit with it.
         if (vote != null && vote.getId().equals(commit.voteId())) {
-            leader.awaitCommit(vote.index, () -> installVote(vote));
+            leader.awaitCommit(vote.index, () -> installConditionally(vote, commit));
         }
     }
 
-    private void installVote(Vote vote) {
-        resolveVote(vote, Resolution.INSTALLED, false);
+    private void installConditionally(Vote vote, Message.ConditionalCommit commit) {
+        installVote(vote, commit.epoch(), false);
         services.reachFaultPoint("participant.afterConditionalInstall");
+    }
+
+    /** {@code epoch} is the highest snapshot epoch among the attempt's votes. */
+    private void installVote(Vote vote, int epoch, boolean drop) {
+        if (epoch != 0 && vote.isPending()) {
+            vote.leader.snapshot.prepareInstall(vote.index, vote.items, epoch);
+        }
+        resolveVote(vote, Resolution.INSTALLED, drop);
     }
 
     private void resolveVote(Vote vote, Resolution resolution, boolean drop) {
@@ -316,14 +325,15 @@ public final class Participant {
         services.reachFaultPoint("participant.afterFenceAppended");
         Vote vote = findVote(leader, attempt);
         var answer = vote == null
-                ? new Message.QueryAnswer(attempt, leader.shard, query.senderTerm(), null, List.of(), false)
+                ? new Message.QueryAnswer(attempt, leader.shard, query.senderTerm(), null, List.of(), false, 0)
                 : new Message.QueryAnswer(
                         attempt,
                         leader.shard,
                         query.senderTerm(),
                         vote.getId(),
                         vote.reasons,
-                        vote.resolution == Resolution.RELEASED);
+                        vote.resolution == Resolution.RELEASED,
+                        leader.getEpoch(vote.index));
         leader.awaitCommit(() -> services.sendMessage(senderId, attempt.shard(), answer));
     }
 

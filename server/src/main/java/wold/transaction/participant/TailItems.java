@@ -105,7 +105,10 @@ public final class TailItems {
         return getValue(leader, key, findItem(leader, key, hashKey(key)));
     }
 
-    /** Evaluates an operation against the tail. Returns null if the item must be loaded first. */
+    /**
+     * Evaluates an operation against the tail. Returns null if the item must be loaded first. While a snapshot is open, it
+     * appends the before-image of a write.
+     */
     @Nullable
     Effect evaluateOperation(ShardLeader leader, Operation operation) {
         byte[] key = operation.key();
@@ -116,12 +119,19 @@ public final class TailItems {
         if (item != null && item.mark.isPending()) {
             return new Effect(null, Reason.CONFLICT, null);
         }
-        byte[] value = WritePrograms.readsItem(operation.program()) ? getValue(leader, key, item) : null;
+        byte[] value = WritePrograms.readsItem(operation.program()) || leader.hasOpenSnapshot
+                ? getValue(leader, key, item)
+                : null;
         if (value == ShardStore.NOT_CACHED) {
             return null;
         }
         return switch (evaluator.evaluate(operation.program(), value)) {
-            case Evaluation.Write write -> new Effect(new ItemChange(key, true, write.newItem()), Reason.NONE, value);
+            case Evaluation.Write write -> {
+                if (leader.hasOpenSnapshot) {
+                    leader.snapshot.appendBeforeImage(key, value);
+                }
+                yield new Effect(new ItemChange(key, true, write.newItem()), Reason.NONE, value);
+            }
             case Evaluation.Unchanged _ -> new Effect(new ItemChange(key, false, null), Reason.NONE, value);
             case Evaluation.ConditionFailed failed ->
                 new Effect(null, new Reason(Reason.Code.CONDITION_FAILED, failed.oldItem()), value);

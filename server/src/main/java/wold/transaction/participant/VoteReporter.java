@@ -22,7 +22,13 @@ public final class VoteReporter {
         services.sendMessage(
                 vote.coordinatorId,
                 vote.attemptShard,
-                new Message.VoteReport(vote.getAttempt(), vote.getId(), durable, vote.reasons, vote.slotDelayMillis));
+                new Message.VoteReport(
+                        vote.getAttempt(),
+                        vote.getId(),
+                        durable,
+                        vote.reasons,
+                        vote.slotDelayMillis,
+                        vote.leader.getEpoch(vote.index)));
     }
 
     /** {@code vote} must be its leader's newest. */

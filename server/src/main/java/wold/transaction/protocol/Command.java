@@ -2,6 +2,7 @@ package wold.transaction.protocol;
 
 import java.util.List;
 import wold.item.Digest;
+import wold.transaction.snapshot.SnapshotState;
 
 /**
  * A log entry. The leader has evaluated it against its tail state, so replicas apply it without any check, and it
@@ -12,7 +13,7 @@ public sealed interface Command {
     record Begin(Digest token, Digest payload, int[] operationShards) implements Command {}
 
     /** {@code outcome} is an encoded {@link Outcome}; a commit has the term and index of each vote, in participant order. */
-    record Decision(long beginIndex, long clockMillis, byte[] outcome, byte[] voteIds) implements Command {}
+    record Decision(long beginIndex, long clockMillis, byte[] outcome, byte[] voteIds, int epoch) implements Command {}
 
     record End(long[] beginIndexes) implements Command {}
 
@@ -40,6 +41,8 @@ public sealed interface Command {
     record SetClockOffset(long offsetMillis) implements Command {}
 
     record DropTable(int tableId) implements Command {}
+
+    record SetSnapshot(SnapshotState state) implements Command {}
 
     /** The state of a vote. It leaves PENDING once. */
     enum Resolution {

@@ -21,7 +21,8 @@ public final class CommandCodec {
         ADVANCE_CLOCK,
         DROP_TABLE,
         DROP_VOTES,
-        SET_CLOCK_OFFSET
+        SET_CLOCK_OFFSET,
+        SET_SNAPSHOT
     }
 
     private static final Type[] TYPES = Type.values();
@@ -39,12 +40,16 @@ public final class CommandCodec {
                     writer.writeVarint(shard);
                 }
             }
-            case Command.Decision decision ->
+            case Command.Decision decision -> {
                 writeType(writer, Type.DECISION)
                         .writeVarint(decision.beginIndex())
                         .writeVarint(decision.clockMillis())
                         .writeBytes(decision.outcome())
                         .writeBytes(decision.voteIds());
+                if (decision.epoch() != 0) {
+                    writer.writeVarint(decision.epoch());
+                }
+            }
             case Command.End end -> writeIndexes(writeType(writer, Type.END), end.beginIndexes());
             case Command.DropVotes drop -> writeIndexes(writeType(writer, Type.DROP_VOTES), drop.voteIndexes());
             case Command.Vote vote -> {
@@ -76,6 +81,7 @@ public final class CommandCodec {
             case Command.SetClockOffset offset ->
                 writeType(writer, Type.SET_CLOCK_OFFSET).writeVarint(offset.offsetMillis());
             case Command.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
+            case Command.SetSnapshot snapshot -> snapshot.state().writeTo(writeType(writer, Type.SET_SNAPSHOT));
         }
     }
 
@@ -88,7 +94,12 @@ public final class CommandCodec {
     }
 
     public static Command.Decision readDecision(ByteReader body) {
-        return new Command.Decision(body.readVarlong(), body.readVarlong(), body.readBytes(), body.readBytes());
+        return new Command.Decision(
+                body.readVarlong(),
+                body.readVarlong(),
+                body.readBytes(),
+                body.readBytes(),
+                body.hasRemaining() ? body.readVarint() : 0);
     }
 
     public static Command.Vote readVote(ByteReader body) {

@@ -21,7 +21,7 @@ public final class FieldCodec {
 
     private FieldCodec() {}
 
-    static void writeDigest(ByteWriter writer, Digest digest) {
+    public static void writeDigest(ByteWriter writer, Digest digest) {
         writer.writeLong(digest.high()).writeLong(digest.low());
     }
 
@@ -105,7 +105,7 @@ public final class FieldCodec {
     }
 
     @SuppressWarnings("MixedMutabilityReturnType")
-    static <T> List<T> readList(ByteReader reader, Function<ByteReader, T> elementReader) {
+    public static <T> List<T> readList(ByteReader reader, Function<ByteReader, T> elementReader) {
         int count = reader.readCount();
         if (count == 0) {
             return List.of();

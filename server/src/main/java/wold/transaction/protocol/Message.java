@@ -3,7 +3,10 @@ package wold.transaction.protocol;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The messages of the commit protocol. In votes, an empty list of reasons means yes. */
+/**
+ * The messages of the commit protocol. In votes, an empty list of reasons means yes. An {@code epoch} names the open
+ * snapshot that excludes the vote or its attempt, and is 0 if there is none.
+ */
 public sealed interface Message {
     /** Needs a serving leader; any other replica holds it during an election, or redirects the sender. */
     sealed interface LeaderMessage extends Message {}
@@ -83,10 +86,11 @@ public sealed interface Message {
 
     /** Commit of exactly {@code voteId}, or Release if that is null; with {@code drop}, Finalize. */
     record Resolve(
-            Position attempt, long senderTerm, @Nullable Position voteId, boolean drop) implements CoordinatorMessage {}
+            Position attempt, long senderTerm, @Nullable Position voteId, boolean drop, int epoch)
+            implements CoordinatorMessage {}
 
     /** Commit of exactly {@code voteId} once that is durable, as Begin and all other votes are. No other vote changes. */
-    record ConditionalCommit(Position attempt, Position voteId) implements CoordinatorMessage {
+    record ConditionalCommit(Position attempt, Position voteId, int epoch) implements CoordinatorMessage {
         @Override
         public long senderTerm() {
             return attempt.term();
@@ -96,7 +100,8 @@ public sealed interface Message {
     record Query(Position attempt, long senderTerm) implements CoordinatorMessage {}
 
     /** A vote; after a conflict, {@code slotDelayMillis} is the time from its evaluation to the caller's retry slot. */
-    record VoteReport(Position attempt, Position voteId, boolean durable, List<Reason> reasons, int slotDelayMillis)
+    record VoteReport(
+            Position attempt, Position voteId, boolean durable, List<Reason> reasons, int slotDelayMillis, int epoch)
             implements ParticipantMessage {
         @Override
         public int participantShard() {
@@ -119,7 +124,8 @@ public sealed interface Message {
             long queryTerm,
             @Nullable Position voteId,
             List<Reason> reasons,
-            boolean released)
+            boolean released,
+            int epoch)
             implements ParticipantMessage {}
 
     record OrphanQuery(Position attempt, Position voteId) implements ParticipantMessage {

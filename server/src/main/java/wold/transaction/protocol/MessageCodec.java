@@ -107,13 +107,15 @@ public final class MessageCodec {
                 beginMessage(nodeId, address, Type.DEFERRAL, deferral.attempt())
                         .writeVarint(deferral.participantShard())
                         .writeVarint(deferral.timeMicros());
-            case Message.ConditionalCommit commit ->
-                writePosition(
-                        beginMessage(nodeId, address, Type.CONDITIONAL_COMMIT, commit.attempt()), commit.voteId());
+            case Message.ConditionalCommit commit -> {
+                ByteWriter writer = beginMessage(nodeId, address, Type.CONDITIONAL_COMMIT, commit.attempt());
+                writePosition(writer, commit.voteId());
+                writer.writeVarint(commit.epoch());
+            }
             case Message.Resolve resolve -> {
                 ByteWriter writer = beginMessage(nodeId, address, Type.RESOLVE, resolve.attempt());
                 writeNullablePosition(writer.writeVarint(resolve.senderTerm()), resolve.voteId());
-                writer.writeBoolean(resolve.drop());
+                writer.writeBoolean(resolve.drop()).writeVarint(resolve.epoch());
             }
             case Message.Query query ->
                 beginMessage(nodeId, address, Type.QUERY, query.attempt()).writeVarint(query.senderTerm());
@@ -121,7 +123,7 @@ public final class MessageCodec {
                 ByteWriter writer = beginMessage(nodeId, address, Type.VOTE_REPORT, report.attempt());
                 writePosition(writer, report.voteId());
                 writeReasons(writer.writeBoolean(report.durable()), report.reasons());
-                writer.writeVarint(report.slotDelayMillis());
+                writer.writeVarint(report.slotDelayMillis()).writeVarint(report.epoch());
             }
             case Message.FinalizeAcknowledgement acknowledgement ->
                 beginMessage(nodeId, address, Type.FINALIZE_ACKNOWLEDGEMENT, acknowledgement.attempt())
@@ -131,7 +133,7 @@ public final class MessageCodec {
                 writeNullablePosition(
                         writer.writeVarint(answer.participantShard()).writeVarint(answer.queryTerm()), answer.voteId());
                 writeReasons(writer, answer.reasons());
-                writer.writeBoolean(answer.released());
+                writer.writeBoolean(answer.released()).writeVarint(answer.epoch());
             }
             case Message.OrphanQuery query ->
                 writePosition(beginMessage(nodeId, address, Type.ORPHAN_QUERY, query.attempt()), query.voteId());
@@ -188,10 +190,15 @@ public final class MessageCodec {
                         reader.readInt(),
                         reader.readVarint());
             case DEFERRAL -> new Message.Deferral(readPosition(reader), reader.readVarint(), reader.readVarint());
-            case CONDITIONAL_COMMIT -> new Message.ConditionalCommit(readPosition(reader), readPosition(reader));
+            case CONDITIONAL_COMMIT ->
+                new Message.ConditionalCommit(readPosition(reader), readPosition(reader), reader.readVarint());
             case RESOLVE ->
                 new Message.Resolve(
-                        readPosition(reader), reader.readVarlong(), readNullablePosition(reader), reader.readBoolean());
+                        readPosition(reader),
+                        reader.readVarlong(),
+                        readNullablePosition(reader),
+                        reader.readBoolean(),
+                        reader.readVarint());
             case QUERY -> new Message.Query(readPosition(reader), reader.readVarlong());
             case VOTE_REPORT ->
                 new Message.VoteReport(
@@ -199,6 +206,7 @@ public final class MessageCodec {
                         readPosition(reader),
                         reader.readBoolean(),
                         readReasons(reader),
+                        reader.readVarint(),
                         reader.readVarint());
             case FINALIZE_ACKNOWLEDGEMENT ->
                 new Message.FinalizeAcknowledgement(readPosition(reader), reader.readVarint());
@@ -209,7 +217,8 @@ public final class MessageCodec {
                         reader.readVarlong(),
                         readNullablePosition(reader),
                         readReasons(reader),
-                        reader.readBoolean());
+                        reader.readBoolean(),
+                        reader.readVarint());
             case ORPHAN_QUERY -> new Message.OrphanQuery(readPosition(reader), readPosition(reader));
             case ORPHAN_RELEASE -> new Message.OrphanRelease(readPosition(reader), readPosition(reader));
             case WATERMARK_REPORT -> {

@@ -13,6 +13,7 @@ import wold.transaction.loop.LoopServices;
 import wold.transaction.participant.Mark;
 import wold.transaction.participant.Vote;
 import wold.transaction.read.CollectedReads;
+import wold.transaction.snapshot.LeaderSnapshot;
 import wold.transaction.support.SweepList;
 
 /**
@@ -23,6 +24,7 @@ public final class ShardLeader extends LeaderLog {
     public final ShardState state;
     public final ShardStore store;
     public final TokenLedger ledger;
+    public final LeaderSnapshot snapshot;
     /** The attempts whose End is not yet appended. */
     public final SweepList<Attempt> attempts = new SweepList<>();
     /** The votes that are not yet dropped, and the votes and plain writes whose items the store lacks. */
@@ -35,6 +37,9 @@ public final class ShardLeader extends LeaderLog {
 
     public long firstTentativeIndex = Long.MAX_VALUE;
     public boolean isSweepScheduled;
+
+    /** Set by {@link #snapshot}, so that a write reads that object only while a snapshot is open. */
+    public boolean hasOpenSnapshot;
 
     /** Null while no multi-shard read is between its passes here. */
     public @Nullable CollectedReads collectedReads;
@@ -53,6 +58,7 @@ public final class ShardLeader extends LeaderLog {
         this.scheduleSweep = scheduleSweep;
         store = state.getStore();
         ledger = state.getLedger();
+        snapshot = new LeaderSnapshot(this, services, state.getSnapshot());
         state.getFenceTermsByShard()
                 .forEachLong((coordinatorShard, fenceTerm) -> addFence((int) coordinatorShard, fenceTerm));
         state.getDroppedTableIds().forEachInt(this::dropTable);
@@ -65,6 +71,11 @@ public final class ShardLeader extends LeaderLog {
                 + highestFenceTerm
                 + (collectedReads == null ? 0 : 1)
                 + (isSweepScheduled ? 1 : 0);
+    }
+
+    /** Returns the epoch of the open snapshot if the entry at {@code index} follows its cut, and otherwise 0. */
+    public int getEpoch(long index) {
+        return hasOpenSnapshot ? snapshot.getEpoch(index) : 0;
     }
 
     public void addAttempt(Attempt attempt) {

@@ -4,6 +4,7 @@ import java.util.List;
 import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
+import wold.item.KeyLayout;
 import wold.ledger.TokenLedger;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
@@ -16,6 +17,7 @@ import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.CommandCodec;
 import wold.transaction.protocol.FieldCodec;
 import wold.transaction.protocol.ItemChange;
+import wold.transaction.snapshot.AppliedSnapshot;
 
 /** A shard's state after its committed commands, the same on every replica. */
 public final class ShardState {
@@ -37,6 +39,7 @@ public final class ShardState {
 
     private final ShardStore store;
     private final TokenLedger ledger;
+    private final AppliedSnapshot snapshot;
     private final RetainedEntries entries = new RetainedEntries();
     private final Long2LongHashMap fenceTermsByShard = new Long2LongHashMap(0);
     private final IntHashSet droppedTableIds = new IntHashSet();
@@ -49,14 +52,19 @@ public final class ShardState {
     public ShardState(ShardStore store, TokenLedger ledger) {
         this.store = store;
         this.ledger = ledger;
+        snapshot = new AppliedSnapshot(store);
     }
 
-    ShardStore getStore() {
+    public ShardStore getStore() {
         return store;
     }
 
     public TokenLedger getLedger() {
         return ledger;
+    }
+
+    public AppliedSnapshot getSnapshot() {
+        return snapshot;
     }
 
     public int getAttemptCount() {
@@ -104,7 +112,7 @@ public final class ShardState {
         return fenceTermsByShard;
     }
 
-    IntHashSet getDroppedTableIds() {
+    public IntHashSet getDroppedTableIds() {
         return droppedTableIds;
     }
 
@@ -154,6 +162,7 @@ public final class ShardState {
             case ADVANCE_CLOCK -> ledger.advanceClock(command.readVarlong());
             case SET_CLOCK_OFFSET -> ledger.setClockOffsetMillis(command.readVarlong());
             case DROP_TABLE -> dropTable(command.readVarint());
+            case SET_SNAPSHOT -> snapshot.applyState(command);
         }
     }
 
@@ -177,6 +186,10 @@ public final class ShardState {
     }
 
     public void loadState(Runnable onLoaded) {
+        snapshot.loadState(() -> loadStateRow(onLoaded));
+    }
+
+    private void loadStateRow(Runnable onLoaded) {
         store.scan(new KeyRange(STATE_KEY, KeyRange.getSuccessor(STATE_KEY)), false, 1, Integer.MAX_VALUE, rows -> {
             if (closed) {
                 return;
@@ -192,6 +205,7 @@ public final class ShardState {
     public void close() {
         closed = true;
         ledger.close();
+        snapshot.close();
     }
 
     private void readState(ByteReader reader, Runnable onLoaded) {
@@ -255,7 +269,7 @@ public final class ShardState {
 
     private void dropTable(int tableId) {
         droppedTableIds.add(tableId);
-        store.discardTable(tableId);
+        store.discardRange(new KeyRange(KeyLayout.createBound(tableId, 0, 1), KeyLayout.createBound(tableId, 1, 1)));
     }
 
     private static void writeEntry(ByteWriter writer, RetainedEntries.Entry entry) {

@@ -14,6 +14,7 @@ import wold.runtime.DecodingException;
 import wold.runtime.KeyRange;
 import wold.runtime.Outbox;
 import wold.runtime.Row;
+import wold.transaction.snapshot.SnapshotState;
 
 class CodecTest {
     private static final byte[] KEY = {0, 0, 0, 2, 9, 9, 9, 9, 1};
@@ -57,12 +58,12 @@ class CodecTest {
             new Message.NotLeader(1, 2),
             new Message.Prepare(ATTEMPT, List.of(OPERATION), VOTE, true, false, 43, -7, 1_001),
             new Message.Deferral(ATTEMPT, 5, 1_001),
-            new Message.ConditionalCommit(ATTEMPT, VOTE),
-            new Message.Resolve(ATTEMPT, 6, null, true),
+            new Message.ConditionalCommit(ATTEMPT, VOTE, 3),
+            new Message.Resolve(ATTEMPT, 6, null, true, 4),
             new Message.Query(ATTEMPT, 6),
-            new Message.VoteReport(ATTEMPT, VOTE, true, REASONS, 44),
+            new Message.VoteReport(ATTEMPT, VOTE, true, REASONS, 44, 5),
             new Message.FinalizeAcknowledgement(ATTEMPT, 7),
-            new Message.QueryAnswer(ATTEMPT, 7, 6, VOTE, REASONS, true),
+            new Message.QueryAnswer(ATTEMPT, 7, 6, VOTE, REASONS, true, 300),
             new Message.OrphanQuery(ATTEMPT, VOTE),
             new Message.OrphanRelease(ATTEMPT, VOTE),
             new Message.WatermarkReport(List.of(new Message.Watermark(7, 8, 1L << 40)), null),
@@ -118,7 +119,8 @@ class CodecTest {
     void decodesEveryCommandToWhatWasStored() {
         List<Command> commands = List.of(
                 new Command.Begin(TOKEN, PAYLOAD, new int[] {1023, 0, 1023}),
-                new Command.Decision(4, 5, VALUE, KEY),
+                new Command.Decision(4, 5, VALUE, KEY, 0),
+                new Command.Decision(4, 5, VALUE, KEY, 7),
                 new Command.End(new long[] {4, 300}),
                 new Command.DropVotes(new long[] {1L << 40}),
                 new Command.Vote(ATTEMPT, REASONS, VALUE),
@@ -128,6 +130,7 @@ class CodecTest {
                 new Command.Fence(3, 4),
                 new Command.AdvanceClock(5),
                 new Command.SetClockOffset(1L << 36),
+                new Command.SetSnapshot(new SnapshotState(TOKEN, 7, SnapshotState.Phase.CUT, 8, 9)),
                 new Command.DropTable(6));
         for (Command command : commands) {
             ByteWriter writer = new ByteWriter(1);
@@ -152,6 +155,7 @@ class CodecTest {
             case FENCE -> CommandCodec.readFence(reader);
             case SET_CLOCK_OFFSET -> new Command.SetClockOffset(reader.readVarlong());
             case ADVANCE_CLOCK -> new Command.AdvanceClock(reader.readVarlong());
+            case SET_SNAPSHOT -> new Command.SetSnapshot(SnapshotState.readFrom(reader));
             case DROP_TABLE -> new Command.DropTable(reader.readVarint());
         };
     }

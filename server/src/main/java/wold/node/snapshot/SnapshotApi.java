@@ -1,0 +1,197 @@
+package wold.node.snapshot;
+
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+import wold.gateway.GatewayExtensions.AdminOperation;
+import wold.gateway.api.ApiError;
+import wold.gateway.api.Failures;
+import wold.gateway.api.RequestDigests;
+import wold.gateway.http.Response;
+import wold.gateway.json.Json;
+import wold.item.Digest;
+import wold.item.KeyLayout;
+import wold.item.TableDefinition;
+import wold.item.ValidationException;
+import wold.placement.catalog.Catalog;
+import wold.runtime.Invariants;
+import wold.runtime.KeyRange;
+import wold.transaction.snapshot.SnapshotClient;
+import wold.transaction.snapshot.SnapshotResult;
+import wold.transaction.snapshot.SnapshotResult.Failure;
+
+/** CreateSnapshot, ReadSnapshot and ReleaseSnapshot on one loop. docs/backup.md describes their members. */
+public final class SnapshotApi {
+    private static final int MAX_LEASE_SECONDS = 3600;
+    private static final int MAX_PAGE_ROWS = 1024;
+
+    /** Admin operations bypass admission control, so this bounds the memory and the scans of a loop's pages. */
+    private static final int MAX_CONCURRENT_READS = 32;
+
+    private static final JsonMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.UPPER_CAMEL_CASE)
+            .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .build();
+
+    private record CreateRequest(
+            @Nullable String clientRequestToken, @Nullable Integer leaseSeconds) {}
+
+    private record ReadRequest(
+            @Nullable Integer epoch,
+            @Nullable String tableName,
+            @Nullable Integer shard,
+            byte @Nullable [] nextToken) {}
+
+    private record ReleaseRequest(
+            @Nullable String clientRequestToken, @Nullable Integer shard) {}
+
+    private final SnapshotClient client;
+    private final Catalog catalog;
+    private final RequestDigests digests = new RequestDigests();
+    private int runningReadCount;
+
+    public SnapshotApi(SnapshotClient client, Catalog catalog) {
+        this.client = client;
+        this.catalog = catalog;
+    }
+
+    public Map<String, AdminOperation> createOperations() {
+        return Map.of(
+                "CreateSnapshot", createOperation(CreateRequest.class, this::createSnapshot),
+                "ReadSnapshot", createOperation(ReadRequest.class, this::readSnapshot),
+                "ReleaseSnapshot", createOperation(ReleaseRequest.class, this::releaseSnapshot));
+    }
+
+    private static <T> AdminOperation createOperation(Class<T> requestType, BiConsumer<T, Consumer<Response>> handler) {
+        return (body, callback) -> {
+            try {
+                handler.accept(requireMember(MAPPER.readValue(body, requestType), "A JSON object"), callback);
+            } catch (JacksonException exception) {
+                callback.accept(ApiError.SERIALIZATION.toResponse(exception.getOriginalMessage()));
+            } catch (ValidationException exception) {
+                callback.accept(ApiError.VALIDATION.toResponse(exception.getMessage()));
+            }
+        };
+    }
+
+    private void createSnapshot(CreateRequest request, Consumer<Response> callback) {
+        client.createSnapshot(
+                digestToken(request.clientRequestToken()),
+                1000 * requireRange(request.leaseSeconds(), "LeaseSeconds", 1, MAX_LEASE_SECONDS),
+                result -> callback.accept(createResponse(result)));
+    }
+
+    private void releaseSnapshot(ReleaseRequest request, Consumer<Response> callback) {
+        client.releaseShards(
+                digestToken(request.clientRequestToken()),
+                request.shard() == null ? 0 : requireShard(request.shard()),
+                request.shard() == null ? client.getShardCount() : 1,
+                result -> callback.accept(createResponse(result)));
+    }
+
+    private void readSnapshot(ReadRequest request, Consumer<Response> callback) {
+        int epoch = requireRange(request.epoch(), "Epoch", 1, Integer.MAX_VALUE);
+        int shard = requireShard(request.shard());
+        String tableName = requireMember(request.tableName(), "TableName");
+        Runnable read = () -> readPage(epoch, catalog.getTable(tableName), shard, request.nextToken(), callback);
+        if (catalog.getTable(tableName) != null) {
+            read.run();
+            return;
+        }
+        catalog.refresh(status -> {
+            if (status == Catalog.Status.OK) {
+                read.run();
+            } else {
+                callback.accept(Failures.CATALOG_UNREADABLE);
+            }
+        });
+    }
+
+    private void readPage(
+            int epoch,
+            @Nullable TableDefinition table,
+            int shard,
+            byte @Nullable [] nextKey,
+            Consumer<Response> callback) {
+        if (table == null) {
+            callback.accept(createResponse(Failure.TABLE_DELETED));
+            return;
+        }
+        var range = new KeyRange(
+                KeyLayout.createBound(table.id(), shard, client.getShardCount()),
+                KeyLayout.createBound(table.id(), shard + 1, client.getShardCount()));
+        if (nextKey != null && (nextKey.length < KeyLayout.PREFIX_BYTES || !range.contains(nextKey))) {
+            callback.accept(ApiError.VALIDATION.toResponse(
+                    "NextToken does not belong to TableName=" + table.name() + " and Shard=" + shard));
+        } else if (runningReadCount == MAX_CONCURRENT_READS) {
+            callback.accept(ApiError.THROTTLING.toResponse(
+                    "An event loop reads at most " + MAX_CONCURRENT_READS + " snapshot pages at a time"));
+        } else {
+            runningReadCount++;
+            client.readPage(
+                    epoch, nextKey == null ? range : new KeyRange(nextKey, range.end()), MAX_PAGE_ROWS, result -> {
+                        runningReadCount--;
+                        callback.accept(createResponse(result));
+                    });
+        }
+    }
+
+    private Response createResponse(SnapshotResult result) {
+        return switch (result) {
+            case SnapshotResult.Created created ->
+                Response.createJson(
+                        200,
+                        Json.writeObject(json -> json.writeNumberProperty("Epoch", created.epoch())
+                                .writeNumberProperty("ShardCount", client.getShardCount())));
+            case SnapshotResult.Released _ -> Response.EMPTY_JSON;
+            case SnapshotResult.Page page -> Response.createJson(200, Json.writeObject(json -> writePage(json, page)));
+            case Failure.UNAVAILABLE ->
+                ApiError.UNAVAILABLE.toResponse(
+                        "A shard did not answer, or this site's replica has not reached the snapshot");
+            case Failure.BUSY -> ApiError.RESOURCE_IN_USE.toResponse("Another snapshot is open");
+            case Failure.CLOSED ->
+                ApiError.RESOURCE_NOT_FOUND.toResponse("The snapshot was released, or its lease has ended");
+            case Failure.TABLE_DELETED -> ApiError.RESOURCE_NOT_FOUND.toResponse("The table does not exist");
+            case SnapshotResult.ShardStatus _, SnapshotResult.NotLeader _ ->
+                throw Invariants.createViolation("no call answers with result=%s", result);
+        };
+    }
+
+    private static void writePage(JsonGenerator json, SnapshotResult.Page page) {
+        json.writeArrayPropertyStart("Items");
+        page.items().forEach(item -> Json.writeItem(json, item));
+        json.writeEndArray();
+        if (page.nextKey() != null) {
+            json.writeBinaryProperty("NextToken", page.nextKey());
+        }
+    }
+
+    private Digest digestToken(@Nullable String token) {
+        return digests.digestToken(requireMember(token, "ClientRequestToken"));
+    }
+
+    private int requireShard(@Nullable Integer shard) {
+        return requireRange(shard, "Shard", 0, client.getShardCount() - 1);
+    }
+
+    private static int requireRange(@Nullable Integer member, String name, int minimum, int maximum) {
+        int value = requireMember(member, name);
+        if (value < minimum || value > maximum) {
+            throw new ValidationException("%s must be from %d to %d, got %d".formatted(name, minimum, maximum, value));
+        }
+        return value;
+    }
+
+    private static <T> T requireMember(@Nullable T value, String name) {
+        if (value == null) {
+            throw new ValidationException(name + " is required");
+        }
+        return value;
+    }
+}

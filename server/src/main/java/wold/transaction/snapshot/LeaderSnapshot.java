@@ -1,0 +1,166 @@
+package wold.transaction.snapshot;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wold.item.Digest;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.participant.TailItems;
+import wold.transaction.participant.Vote;
+import wold.transaction.protocol.Command;
+import wold.transaction.protocol.ItemChange;
+import wold.transaction.replica.ShardLeader;
+import wold.transaction.snapshot.SnapshotState.Phase;
+
+/** The snapshot part of a leader's tail state. It appends the phase changes and the before-images. */
+public final class LeaderSnapshot {
+    private static final int RECENT_KEY_COUNT = 64;
+
+    private final ShardLeader leader;
+    private final LoopServices services;
+    private SnapshotState state;
+
+    /** A new leader starts a full lease, so no safety rule and no stored value depends on a clock. */
+    private long renewalMillis;
+
+    /** A direct-mapped cache of keys that have a before-image after the cut, so that a hot item gets few. */
+    private byte @Nullable [] @Nullable [] recentKeys;
+
+    public LeaderSnapshot(ShardLeader leader, LoopServices services, AppliedSnapshot applied) {
+        this.leader = leader;
+        this.services = services;
+        state = applied.getState();
+        renewalMillis = services.timers.getNowMillis();
+        leader.hasOpenSnapshot = state.isOpen();
+    }
+
+    SnapshotState getState() {
+        return state;
+    }
+
+    public int getEpoch(long index) {
+        return isCut() && index > state.phaseIndex() ? state.epoch() : 0;
+    }
+
+    /**
+     * Must precede each vote or plain write that changes an item while a snapshot is open. It is harmless if no write
+     * follows. The item must have no write mark, and {@code value} is its tail value.
+     */
+    public void appendBeforeImage(byte[] key, byte @Nullable [] value) {
+        byte[] image = value == null ? BeforeImages.ABSENT : value;
+        if (!isCut()) {
+            appendRow(key, BeforeImages.PRE_CUT_VERSION, image);
+        } else if (addRecentKey(key)) {
+            appendRow(key, getNextIndex(), image);
+        }
+    }
+
+    /** Cuts the log if {@code epoch} shows that another shard has cut its own. */
+    public void observeEpoch(int epoch) {
+        if (epoch == state.epoch() && state.phase() == Phase.OPEN) {
+            appendState(state.withPhase(Phase.CUT, getNextIndex()));
+            services.reachFaultPoint("snapshot.afterCutAppended");
+        }
+    }
+
+    /** Must precede the entry that installs the pending vote at {@code voteIndex} for an attempt with {@code epoch}. */
+    public void prepareInstall(long voteIndex, TailItems.Item[] items, int epoch) {
+        observeEpoch(epoch);
+        if (epoch == state.epoch() && isCut() && voteIndex < state.phaseIndex()) {
+            for (TailItems.Item item : items) {
+                if (item.change.isWrite()) {
+                    appendRow(item.change.key(), BeforeImages.EXCLUSION_VERSION, BeforeImages.ABSENT);
+                }
+            }
+            services.reachFaultPoint("snapshot.afterExclusionAppended");
+        }
+    }
+
+    /** Aborts the snapshot if its lease has ended. */
+    public void expireLease() {
+        if (state.isOpen() && services.timers.getNowMillis() - renewalMillis > state.leaseMillis()) {
+            appendPhase(Phase.ABORTED);
+            services.reachFaultPoint("snapshot.afterLeaseExpired");
+        }
+    }
+
+    void renewLease(Digest token) {
+        if (token.equals(state.token())) {
+            renewalMillis = services.timers.getNowMillis();
+        }
+    }
+
+    /** Advances as far towards {@code target} as the pending votes allow. Its phase is OPEN or READABLE. */
+    void advancePhase(SnapshotState target) {
+        if (target.phase() == Phase.OPEN && !state.isOpen() && target.epoch() > state.epoch()) {
+            appendState(target.withPhase(Phase.OPENING, getNextIndex()));
+        }
+        if (target.epoch() != state.epoch() || !target.token().equals(state.token())) {
+            return;
+        }
+        renewLease(target.token());
+        if (state.phase() == Phase.OPENING && !hasEarlierPendingVote()) {
+            appendPhase(Phase.OPEN);
+        }
+        if (target.phase() == Phase.READABLE) {
+            observeEpoch(target.epoch());
+            if (state.phase() == Phase.CUT && !hasEarlierPendingVote()) {
+                appendPhase(Phase.READABLE);
+            }
+        }
+    }
+
+    void releaseSnapshot(Digest token) {
+        if (state.isOpen() && token.equals(state.token())) {
+            appendPhase(state.phase() == Phase.READABLE ? Phase.RELEASED : Phase.ABORTED);
+        }
+    }
+
+    private boolean isCut() {
+        return state.phase() == Phase.CUT || state.phase() == Phase.READABLE;
+    }
+
+    private boolean hasEarlierPendingVote() {
+        for (int index = 0; index < leader.marks.getElementCount(); index++) {
+            if (leader.marks.getElement(index) instanceof Vote vote
+                    && vote.isPending()
+                    && vote.getId().index() < state.phaseIndex()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns false if the cache already holds {@code key}. */
+    private boolean addRecentKey(byte[] key) {
+        if (recentKeys == null) {
+            recentKeys = new byte[RECENT_KEY_COUNT][];
+        }
+        int slot = Math.floorMod(Arrays.hashCode(key), RECENT_KEY_COUNT);
+        boolean isNew = !Arrays.equals(recentKeys[slot], key);
+        recentKeys[slot] = key;
+        return isNew;
+    }
+
+    private long getNextIndex() {
+        return leader.getTailPosition().index() + 1;
+    }
+
+    private void appendRow(byte[] itemKey, long version, byte[] value) {
+        var row = new ItemChange(BeforeImages.createKey(state.epoch(), itemKey, version), true, value);
+        leader.appendCommand(new Command.Write(ItemChange.encodeAll(List.of(row), services.scratch)), false);
+    }
+
+    private void appendPhase(Phase phase) {
+        appendState(state.withPhase(phase, state.phaseIndex()));
+    }
+
+    private void appendState(SnapshotState newState) {
+        leader.appendCommand(new Command.SetSnapshot(newState), true);
+        state = newState;
+        leader.hasOpenSnapshot = newState.isOpen();
+        if (!newState.isOpen()) {
+            recentKeys = null;
+        }
+    }
+}

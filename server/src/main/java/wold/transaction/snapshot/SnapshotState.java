@@ -1,0 +1,54 @@
+package wold.transaction.snapshot;
+
+import wold.item.Digest;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+
+/**
+ * A shard's latest snapshot. docs/backup.md has the rules.
+ *
+ * @param token chosen by the client, so that it can repeat its requests
+ * @param epoch the same on every shard, and higher than that of every earlier snapshot; 0 before the first
+ * @param phaseIndex the index of the entry that started {@code OPENING}, or from {@code CUT} on, of the cut
+ */
+public record SnapshotState(Digest token, int epoch, Phase phase, long phaseIndex, int leaseMillis) {
+    static final SnapshotState INITIAL = new SnapshotState(new Digest(0, 0), 0, Phase.RELEASED, 0, 0);
+
+    /** A snapshot passes the phases through {@code RELEASED} in order, or leaves any earlier one for {@code ABORTED}. */
+    public enum Phase {
+        /** Every write is preceded by a before-image, but earlier votes, which have none, may be pending. */
+        OPENING,
+        OPEN,
+        /** New votes and writes are outside the snapshot. Earlier votes may be pending. */
+        CUT,
+        READABLE,
+        RELEASED,
+        ABORTED;
+
+        boolean hasReached(Phase other) {
+            return compareTo(other) >= 0;
+        }
+    }
+
+    boolean isOpen() {
+        return !phase.hasReached(Phase.RELEASED);
+    }
+
+    SnapshotState withPhase(Phase newPhase, long newPhaseIndex) {
+        return new SnapshotState(token, epoch, newPhase, newPhaseIndex, leaseMillis);
+    }
+
+    public void writeTo(ByteWriter writer) {
+        writer.writeLong(token.high()).writeLong(token.low()).writeVarint(epoch).writeByte(phase.ordinal());
+        writer.writeVarint(phaseIndex).writeVarint(leaseMillis);
+    }
+
+    public static SnapshotState readFrom(ByteReader reader) {
+        return new SnapshotState(
+                new Digest(reader.readLong(), reader.readLong()),
+                reader.readVarint(),
+                reader.readEnum(Phase.values()),
+                reader.readVarlong(),
+                reader.readVarint());
+    }
+}
