@@ -83,11 +83,11 @@ final class RangeRequest {
     private Runnable prepareRead(KeyRange wholeRange) {
         KeyRange range = parameters.startKey == null ? wholeRange : narrowRange(wholeRange, parameters.startKey);
         if (Arrays.compareUnsigned(range.start(), range.end()) >= 0) {
-            return () -> handleResult(new Result.Page(List.of(), true));
+            return () -> handleResult(range, new Result.Page(List.of(), true));
         }
         return () -> call.getContext()
                 .database()
-                .readRange(range, !parameters.scanForward, parameters.limit, this::handleResult);
+                .readRange(range, !parameters.scanForward, parameters.limit, result -> handleResult(range, result));
     }
 
     private KeyRange narrowRange(KeyRange range, byte[] startAttributes) {
@@ -101,20 +101,24 @@ final class RangeRequest {
             throw new ValidationException(
                     "The provided starting key is outside query boundaries based on provided conditions or the scan's segment");
         }
-        return parameters.scanForward
+        if (isLastPossibleKey(range, startKey)) { throw new ValidationException("The provided starting key does not match the range key predicate: it is the last key that the key condition allows"); }
+return parameters.scanForward
                 ? new KeyRange(KeyRange.getSuccessor(startKey), range.end())
                 : new KeyRange(range.start(), startKey);
     }
 
-    private void handleResult(Result result) {
+    /** Returns whether {@code range} has no key after {@code key} in the direction of the read. */
+private boolean isLastPossibleKey(KeyRange range, byte[] key) { return parameters.scanForward ? Arrays.equals(KeyRange.getSuccessor(key), range.end()) : Arrays.equals(key, range.start()); }
+
+private void handleResult(KeyRange range, Result result) {
         if (result instanceof Result.Page page) {
-            call.respondWithObject(json -> writePage(json, page));
+            call.respondWithObject(json -> writePage(json, range, page));
         } else {
             call.handleFailure(result);
         }
     }
 
-    private void writePage(JsonGenerator json, Result.Page page) {
+    private void writePage(JsonGenerator json, KeyRange range, Result.Page page) {
         List<Row> rows = page.rows();
         ReadPlan.FilteredPage filtered =
                 plan.filterPage(rows.stream().map(Row::value).toList());
@@ -126,7 +130,8 @@ final class RangeRequest {
             json.writeEndArray();
         }
         json.writeNumberProperty("Count", matches.size()).writeNumberProperty("ScannedCount", scannedCount);
-        if (!page.exhausted() || scannedCount < rows.size() || scannedCount == parameters.limit) {
+        boolean mayContinue = !page.exhausted() || scannedCount < rows.size() || scannedCount == parameters.limit;
+if (mayContinue && !isLastPossibleKey(range, rows.get(scannedCount - 1).key())) {
             Json.writeItemMember(
                     json,
                     "LastEvaluatedKey",

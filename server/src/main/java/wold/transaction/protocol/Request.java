@@ -1,5 +1,6 @@
 package wold.transaction.protocol;
 
+import wold.runtime.Row;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -63,5 +64,11 @@ public sealed interface Request {
         public boolean coversKey(byte[] key) {
             return range.contains(key);
         }
+
+/** Returns the first {@code maxRows} of {@code rows}, through the row with which the values reach {@code maxBytes}. */
+public List<Row> limitRows(List<Row> rows) {
+int rowCount = 0;
+for (long byteCount = 0; rowCount < Math.min(rows.size(), maxRows) && byteCount < maxBytes; rowCount++) { byteCount += rows.get(rowCount).value().length; }
+return rowCount == rows.size() ? rows : List.copyOf(rows.subList(0, rowCount)); }
     }
 }

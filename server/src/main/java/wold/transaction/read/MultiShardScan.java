@@ -99,10 +99,7 @@ public final class MultiShardScan {
     private void completePage() {
         List<ReadRound.Part> validParts =
                 parts.stream().takeWhile(part -> part.valid).toList();
-        List<Row> rows = validParts.stream()
-                .flatMap(part -> ((Result.Page) part.result).rows().stream())
-                .limit(selection.maxRows())
-                .toList();
+        List<Row> rows = selection.limitRows(validParts.stream().flatMap(part -> ((Result.Page) part.result).rows().stream()).toList());
         ReadRound.Part lastPart = parts.getLast();
         boolean exhausted = validParts.size() == parts.size()
                 && rows.size() == rowCount

@@ -254,8 +254,7 @@ public final class ShardReader {
                         || order.compare(difference.key(), storedRows.getLast().key()) <= 0)
                 .toList();
         List<Row> rows = applyWrites(storedRows, covered, order);
-        boolean exhausted = storeExhausted && rows.size() <= selection.maxRows();
-        List<Row> page = rows.subList(0, Math.min(rows.size(), selection.maxRows()));
+        List<Row> page = selection.limitRows(rows); boolean exhausted = storeExhausted && page.size() == rows.size();
         TailItems.Difference firstMarked = covered.stream()
                 .filter(difference -> difference.writeMark() != null)
                 .min(Comparator.comparing(TailItems.Difference::key, order))
@@ -265,7 +264,7 @@ public final class ShardReader {
                     .takeWhile(row -> order.compare(row.key(), firstMarked.key()) < 0)
                     .toList();
             boolean mayEndEarly =
-                    unmarked.size() == selection.maxRows() || !selection.waitForMarks() || hasWaited(read);
+                    unmarked.size() == selection.maxRows() || (unmarked.size() == page.size() && page.size() < rows.size()) || !selection.waitForMarks() || hasWaited(read);
             if (unmarked.isEmpty() || !mayEndEarly) {
                 firstMarked.writeMark().addReader(() -> evaluateRead(read, selection));
             } else {
