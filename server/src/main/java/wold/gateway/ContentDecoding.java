@@ -1,6 +1,7 @@
 package wold.gateway;
 
 import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Locale;
@@ -28,17 +29,28 @@ final class ContentDecoding {
         if (!encoding.equals("gzip") && !encoding.equals("deflate")) {
             return ApiError.MALFORMED_REQUEST.toResponse("Content-Encoding must be gzip or deflate, got " + encoding);
         }
-        var source = new ByteArrayInputStream(exchange.getBody(), 0, exchange.getBodyLength());
-        try (InputStream content =
-                encoding.equals("gzip") ? new GZIPInputStream(source) : new InflaterInputStream(source)) {
-            byte[] body = content.readNBytes(HttpSettings.MAX_BODY_BYTES + 1);
-            if (body.length > HttpSettings.MAX_BODY_BYTES) {
+        boolean isGzip = encoding.equals("gzip");
+        try (InputStream measured = openContent(exchange, isGzip);
+                InputStream content = openContent(exchange, isGzip)) {
+            long length = measured.skip(HttpSettings.MAX_BODY_BYTES + 1);
+            if (length > HttpSettings.MAX_BODY_BYTES) {
                 return ApiError.REQUEST_TOO_LARGE.toResponse(
                         "the decompressed body exceeds the limit of " + HttpSettings.MAX_BODY_BYTES + " bytes");
             }
-            return exchange.replaceBody(body) ? null : Failures.OUT_OF_MEMORY;
+            if (!exchange.tryReserve((int) length)) {
+                return Failures.OUT_OF_MEMORY;
+            }
+            byte[] body = new byte[(int) length];
+            new DataInputStream(content).readFully(body);
+            exchange.replaceBody(body);
+            return null;
         } catch (IOException e) {
             return ApiError.MALFORMED_REQUEST.toResponse("the body is not valid " + encoding + ": " + e.getMessage());
         }
+    }
+
+    private static InputStream openContent(Exchange exchange, boolean isGzip) throws IOException {
+        var source = new ByteArrayInputStream(exchange.getBody(), 0, exchange.getBodyLength());
+        return isGzip ? new GZIPInputStream(source) : new InflaterInputStream(source);
     }
 }

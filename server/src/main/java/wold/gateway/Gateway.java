@@ -5,6 +5,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.api.Api;
+import wold.gateway.http.HttpMemory;
 import wold.gateway.http.HttpServer;
 import wold.placement.catalog.Catalog;
 import wold.runtime.LoopContext;
@@ -23,12 +24,13 @@ public final class Gateway {
             Catalog catalog,
             String region,
             GatewayExtensions extensions,
-            GatewaySettings settings) {
+            GatewaySettings settings,
+            HttpMemory nodeMemory) {
         var api = new Api(context, database, catalog, region);
         extensions.adminOperations().forEach((name, operation) -> api.addAdminOperation(name, operation::execute));
         admission = new Admission(settings);
         dispatcher = new RequestDispatcher(context, catalog, api, region, admission, extensions.pages());
-        server = new HttpServer(context.clock(), context.random().nextLong(), settings.http(), dispatcher);
+        server = new HttpServer(context.clock(), context.random().nextLong(), settings.http(), nodeMemory, dispatcher);
     }
 
     /** Returns the handler for accepted sockets. It serves HTTP/1.1 and HTTP/2, over TLS if there is a context. */

@@ -13,6 +13,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import wold.gateway.api.Api;
 import wold.gateway.api.ApiRequest;
+import wold.gateway.http.HttpMemory;
 import wold.gateway.http.Response;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
@@ -24,6 +25,7 @@ import wold.runtime.LoopContext;
 /** The purchase's tables, a manual clock and the API over in-memory state. JSON in tests uses single quotes. */
 final class GatewayFixture implements Clock {
     static final String REGION = "wold-1";
+    static final long DEFAULT_HTTP_BYTES = 96 << 20;
     static final AccessKey ROOT_KEY = new AccessKey("ROOT", "root-secret", true, true);
 
     final InMemoryCatalog catalog = new InMemoryCatalog();
@@ -32,6 +34,7 @@ final class GatewayFixture implements Clock {
     AccessKey accessKey = ROOT_KEY;
     String invocationId;
     int maxResponseBytes = Integer.MAX_VALUE;
+    long httpBytes = DEFAULT_HTTP_BYTES;
 
     private final Api api;
 
@@ -96,7 +99,8 @@ final class GatewayFixture implements Clock {
     }
 
     Gateway createGateway(Executor executor, GatewayExtensions extensions, GatewaySettings settings) {
-        return new Gateway(createContext(executor), database, catalog, REGION, extensions, settings);
+        return new Gateway(
+                createContext(executor), database, catalog, REGION, extensions, settings, new HttpMemory(httpBytes, 1));
     }
 
     Reply call(String operation, String singleQuotedBody) {
@@ -129,7 +133,7 @@ final class GatewayFixture implements Clock {
             }
 
             @Override
-            public boolean canBuffer(int byteCount) {
+            public boolean tryReserve(int byteCount) {
                 return byteCount <= maxResponseBytes;
             }
 

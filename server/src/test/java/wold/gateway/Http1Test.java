@@ -33,7 +33,7 @@ class Http1Test {
     private static final String SCAN_RESULT = "\"ScannedCount\":0}";
 
     private final TestServer server =
-            new TestServer(new GatewaySettings(MAX_IN_FLIGHT, new HttpSettings(2, 1000, 1 << 20, 20_000, 3_600_000)));
+            new TestServer(new GatewaySettings(MAX_IN_FLIGHT, new HttpSettings(2, 1000, 20_000, 3_600_000)), 6 << 20);
     private Socket socket;
     private InputStream input;
 
@@ -136,7 +136,7 @@ class Http1Test {
 
     @Test
     void throttlesBodyBeyondTheMemoryBudget() throws IOException {
-        assertRefusedAndClosed(formatRequest("Scan", new byte[2 << 20]), "buffers are full");
+        assertRefusedAndClosed(formatRequest("Scan", new byte[4 << 20]), "buffers are full");
     }
 
     @Test
@@ -147,7 +147,7 @@ class Http1Test {
     @Test
     void refusesSlowRequest() throws IOException {
         send("POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\n{");
-        server.waitUntil(() -> server.gateway.getStatistics().bufferedBytes() == 1);
+        server.waitUntil(() -> server.gateway.getStatistics().bufferedBytes() > 0);
         server.advanceClock(Duration.ofSeconds(21));
         assertRefusedAndClosed("", "HTTP/1.1 408");
     }

@@ -169,11 +169,14 @@ class Http2Test {
     void keepsResetRequestInFlightUntilItsResult() {
         server.runOnLoop(() -> server.fixture.database.holding = true);
         Stream started = send(createHeaders("Scan", SCAN), SCAN, true, true);
+        server.waitUntil(() -> server.gateway.getStatistics().inFlightCount() == 1);
+        long startedBytes = waitForFlush();
         Stream incomplete = send(createHeaders("Scan", SCAN), SCAN, false, true);
-        server.waitUntil(() -> server.gateway.getStatistics().bufferedBytes() == 2L * SCAN.length);
+        server.waitUntil(() -> server.gateway.getStatistics().bufferedBytes() > startedBytes + SCAN.length);
         started.channel().close();
         incomplete.channel().close();
-        server.waitUntil(() -> server.gateway.getStatistics().bufferedBytes() == SCAN.length);
+        server.waitUntil(() -> server.gateway.getStatistics().bufferedBytes() == startedBytes);
+        assertThat(startedBytes).isGreaterThan(SCAN.length);
         assertThat(server.getStatistics().inFlightCount()).isEqualTo(1);
         server.releaseAnswers(1);
     }
@@ -182,9 +185,12 @@ class Http2Test {
     void expiresSlowRequestStalledResponseAndIdleConnection() throws Exception {
         byte[] large = ("{" + " ".repeat(20_000) + "}").getBytes(UTF_8);
         send(createHeaders("Echo", large), large, true, false);
+        server.waitUntil(() -> server.gateway.getStatistics().successTotal() == 1);
+        long responseBytes = waitForFlush();
+        assertThat(responseBytes).isGreaterThan(large.length);
         Stream slow = send(createHeaders("Scan", SCAN), SCAN, false, true);
-        server.waitUntil(() -> server.gateway.getStatistics().successTotal() == 1
-                && server.gateway.getStatistics().bufferedBytes() == large.length + SCAN.length);
+        assertThat(call("Scan", SCAN)).contains("ScannedCount");
+        assertThat(waitForFlush()).isGreaterThan(responseBytes + SCAN.length);
         server.advanceClock(Duration.ofSeconds(21));
         assertThat(slow.body().get()).contains("RequestTimeoutException");
         server.waitUntil(() -> server.gateway.getStatistics().bufferedBytes() == 0);
@@ -217,6 +223,17 @@ class Http2Test {
             exchangeFrames(ByteBufUtil.getBytes(frames));
         }
         assertThat(call("Scan", SCAN)).contains("ScannedCount");
+    }
+
+    /** Returns the bytes that remain buffered after the collected frames are sent. */
+    private long waitForFlush() {
+        return server.loop
+                .submit(() -> {
+                    server.gateway.flush();
+                    return server.gateway.getStatistics().bufferedBytes();
+                })
+                .syncUninterruptibly()
+                .getNow();
     }
 
     /** Returns in hexadecimal all that the server sends on a new connection. */

@@ -1,7 +1,5 @@
 package wold.gateway;
 
-import wold.expression.ReturnValues;
-import wold.item.ValidationException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.gateway.GatewayFixture.parseJson;
 
@@ -301,16 +299,24 @@ class ItemApiTest {
     }
 
     @ParameterizedTest
-@CsvSource({"<=, true", ">=, false"})
-void endsQueryAtLastKeyThatTheConditionAllows(String comparator, boolean isForward) {
-for (int id = 1; id <= 3; id++) { fixture.call("PutItem", "{'TableName':'events','Item':{'member_id':{'S':'m'},'event_id':{'S':'" + id + "'}}}"); }
-String query = "{'TableName':'events','KeyConditionExpression':'member_id = :m AND event_id " + comparator + " :e','ExpressionAttributeValues':{':m':{'S':'m'},':e':{'S':'2'}},'ScanIndexForward':" + isForward;
-assertThat(fixture.call("Query", query + ",'Limit':1}").getText()).contains("LastEvaluatedKey");
-assertThat(fixture.call("Query", query + ",'Limit':2}").getText()).contains("\"Count\":2").doesNotContain("LastEvaluatedKey");
-assertThat(fixture.call("Query", query + ",'ExclusiveStartKey':{'member_id':{'S':'m'},'event_id':{'S':'2'}}}").getErrorType()).isEqualTo("ValidationException");
-}
+    @CsvSource({"<=, true", ">=, false"})
+    void endsQueryAtLastKeyThatTheConditionAllows(String comparator, boolean isForward) {
+        for (int id = 1; id <= 3; id++) {
+            fixture.call(
+                    "PutItem", "{'TableName':'events','Item':{'member_id':{'S':'m'},'event_id':{'S':'" + id + "'}}}");
+        }
+        String query = "{'TableName':'events','KeyConditionExpression':'member_id = :m AND event_id " + comparator
+                + " :e','ExpressionAttributeValues':{':m':{'S':'m'},':e':{'S':'2'}},'ScanIndexForward':" + isForward;
+        assertThat(fixture.call("Query", query + ",'Limit':1}").getText()).contains("LastEvaluatedKey");
+        assertThat(fixture.call("Query", query + ",'Limit':2}").getText())
+                .contains("\"Count\":2")
+                .doesNotContain("LastEvaluatedKey");
+        assertThat(fixture.call("Query", query + ",'ExclusiveStartKey':{'member_id':{'S':'m'},'event_id':{'S':'2'}}}")
+                        .getErrorType())
+                .isEqualTo("ValidationException");
+    }
 
-private List<Integer> readEventIds(String operation, String members) {
+    private List<Integer> readEventIds(String operation, String members) {
         List<Integer> ids = new ArrayList<>();
         JsonNode startKey = null;
         do {

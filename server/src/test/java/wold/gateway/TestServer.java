@@ -33,6 +33,11 @@ final class TestServer implements AutoCloseable {
     private final Future<?> iterations;
 
     TestServer(GatewaySettings settings) {
+        this(settings, GatewayFixture.DEFAULT_HTTP_BYTES);
+    }
+
+    TestServer(GatewaySettings settings, long httpBytes) {
+        fixture.httpBytes = httpBytes;
         var extensions = new GatewayExtensions(
                 Map.of("/health", callback -> callback.accept(Response.createText(200, "text/plain", "healthy"))),
                 Map.of("Echo", (body, callback) -> callback.accept(Response.createJson(200, body))));

@@ -101,16 +101,23 @@ final class RangeRequest {
             throw new ValidationException(
                     "The provided starting key is outside query boundaries based on provided conditions or the scan's segment");
         }
-        if (isLastPossibleKey(range, startKey)) { throw new ValidationException("The provided starting key does not match the range key predicate: it is the last key that the key condition allows"); }
-return parameters.scanForward
+        if (isLastPossibleKey(range, startKey)) {
+            throw new ValidationException(
+                    "The provided starting key does not match the range key predicate: it is the last key that the key condition allows");
+        }
+        return parameters.scanForward
                 ? new KeyRange(KeyRange.getSuccessor(startKey), range.end())
                 : new KeyRange(range.start(), startKey);
     }
 
     /** Returns whether {@code range} has no key after {@code key} in the direction of the read. */
-private boolean isLastPossibleKey(KeyRange range, byte[] key) { return parameters.scanForward ? Arrays.equals(KeyRange.getSuccessor(key), range.end()) : Arrays.equals(key, range.start()); }
+    private boolean isLastPossibleKey(KeyRange range, byte[] key) {
+        return parameters.scanForward
+                ? Arrays.equals(KeyRange.getSuccessor(key), range.end())
+                : Arrays.equals(key, range.start());
+    }
 
-private void handleResult(KeyRange range, Result result) {
+    private void handleResult(KeyRange range, Result result) {
         if (result instanceof Result.Page page) {
             call.respondWithObject(json -> writePage(json, range, page));
         } else {
@@ -131,7 +138,7 @@ private void handleResult(KeyRange range, Result result) {
         }
         json.writeNumberProperty("Count", matches.size()).writeNumberProperty("ScannedCount", scannedCount);
         boolean mayContinue = !page.exhausted() || scannedCount < rows.size() || scannedCount == parameters.limit;
-if (mayContinue && !isLastPossibleKey(range, rows.get(scannedCount - 1).key())) {
+        if (mayContinue && !isLastPossibleKey(range, rows.get(scannedCount - 1).key())) {
             Json.writeItemMember(
                     json,
                     "LastEvaluatedKey",

@@ -12,10 +12,14 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wold.runtime.ByteBudget;
 
-/** What the HTTP versions share for one client connection: timeouts, backpressure, and the count of unsent bytes. */
+/** What the HTTP versions share for one client connection: timeouts, backpressure, and memory accounting. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure of a channel ends in channelInactive.
 final class Connection extends ChannelInboundHandlerAdapter {
+    /** The heap size of a channel with its pipeline and an HTTP/1.1 decoder. */
+    static final int STATE_BYTES = 3 << 10;
+
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final int INITIAL_OUTPUT_BYTES = 4096;
 
@@ -25,6 +29,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean flushScheduled;
     private boolean outputEnded;
     private long unsentBytes;
+    private long stateBytes;
+    private int inputBytes;
+    private long transferBytes;
+    /** The tick at which {@link #transferBytes} was last 0. */
+    private long transferStartTick;
 
     /** When the connection opened, a write completed, or output started to wait. */
     private long progressNanos;
@@ -72,6 +81,38 @@ final class Connection extends ChannelInboundHandlerAdapter {
         updateBackpressure();
     }
 
+    /** Charges or releases bytes of an incomplete request or an unsent response. */
+    void addTransferBytes(long deltaBytes) {
+        if (transferBytes == 0) {
+            transferStartTick = server.getTickCount();
+        }
+        transferBytes += deltaBytes;
+        server.getMemory().addTransferBytes(deltaBytes);
+    }
+
+    /** Sets the charge for the buffer in which the decoder keeps an incomplete frame or line. */
+    void setInputBytes(int byteCount) {
+        int newInputBytes = channel.isOpen() ? byteCount : 0;
+        addTransferBytes(newInputBytes - inputBytes);
+        inputBytes = newInputBytes;
+    }
+
+    /** Returns the transfer bytes multiplied by their age in ticks, which is low for a client that makes progress. */
+    long getTransferByteTicks() {
+        return transferBytes * (server.getTickCount() - transferStartTick + 1);
+    }
+
+    /** Charges {@code byteCount} until the connection closes. Returns false if the budget is exhausted. */
+    boolean tryReserveState(int byteCount) {
+        ByteBudget budget = server.getMemory().getConnectionBudget();
+        if (budget.isExhausted()) {
+            return false;
+        }
+        stateBytes += byteCount;
+        budget.addBytes(byteCount);
+        return true;
+    }
+
     ByteBuf allocateOutput() {
         return channel.alloc().ioBuffer(INITIAL_OUTPUT_BYTES);
     }
@@ -79,15 +120,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Writes and releases {@code output}, which counts against the memory budget until it is sent. */
     @CanIgnoreReturnValue
     ChannelFuture send(ByteBuf output) {
-        int byteCount = output.readableBytes();
+        int byteCount = output.capacity();
         if (unsentBytes == 0) {
             progressNanos = server.getNanos();
         }
         unsentBytes += byteCount;
-        server.addBufferedBytes(byteCount);
+        addTransferBytes(byteCount);
         return channel.writeAndFlush(output).addListener(_ -> {
             unsentBytes -= byteCount;
-            server.addBufferedBytes(-byteCount);
+            addTransferBytes(-byteCount);
             progressNanos = server.getNanos();
         });
     }
@@ -136,6 +177,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** Like {@link #close}, but releases the buffers before it returns. Netty reports a close in a later task. */
+    void closeAndRelease() {
+        close();
+        releaseBuffers();
+    }
+
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         updateBackpressure();
@@ -144,9 +191,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelUnregistered(ChannelHandlerContext context) {
         server.removeConnection(this);
-        if (protocol != null) {
-            protocol.release();
-        }
+        server.getMemory().getConnectionBudget().addBytes(-stateBytes);
+        releaseBuffers();
     }
 
     @Override
@@ -159,5 +205,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
             LOG.warn("closing client connection {}", channel.remoteAddress(), cause);
         }
         close();
+    }
+
+    private void releaseBuffers() {
+        setInputBytes(0);
+        if (protocol != null) {
+            protocol.release();
+        }
     }
 }

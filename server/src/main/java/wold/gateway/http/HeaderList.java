@@ -12,6 +12,8 @@ import wold.gateway.header.HeaderName;
  */
 final class HeaderList {
     private static final int INITIAL_CAPACITY = HeaderName.SLOT_COUNT + 8;
+    /** The heap size of the objects of one header, without its characters. */
+    static final int HEADER_OVERHEAD_BYTES = 96;
 
     /**
      * The values by slot, and then the names and values of the other headers in turn. Each request gets a new array,
@@ -21,8 +23,15 @@ final class HeaderList {
 
     private int entryCount = HeaderName.SLOT_COUNT;
     private byte[] text = {};
+    private int headerBytes;
+
+    /** Returns an upper bound of the heap size of the list. */
+    int getRetainedBytes() {
+        return text.length + headerBytes;
+    }
 
     void clear() {
+        headerBytes = 0;
         entries = new AsciiString[INITIAL_CAPACITY];
         entryCount = HeaderName.SLOT_COUNT;
     }
@@ -37,6 +46,7 @@ final class HeaderList {
     }
 
     void addHeader(HeaderName name, AsciiString value) {
+        headerBytes += HEADER_OVERHEAD_BYTES + name.text().length() + value.length();
         if (name.hasSlot()) {
             entries[name.slot()] = joinValues(entries[name.slot()], value);
             return;

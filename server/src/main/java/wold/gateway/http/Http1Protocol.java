@@ -28,6 +28,8 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     private static final byte[] HEAD_END = "\r\n\r\n".getBytes(US_ASCII);
     private static final byte[] CLOSING_HEAD_END = "\r\nconnection: close\r\n\r\n".getBytes(US_ASCII);
     private static final long NEVER = Long.MAX_VALUE;
+    /** The shortest header line, "a:" and a line feed, has three bytes. */
+    private static final int HEAP_BYTES_PER_HEADER_BYTE = HeaderList.HEADER_OVERHEAD_BYTES / 3;
 
     private final Connection connection;
     private final HttpServer server;
@@ -42,6 +44,10 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     private long closingNanos = NEVER;
 
     private boolean isShutdownAnnounced;
+    /** The charge for the headers or trailers that Netty has parsed and not yet delivered. */
+    private int partialHeadBytes;
+    /** The charge for the queue of exchanges and the line buffer of the decoder, which never shrink. */
+    private int grownStateBytes;
 
     private Http1Protocol(Connection connection) {
         this.connection = connection;
@@ -120,11 +126,33 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     private Http1Exchange addExchange(HeaderList headers) {
         var exchange = new Http1Exchange(headers);
         exchanges.add(exchange);
+        reserveGrownState(2 * Long.BYTES * exchanges.size());
         receiveStartNanos = Math.min(receiveStartNanos, exchange.getStartNanos());
         if (!canReceive()) {
             connection.updateBackpressure();
         }
         return exchange;
+    }
+
+    /** Closes the connection if the budget has no room for a growth of its state to {@code byteCount}. */
+    private void reserveGrownState(int byteCount) {
+        if (byteCount <= Math.max(grownStateBytes, Connection.STATE_BYTES / 2)) {
+            return;
+        }
+        if (connection.tryReserveState(byteCount - grownStateBytes)) {
+            grownStateBytes = byteCount;
+        } else {
+            connection.close();
+        }
+    }
+
+    private void setPartialHeadBytes(int byteCount) {
+        connection.addTransferBytes(byteCount - partialHeadBytes);
+        partialHeadBytes = byteCount;
+    }
+
+    private static int getRetainedBytes(Response response) {
+        return Exchange.OVERHEAD_BYTES + response.body().length;
     }
 
     private void stopReceiving(Http1Exchange lastExchange) {
@@ -146,7 +174,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
                 stopReceiving(first);
             }
             closing = first.closesConnection;
-            server.addBufferedBytes(-response.body().length);
+            connection.addTransferBytes(-getRetainedBytes(response));
             output.writeBytes(server.createHttp1Head(response));
             output.writeBytes(closing ? CLOSING_HEAD_END : HEAD_END);
             if (!first.isHead()) {
@@ -197,10 +225,12 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
 
     @Override
     public void release() {
+        closingNanos = server.getNanos();
+        setPartialHeadBytes(0);
         for (Http1Exchange exchange; (exchange = exchanges.poll()) != null; ) {
             exchange.abandonRequest();
             if (exchange.response != null) {
-                server.addBufferedBytes(-exchange.response.body().length);
+                connection.addTransferBytes(-getRetainedBytes(exchange.response));
             }
         }
     }
@@ -218,6 +248,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
 
         @Override
         protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) throws Exception {
+            server.evictConnectionsIfFull();
             if (closingNanos != NEVER) {
                 input.skipBytes(input.readableBytes());
                 return;
@@ -226,12 +257,33 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
                 beginRequest(input);
             }
             if (remainingBodyBytes == Http1HeadParser.UNUSUAL) {
-                super.decode(context, input, output);
+                decodeWithNetty(context, input, output);
             } else {
                 int count = Math.min(remainingBodyBytes, input.readableBytes());
                 remainingBodyBytes -= count;
                 receiveContent(Objects.requireNonNull(receiving), input.readSlice(count), remainingBodyBytes == 0);
             }
+        }
+
+        private void decodeWithNetty(ChannelHandlerContext context, ByteBuf input, List<Object> output)
+                throws Exception {
+            int startIndex = input.readerIndex();
+            super.decode(context, input, output);
+            int parsedBytes = input.readerIndex() - startIndex;
+            for (Object message : output) {
+                parsedBytes -= message instanceof HttpContent content
+                        ? content.content().readableBytes()
+                        : 0;
+            }
+            parsedBytes = Math.min(parsedBytes, 2 * HttpSettings.MAX_HEADER_BYTES);
+            setPartialHeadBytes(output.isEmpty() ? partialHeadBytes + parsedBytes * HEAP_BYTES_PER_HEADER_BYTE : 0);
+            reserveGrownState(2 * parsedBytes);
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+            connection.setInputBytes(internalBuffer().capacity());
+            super.channelReadComplete(context);
         }
 
         private void beginRequest(ByteBuf input) {
@@ -254,7 +306,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
         boolean closesConnection;
 
         Http1Exchange(HeaderList headers) {
-            super(Http1Protocol.this.server, headers);
+            super(Http1Protocol.this.connection, headers);
         }
 
         @Override
@@ -264,7 +316,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
             }
             if (connection.getChannel().isActive()) {
                 response = newResponse;
-                server.addBufferedBytes(newResponse.body().length);
+                connection.addTransferBytes(getRetainedBytes(newResponse));
                 connection.scheduleFlush();
             }
         }

@@ -19,7 +19,7 @@ final class Http2Output {
     private boolean tableSizeUpdateDue;
 
     /** Counted at once, so that the large responses of one iteration cannot exceed the memory budget together. */
-    private int bodyBytes;
+    private int collectedBytes;
 
     Http2Output(Connection connection) {
         this.connection = connection;
@@ -72,8 +72,7 @@ final class Http2Output {
         if (end - offset > Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE) {
             reserveLargeBuffer(end - offset);
         }
-        bodyBytes += end - offset;
-        connection.getServer().addBufferedBytes(end - offset);
+
         for (int position = offset; position < end; ) {
             int length = Math.min(end - position, Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE);
             int flags = position + length == body.length ? Http2Flags.END_STREAM : 0;
@@ -84,7 +83,7 @@ final class Http2Output {
 
     /** Growing by doubling would copy a large body several times, and a buffer for many bodies would not be pooled. */
     private void reserveLargeBuffer(int byteCount) {
-        if (bodyBytes > MAX_COLLECTED_BYTES) {
+        if (collectedBytes > MAX_COLLECTED_BYTES) {
             flush();
         }
         int frameCount = Math.ceilDiv(byteCount, Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE);
@@ -96,13 +95,16 @@ final class Http2Output {
         ByteBuf frames = buffer;
         if (frames != null) {
             buffer = null;
-            connection.getServer().addBufferedBytes(-bodyBytes);
-            bodyBytes = 0;
+            connection.addTransferBytes(-collectedBytes);
+            collectedBytes = 0;
             connection.send(frames);
         }
     }
 
     private ByteBuf beginFrame(int payloadLength, byte type, int flags, int streamId) {
+        int frameBytes = Http2CodecUtil.FRAME_HEADER_LENGTH + payloadLength;
+        collectedBytes += frameBytes;
+        connection.addTransferBytes(frameBytes);
         return getBuffer()
                 .writeInt(payloadLength << Byte.SIZE | type)
                 .writeByte(flags)

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * objects, promises and per-frame buffers (journal/gateway.md has the measurement).
  */
 final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
+    /** The size of a full HPACK table, an incomplete header block and the stream table at its smallest. */
+    static final int STATE_BYTES = 32 << 10;
+
     /** The memory budget and TCP limit what a client sends, so the receive windows are too large to matter. */
     private static final int RECEIVE_WINDOW_BYTES = 1 << 30;
 
@@ -71,6 +74,18 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
         } catch (Http2Exception e) {
             closeWithError(e.error());
         }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+        connection.setInputBytes(internalBuffer().capacity());
+        connection.getServer().evictConnectionsIfFull();
+        super.channelReadComplete(context);
+    }
+
+    @Override
+    protected void handlerRemoved0(ChannelHandlerContext context) {
+        reader.close();
     }
 
     private void readPreface(ByteBuf input) throws Http2Exception {
@@ -122,9 +137,9 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
 
     @Override
     public void release() {
+        state = State.CLOSED;
         streams.closeAll();
         output.flush();
-        reader.close();
     }
 
     /** Gives the frame reader its limits, and keeps the decoded list for the listener, whose argument is empty. */
@@ -138,13 +153,21 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
 
         @Override
         public Http2Headers decodeHeaders(int streamId, ByteBuf block) throws Http2Exception {
-            headers = connection.getServer().acquireHeaders();
-            decoder.decodeBlock(streamId, block, headers);
+            // One read can hold thousands of header blocks, each of which HPACK expands to 16 KB.
+            connection.getServer().evictConnectionsIfFull();
+            if (state == State.CLOSED) {
+                throw Http2Exception.connectionError(Http2Error.ENHANCE_YOUR_CALM, "the connection was evicted");
+            }
+            HeaderList decoded = connection.getServer().acquireHeaders();
+            decoder.decodeBlock(streamId, block, decoded);
+            headers = decoded;
             return EmptyHttp2Headers.INSTANCE;
         }
 
-        HeaderList getHeaders() {
-            return Objects.requireNonNull(headers);
+        HeaderList takeHeaders() {
+            HeaderList decoded = Objects.requireNonNull(headers);
+            headers = null;
+            return decoded;
         }
     }
 
@@ -153,7 +176,7 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
         public void onHeadersRead(
                 ChannelHandlerContext context, int streamId, Http2Headers headers, int padding, boolean endOfStream)
                 throws Http2Exception {
-            streams.receiveHeaders(streamId, headersDecoder.getHeaders(), endOfStream);
+            streams.receiveHeaders(streamId, headersDecoder.takeHeaders(), endOfStream);
         }
 
         @Override
@@ -167,7 +190,7 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
                 int padding,
                 boolean endOfStream)
                 throws Http2Exception {
-            streams.receiveHeaders(streamId, headersDecoder.getHeaders(), endOfStream);
+            streams.receiveHeaders(streamId, headersDecoder.takeHeaders(), endOfStream);
         }
 
         @Override

@@ -4,6 +4,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,17 +13,19 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.Clock;
 
-/** The client connections of one event loop, and their shared memory budget. Only that loop calls it. */
+/** The client connections of one event loop. Only that loop calls it. */
 public final class HttpServer {
-    /** A larger buffer may fill only three quarters of the budget, so that bulk transfers cannot starve small requests. */
-    private static final int SMALL_BUFFER_BYTES = 64 << 10;
+    /** An eviction continues down to this percentage of the limit, so that the connections are sorted rarely. */
+    private static final int EVICTION_TARGET_PERCENT = 75;
 
     private static final int SHARED_BODY_BYTES = 16 << 10;
     private static final int SWEEPS_PER_TRANSFER_TIMEOUT = 20;
     private static final int MAX_FREE_HEADER_LISTS = 256;
+    private static final int MAX_FREE_HEADER_LIST_BYTES = 6 << 10;
 
     private final Clock clock;
     private final HttpSettings settings;
+    private final HttpMemory memory;
     private final RequestHandler handler;
     private final ResponseHeaders responseHeaders;
     private final HeadCache http1Heads;
@@ -33,11 +37,13 @@ public final class HttpServer {
     /** Stays in the CPU cache, which a new array for each request would not be in. */
     private final byte[] sharedBody = new byte[SHARED_BODY_BYTES];
 
-    private long bufferedBytes;
+    private long tickCount;
     private long nextSweepNanos;
     private boolean isShutdownAnnounced;
 
-    public HttpServer(Clock clock, long firstRequestId, HttpSettings settings, RequestHandler handler) {
+    public HttpServer(
+            Clock clock, long firstRequestId, HttpSettings settings, HttpMemory nodeMemory, RequestHandler handler) {
+        memory = nodeMemory.createView();
         this.clock = clock;
         this.settings = settings;
         this.handler = handler;
@@ -51,7 +57,8 @@ public final class HttpServer {
             @Override
             protected void initChannel(Channel channel) {
                 var connection = new Connection(HttpServer.this, channel);
-                if (connections.size() >= settings.maxConnections()) {
+                if (connections.size() >= settings.maxConnections()
+                        || !connection.tryReserveState(Connection.STATE_BYTES)) {
                     connection.close();
                     return;
                 }
@@ -67,6 +74,8 @@ public final class HttpServer {
 
     /** Advances the {@code Date} header and enforces the timeouts. */
     public void tick() {
+        tickCount++;
+        evictConnectionsIfFull();
         responseHeaders.setTime(clock.getWallMillis());
         long nowNanos = clock.getNanos();
         if (nowNanos >= nextSweepNanos) {
@@ -96,10 +105,18 @@ public final class HttpServer {
         return isShutdownAnnounced;
     }
 
-    /** Returns whether the memory budget has room for a buffer of {@code byteCount}. */
-    public boolean canBuffer(int byteCount) {
-        long limit = settings.maxBufferedBytes();
-        return bufferedBytes + byteCount <= (byteCount <= SMALL_BUFFER_BYTES ? limit : limit / 4 * 3);
+    /**
+     * Closes connections while incomplete requests and unsent responses exceed their limit, in descending order of
+     * {@link Connection#getTransferByteTicks}. It may close the connection that calls it.
+     */
+    void evictConnectionsIfFull() {
+        if (memory.exceedsTransferLimit(100)) {
+            List<Connection> candidates = new ArrayList<>(connections);
+            candidates.sort(Comparator.comparingLong(Connection::getTransferByteTicks));
+            while (!candidates.isEmpty() && memory.exceedsTransferLimit(EVICTION_TARGET_PERCENT)) {
+                candidates.removeLast().closeAndRelease();
+            }
+        }
     }
 
     public int getConnectionCount() {
@@ -107,7 +124,7 @@ public final class HttpServer {
     }
 
     public long getBufferedBytes() {
-        return bufferedBytes;
+        return memory.getLoopBufferedBytes();
     }
 
     /** Passes a failure to the thread's handler, which stops the node. Netty would only close the connection. */
@@ -115,8 +132,12 @@ public final class HttpServer {
         Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), cause);
     }
 
-    void addBufferedBytes(long delta) {
-        bufferedBytes += delta;
+    HttpMemory getMemory() {
+        return memory;
+    }
+
+    long getTickCount() {
+        return tickCount;
     }
 
     void scheduleFlush(Connection connection) {
@@ -153,7 +174,8 @@ public final class HttpServer {
     }
 
     void releaseHeaders(HeaderList headers) {
-        if (freeHeaderLists.size() < MAX_FREE_HEADER_LISTS) {
+        if (freeHeaderLists.size() < MAX_FREE_HEADER_LISTS
+                && headers.getRetainedBytes() <= MAX_FREE_HEADER_LIST_BYTES) {
             freeHeaderLists.addLast(headers);
         }
     }

@@ -3,17 +3,13 @@ package wold.gateway.http;
 /**
  * The limits of one loop's client connections.
  *
- * @param maxBufferedBytes request bodies from their first byte to their response, and responses until they are sent
  * @param transferTimeoutMillis the time to receive one request, and the time that a response may make no progress
  * @param idleTimeoutMillis the time that a connection may stay open without a request
  */
 public record HttpSettings(
-        int maxConnections,
-        int maxStreamsPerConnection,
-        long maxBufferedBytes,
-        int transferTimeoutMillis,
-        int idleTimeoutMillis) {
-    public static final HttpSettings DEFAULT = new HttpSettings(16_384, 8_192, 64 << 20, 20_000, 120_000);
+        int maxConnections, int maxStreamsPerConnection, int transferTimeoutMillis, int idleTimeoutMillis) {
+
+    public static final HttpSettings DEFAULT = new HttpSettings(16_384, 8_192, 20_000, 120_000);
 
     public static final int MAX_HEADER_BYTES = 16 << 10;
     public static final int MAX_BODY_BYTES = 16 << 20;

@@ -17,6 +17,6 @@ interface Protocol {
     /** Returns whether the connection has room for more requests. */
     boolean canReceive();
 
-    /** Releases everything after the channel has closed. */
+    /** Releases everything after the channel has closed, and discards further input. Idempotent. */
     void release();
 }

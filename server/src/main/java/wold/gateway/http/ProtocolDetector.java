@@ -22,8 +22,14 @@ final class ProtocolDetector extends ByteToMessageDecoder {
         if (input.readableBytes() < Integer.BYTES) {
             return;
         }
+        boolean isHttp2 = input.getInt(input.readerIndex()) == HTTP2_PREFACE_START;
+        if (!context.channel().isOpen() || (isHttp2 && !connection.tryReserveState(Http2Protocol.STATE_BYTES))) {
+            input.skipBytes(input.readableBytes());
+            connection.close();
+            return;
+        }
         connection.setProtocol(
-                input.getInt(input.readerIndex()) == HTTP2_PREFACE_START
+                isHttp2
                         ? Http2Protocol.installHandlers(connection, context)
                         : Http1Protocol.installHandlers(connection, context));
         context.pipeline().remove(this);

@@ -1,11 +1,12 @@
 package wold.gateway.json;
 
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Base64;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
@@ -27,40 +28,69 @@ public final class Json {
 
     private static final int MAX_RETAINED_BYTES = 1 << 20;
 
-    private record DocumentWriter(JsonGenerator generator, ByteArrayOutputStream output) {
-        static DocumentWriter create() {
-            var output = new ByteArrayOutputStream();
+    /** A larger document is generated twice: to measure it, and into an array of that length. */
+    private static final int MAX_SINGLE_PASS_BYTES = 3 << 20;
+
+    private record DocumentWriter(JsonGenerator generator, DocumentBuffer output) {
+        void writeContent(Consumer<JsonGenerator> content) {
+            content.accept(generator);
+            generator.flush();
+        }
+
+        static DocumentWriter create(int initialBytes, int maxBytes) {
+            var output = new DocumentBuffer(initialBytes, maxBytes);
             return new DocumentWriter(FACTORY.createGenerator(ObjectWriteContext.empty(), output), output);
         }
     }
 
     private Json() {}
 
-    /** Returns the JSON object whose members {@code members} writes. */
+    /** Returns the JSON object whose members {@code members} writes. It may call {@code members} twice. */
     public static byte[] writeObject(Consumer<JsonGenerator> members) {
-        return writeDocument(json -> {
-            json.writeStartObject();
-            members.accept(json);
-            json.writeEndObject();
-        });
+        return Objects.requireNonNull(tryWriteObject(members, _ -> true));
+    }
+
+    /** Like {@link #writeObject}, but returns null if {@code tryReserve} refuses the length of the result. */
+    public static byte @Nullable [] tryWriteObject(Consumer<JsonGenerator> members, IntPredicate tryReserve) {
+        return writeDocument(
+                json -> {
+                    json.writeStartObject();
+                    members.accept(json);
+                    json.writeEndObject();
+                },
+                tryReserve);
     }
 
     public static String formatItem(byte[] item) {
-        return new String(writeDocument(json -> writeItem(json, item)), StandardCharsets.UTF_8);
+        return new String(
+                Objects.requireNonNull(writeDocument(json -> writeItem(json, item), _ -> true)),
+                StandardCharsets.UTF_8);
     }
 
-    private static byte[] writeDocument(Consumer<JsonGenerator> content) {
+    private static byte @Nullable [] writeDocument(Consumer<JsonGenerator> content, IntPredicate tryReserve) {
         ArrayDeque<DocumentWriter> idleWriters = IDLE_WRITERS.get();
         // After an exception the generator is inside a document, so it is not returned.
-        DocumentWriter writer = idleWriters.isEmpty() ? DocumentWriter.create() : idleWriters.pop();
-        content.accept(writer.generator());
-        writer.generator().flush();
-        byte[] document = writer.output().toByteArray();
-        if (document.length <= MAX_RETAINED_BYTES) {
-            writer.output().reset();
+        DocumentWriter writer =
+                idleWriters.isEmpty() ? DocumentWriter.create(0, MAX_SINGLE_PASS_BYTES) : idleWriters.pop();
+        writer.writeContent(content);
+        int length = writer.output().getLength();
+        byte[] document = null;
+        if (tryReserve.test(length)) {
+            document = length <= MAX_SINGLE_PASS_BYTES
+                    ? writer.output().getContent().toByteArray()
+                    : writeMeasuredDocument(content, length);
+        }
+        if (length <= MAX_RETAINED_BYTES) {
+            writer.output().clearContent();
             idleWriters.push(writer);
         }
         return document;
+    }
+
+    private static byte[] writeMeasuredDocument(Consumer<JsonGenerator> content, int length) {
+        DocumentWriter writer = DocumentWriter.create(length, length);
+        writer.writeContent(content);
+        return writer.output().getContent().getArray();
     }
 
     /** Writes a member whose value is an item, or nothing if {@code item} is null. */

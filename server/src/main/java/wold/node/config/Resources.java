@@ -74,6 +74,11 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
         return ((long) memoryMib << 20) * (sharesCore ? 2 : 3) / 10;
     }
 
+    /** Client connections with their requests and responses. */
+    public long getHttpBytes() {
+        return getHeapBytes() * 3 / 10;
+    }
+
     /** A small node may have a single shard, whose log is one array that is copied whenever it grows. */
     public long getRaftLogBytes() {
         return getHeapBytes() / (sharesCore ? 16 : 8);

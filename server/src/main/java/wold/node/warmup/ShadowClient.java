@@ -102,7 +102,7 @@ final class ShadowClient {
         }
 
         @Override
-        public boolean canBuffer(int byteCount) {
+        public boolean tryReserve(int byteCount) {
             return true;
         }
 

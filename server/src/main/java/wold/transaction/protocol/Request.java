@@ -1,11 +1,11 @@
 package wold.transaction.protocol;
 
-import wold.runtime.Row;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.runtime.KeyRange;
+import wold.runtime.Row;
 
 /** What a gateway asks of a shard's leader. */
 public sealed interface Request {
@@ -65,10 +65,13 @@ public sealed interface Request {
             return range.contains(key);
         }
 
-/** Returns the first {@code maxRows} of {@code rows}, through the row with which the values reach {@code maxBytes}. */
-public List<Row> limitRows(List<Row> rows) {
-int rowCount = 0;
-for (long byteCount = 0; rowCount < Math.min(rows.size(), maxRows) && byteCount < maxBytes; rowCount++) { byteCount += rows.get(rowCount).value().length; }
-return rowCount == rows.size() ? rows : List.copyOf(rows.subList(0, rowCount)); }
+        /** Returns the first {@code maxRows} of {@code rows}, through the row with which the values reach {@code maxBytes}. */
+        public List<Row> limitRows(List<Row> rows) {
+            int rowCount = 0;
+            for (long byteCount = 0; rowCount < Math.min(rows.size(), maxRows) && byteCount < maxBytes; rowCount++) {
+                byteCount += rows.get(rowCount).value().length;
+            }
+            return rowCount == rows.size() ? rows : List.copyOf(rows.subList(0, rowCount));
+        }
     }
 }

@@ -99,7 +99,9 @@ public final class MultiShardScan {
     private void completePage() {
         List<ReadRound.Part> validParts =
                 parts.stream().takeWhile(part -> part.valid).toList();
-        List<Row> rows = selection.limitRows(validParts.stream().flatMap(part -> ((Result.Page) part.result).rows().stream()).toList());
+        List<Row> rows = selection.limitRows(validParts.stream()
+                .flatMap(part -> ((Result.Page) part.result).rows().stream())
+                .toList());
         ReadRound.Part lastPart = parts.getLast();
         boolean exhausted = validParts.size() == parts.size()
                 && rows.size() == rowCount

@@ -254,7 +254,8 @@ public final class ShardReader {
                         || order.compare(difference.key(), storedRows.getLast().key()) <= 0)
                 .toList();
         List<Row> rows = applyWrites(storedRows, covered, order);
-        List<Row> page = selection.limitRows(rows); boolean exhausted = storeExhausted && page.size() == rows.size();
+        List<Row> page = selection.limitRows(rows);
+        boolean exhausted = storeExhausted && page.size() == rows.size();
         TailItems.Difference firstMarked = covered.stream()
                 .filter(difference -> difference.writeMark() != null)
                 .min(Comparator.comparing(TailItems.Difference::key, order))
@@ -263,8 +264,10 @@ public final class ShardReader {
             List<Row> unmarked = page.stream()
                     .takeWhile(row -> order.compare(row.key(), firstMarked.key()) < 0)
                     .toList();
-            boolean mayEndEarly =
-                    unmarked.size() == selection.maxRows() || (unmarked.size() == page.size() && page.size() < rows.size()) || !selection.waitForMarks() || hasWaited(read);
+            boolean mayEndEarly = unmarked.size() == selection.maxRows()
+                    || (unmarked.size() == page.size() && page.size() < rows.size())
+                    || !selection.waitForMarks()
+                    || hasWaited(read);
             if (unmarked.isEmpty() || !mayEndEarly) {
                 firstMarked.writeMark().addReader(() -> evaluateRead(read, selection));
             } else {

@@ -1,0 +1,69 @@
+package wold.gateway.http;
+
+import wold.runtime.ByteBudget;
+
+/** One loop's view of the memory budgets of a node's client connections. */
+public final class HttpMemory {
+    /** A larger buffer may fill only three quarters of the budget, so that bulk transfers cannot starve small requests. */
+    private static final int SMALL_BUFFER_BYTES = 64 << 10;
+
+    /** Requests from their first byte until their response, and responses until they are sent. */
+    private final ByteBudget buffers;
+    /** The part of {@link #buffers} whose release depends on a client: incomplete requests and unsent responses. */
+    private final ByteBudget transfers;
+    /** The state that a connection keeps between requests. */
+    private final ByteBudget connections;
+
+    private final int loopCount;
+    private long loopBufferedBytes;
+    private long loopTransferBytes;
+
+    /** Two thirds of {@code maxBytes} are for requests and responses, and one third is for connections. */
+    public HttpMemory(long maxBytes, int loopCount) {
+        buffers = new ByteBudget(maxBytes / 3 * 2);
+        transfers = new ByteBudget(buffers.getMaxBytes() / 8 * 7);
+        connections = new ByteBudget(maxBytes / 3);
+        this.loopCount = loopCount;
+    }
+
+    private HttpMemory(HttpMemory source) {
+        buffers = source.buffers.createView();
+        transfers = source.transfers.createView();
+        connections = source.connections.createView();
+        loopCount = source.loopCount;
+    }
+
+    HttpMemory createView() {
+        return new HttpMemory(this);
+    }
+
+    boolean canBuffer(int byteCount) {
+        long maxBytes = buffers.getMaxBytes();
+        return buffers.getUsedBytes() + byteCount <= (byteCount <= SMALL_BUFFER_BYTES ? maxBytes : maxBytes / 4 * 3);
+    }
+
+    void addBufferedBytes(long deltaBytes) {
+        loopBufferedBytes += deltaBytes;
+        buffers.addBytes(deltaBytes);
+    }
+
+    void addTransferBytes(long deltaBytes) {
+        addBufferedBytes(deltaBytes);
+        loopTransferBytes += deltaBytes;
+        transfers.addBytes(deltaBytes);
+    }
+
+    /** Returns whether transfers exceed {@code percent} of their limit, and this loop has over half an even share of that. */
+    boolean exceedsTransferLimit(int percent) {
+        long maxBytes = transfers.getMaxBytes() * percent / 100;
+        return 2 * loopTransferBytes * loopCount > maxBytes && transfers.getUsedBytes() > maxBytes;
+    }
+
+    ByteBudget getConnectionBudget() {
+        return connections;
+    }
+
+    long getLoopBufferedBytes() {
+        return loopBufferedBytes;
+    }
+}
