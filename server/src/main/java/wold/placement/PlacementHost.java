@@ -105,6 +105,7 @@ public final class PlacementHost implements MessageHandler, Membership {
             join = new JoinProtocol(context, metadata, seedIds);
             reporter.startHeartbeats(collector, readiness);
             context.schedulePeriodic(settings.controlIntervalNanos(), this::runController);
+            context.schedulePeriodic(2 * settings.heartbeatIntervalNanos(), this::sendReplacementTimers);
         }
     }
 
@@ -168,11 +169,22 @@ public final class PlacementHost implements MessageHandler, Membership {
                     }
                 }
             }
+            case ControlMessage.ReplacementTimers timers -> {
+                if (liveness != null) {
+                    liveness.mergeTimers(timers);
+                }
+            }
             case ControlMessage.FinishedMoves report -> {
                 if (controller != null) {
                     controller.handleFinishedMoves(report);
                 }
             }
+        }
+    }
+
+    private void sendReplacementTimers() {
+        if (liveness != null && !liveness.getTimers().elapsedNanosByNodeId().isEmpty()) {
+            context.sendToMetadataGroup(liveness.getTimers());
         }
     }
 

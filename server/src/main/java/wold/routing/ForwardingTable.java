@@ -13,6 +13,7 @@ import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
+import wold.runtime.Clock;
 import wold.runtime.Routes;
 
 /**
@@ -26,19 +27,23 @@ import wold.runtime.Routes;
  */
 public final class ForwardingTable implements Routes {
     private static final int ENTRY_NODE_COUNT = 3;
+    private static final long MONITOR_REFRESH_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** Each node leaves a slow relay at a delay of its own in this range, so the relay sheds only as much as it must. */
     private static final int MIN_SLOW_MILLIS = 50;
 
     private static final int MAX_SLOW_MILLIS = 150;
 
+    private record EntryPath(int preferredId, EntryNodes entryNodes) {}
+
     private final Member self;
+    private final Clock clock;
     private final ForwardingSettings settings;
     private final IntPredicate isSuspected;
     private final IntToLongFunction delayNanos;
 
-    /** For a node of another site, the nodes through which messages enter that site, in order of preference. */
-    private final Int2ObjectHashMap<int[]> entryIdsByNodeId = new Int2ObjectHashMap<>();
+    /** For a node of another site, how messages enter that site. */
+    private final Int2ObjectHashMap<EntryPath> entryPathByNodeId = new Int2ObjectHashMap<>();
 
     /** For a node of the own site, the relays through which this node or its relay reaches it, in order of preference. */
     private final Int2ObjectHashMap<int[]> relayIdsByNodeId = new Int2ObjectHashMap<>();
@@ -46,22 +51,25 @@ public final class ForwardingTable implements Routes {
     private final IntHashSet sharedLinkIds = new IntHashSet();
     private int[] ownRelayIds = {};
     private boolean hasRelays;
+    private long nextRefreshNanos = Long.MIN_VALUE;
 
     public ForwardingTable(
             Member self,
             Topology topology,
             ForwardingSettings settings,
+            Clock clock,
             IntPredicate isSuspected,
             IntToLongFunction delayNanos) {
         this.delayNanos = delayNanos;
         this.self = self;
+        this.clock = clock;
         this.settings = settings;
         this.isSuspected = isSuspected;
         setTopology(topology);
     }
 
     public void setTopology(Topology topology) {
-        entryIdsByNodeId.clear();
+        entryPathByNodeId.clear();
         relayIdsByNodeId.clear();
         sharedLinkIds.clear();
         hasRelays = false;
@@ -85,10 +93,20 @@ public final class ForwardingTable implements Routes {
         }
         ownRelayIds = relayIdsByNodeId.getOrDefault(self.id(), new int[0]);
         shardCountByPeerId.forEach((peerId, _) -> {
-            entryIdsByNodeId.remove(peerId);
+            entryPathByNodeId.remove(peerId);
             relayIdsByNodeId.remove(peerId);
             sharedLinkIds.remove(peerId);
         });
+    }
+
+    /** Keeps the links to and from relays monitored. Otherwise a message on an idle path finds dead hops one by one. */
+    public void tick() {
+        if (hasRelays && clock.getNanos() >= nextRefreshNanos) {
+            nextRefreshNanos = clock.getNanos() + MONITOR_REFRESH_NANOS;
+            relayIdsByNodeId.forEachInt((nodeId, _) -> {
+                boolean _ = isSuspected.test(getNextHop(nodeId));
+            });
+        }
     }
 
     @Override
@@ -96,10 +114,9 @@ public final class ForwardingTable implements Routes {
         if (sharedLinkIds.isEmpty() || nodeId == self.id()) {
             return nodeId;
         }
-        int[] entryIds = entryIdsByNodeId.get(nodeId);
-        if (entryIds != null) {
-            // If the site is cut off, dialing each of its nodes would only flood the network.
-            return findUnsuspected(entryIds, entryIds[0]);
+        EntryPath entryPath = entryPathByNodeId.get(nodeId);
+        if (entryPath != null) {
+            return entryPath.entryNodes().selectHop(entryPath.preferredId());
         }
         int[] relayIds = relayIdsByNodeId.get(nodeId);
         if (relayIds == null) {
@@ -210,9 +227,32 @@ public final class ForwardingTable implements Routes {
                 .distinct()
                 .limit(ENTRY_NODE_COUNT)
                 .toArray();
-        if (entryIds.length > 0) {
-            members.forEach(member -> entryIdsByNodeId.put(member.id(), entryIds));
-            Arrays.stream(counterpartIds).forEach(entryIdsByNodeId::remove);
+        if (entryIds.length == 0) {
+            return;
+        }
+        int[] fallbackIds = Arrays.stream(
+                        topology.getActiveNodeIds(members.getFirst().site()))
+                .filter(nodeId -> Arrays.stream(entryIds).noneMatch(entryId -> entryId == nodeId))
+                .boxed()
+                // Consecutive ids share a machine, and the senders must not all probe the same node.
+                .sorted(Comparator.comparingInt(nodeId -> Hashing.hash(Hashing.compoundKey(self.id(), nodeId))))
+                .mapToInt(Integer::intValue)
+                .toArray();
+        var entryNodes = new EntryNodes(entryIds, fallbackIds, clock, isSuspected, delayNanos);
+        // A node of a small site has several replica peers in a large one. Each forwards in proportion to its shards.
+        int[] peerIdByCommonShard = members.stream()
+                .filter(member -> topology.hasState(member.id(), NodeEntry.State.ACTIVE))
+                .flatMapToInt(member -> IntStream.generate(member::id).limit(shardCountByPeerId.get(member.id())))
+                .toArray();
+        List<Member> destinations = members.stream()
+                .filter(member -> !shardCountByPeerId.containsKey(member.id())
+                        && Arrays.stream(counterpartIds).noneMatch(nodeId -> nodeId == member.id()))
+                .toList();
+        for (int index = 0; index < destinations.size(); index++) {
+            int preferredId = peerIdByCommonShard.length == 0
+                    ? entryIds[0]
+                    : peerIdByCommonShard[(int) ((index + 0.5) * peerIdByCommonShard.length / destinations.size())];
+            entryPathByNodeId.put(destinations.get(index).id(), new EntryPath(preferredId, entryNodes));
         }
     }
 }

@@ -38,6 +38,10 @@ public final class ShardRouter implements Router {
     private final Map<Integer, Long> suspectedSinceNanosByNodeId = new TreeMap<>();
     private Topology topology;
     private int[] probeIds = {};
+
+    /** Further nodes of other sites, whose paths find an entry node while all of {@code probeIds} are suspected. */
+    private int[] fallbackProbeIds = {};
+
     private boolean majorityReachable = true;
     private long nextProbeRefreshNanos = Long.MIN_VALUE;
 
@@ -88,6 +92,12 @@ public final class ShardRouter implements Router {
                 .filter(site -> !site.equals(self.site()))
                 .flatMapToInt(site -> Arrays.stream(topology.selectCounterparts(self, site, PROBES_PER_SITE)))
                 .toArray();
+        fallbackProbeIds = topology.getLeaderSites().stream()
+                .filter(site -> !site.equals(self.site()))
+                .flatMapToInt(site -> Arrays.stream(topology.getActiveNodeIds(site))
+                        .filter(nodeId -> Arrays.stream(probeIds).noneMatch(probeId -> probeId == nodeId))
+                        .limit(PROBES_PER_SITE))
+                .toArray();
     }
 
     /** Returns the few nodes of other sites that {@link #tick} keeps monitored. */
@@ -106,6 +116,9 @@ public final class ShardRouter implements Router {
             if (!reachable || refreshesProbes) {
                 reachable |= !isSuspected.test(nodeId);
             }
+        }
+        for (int index = 0; !reachable && index < fallbackProbeIds.length; index++) {
+            reachable = !isSuspected.test(fallbackProbeIds[index]);
         }
         majorityReachable = reachable;
         suspectedSinceNanosByNodeId

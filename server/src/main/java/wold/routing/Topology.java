@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class Topology {
     public static final int SITE_COUNT = 3;
 
-    /** The metadata group's number, {@code shardCount}, must fit a message address. */
-    public static final int MAX_SHARD_COUNT = 65_535;
+    /** The metadata group's number, {@code shardCount}, must fit a message address, and its successor a storage key's prefix. */
+    public static final int MAX_SHARD_COUNT = 65_534;
 
     private static final int[] NO_IDS = {};
 

@@ -13,7 +13,10 @@ import wold.runtime.LoopContext;
 import wold.runtime.Network;
 import wold.runtime.PeerStatus;
 
-/** Pings the nodes that were recently asked about. It runs on loop 0, and any loop may query it. */
+/**
+ * The only place where a node is suspected. It pings the direct peers that were recently queried, and records what the
+ * last hops of indirect paths report. It runs on loop 0, and any loop may query it.
+ */
 final class FailureDetector implements PeerStatus {
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
     private static final int PING = 0;
@@ -64,14 +67,24 @@ final class FailureDetector implements PeerStatus {
         return isPeer(nodeId) ? queryMonitor(nodeId).delayNanos : 0;
     }
 
+    /** Does not start to monitor the node. */
+    boolean isSuspectedByLastHop(int nodeId) {
+        PeerMonitor monitor = monitorByNodeId.get(nodeId);
+        return monitor != null && monitor.suspectedByLastHop;
+    }
+
+    void recordLastHopSuspicion(int nodeId) {
+        addMonitor(nodeId).recordLastHopSuspicion(context.clock().getNanos());
+    }
+
     /** Any thread may call it. */
     void recordFrame(int senderId, byte[] frame) {
         PeerMonitor monitor = monitorByNodeId.get(senderId);
-        if (monitor != null && !monitor.heard) {
-            monitor.heard = true;
+        if (monitor != null && !monitor.frameReceived) {
+            monitor.frameReceived = true;
         }
-        if (monitor != null && !monitor.heardData && frame.length > 0 && frame[0] > PONG) {
-            monitor.heardData = true;
+        if (monitor != null && !monitor.dataReceived && frame.length > 0 && frame[0] > PONG) {
+            monitor.dataReceived = true;
         }
     }
 

@@ -124,9 +124,6 @@ public final class LoopTransport implements Outbox {
         long elapsedNanos = nowNanos - lastFlushNanos;
         lastFlushNanos = nowNanos;
 
-        if (forwarder != null) {
-            forwarder.advanceTime(elapsedNanos);
-        }
         siblingOutbox.flushFrames();
         peerOutbox.flushFrames();
         sharedLinks.flushFrames(elapsedNanos);

@@ -1,11 +1,14 @@
 package wold.transport;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 /**
  * The failure detector's state for one peer. Loop 0 owns it; other loops touch the volatile fields only.
  *
  * <p>Timeouts run from the oldest unanswered ping, not from the last frame, so the ping rate can follow the rate of
- * queries: a node that is rarely asked about costs about one ping per query. The timeout grows with the peer's recent
- * stalls, so that a slow node is not suspected again at each of them (journal/stable-leadership.md).
+ * queries: a node that is rarely asked about costs about one ping per query. A stall of the peer extends the
+ * timeout, and the extension decays while the peer answers promptly. So a starved node is not suspected at each of its
+ * stalls, and an occasional pause does not delay a failover (journal/failure-detection.md).
  */
 final class PeerMonitor {
     private static final long NEVER = Long.MIN_VALUE / 2;
@@ -13,29 +16,33 @@ final class PeerMonitor {
     private static final int IDLE_PING_FACTOR = 20;
     /** While the peer sends data, pings only have to prove that it hears this node. */
     private static final int BUSY_PING_FACTOR = 3;
-    /** The timeout is at least this multiple of the peer's longest recent stall. */
+    /** A stall of the peer raises the timeout to this multiple of its duration. */
     private static final int STALL_FACTOR = 4;
     /** Bounds the timeout, as a multiple of {@code suspicionTimeoutNanos}. A longer silence is an outage, not a stall. */
     private static final int MAX_TIMEOUT_FACTOR = 7;
     /** For this multiple of {@code suspicionTimeoutNanos} after an outage, a stall is its backlog and predicts no other. */
     private static final int BACKLOG_FACTOR = 3;
 
+    /** After this time, a message to the node either arrives or causes another report of its last hop. */
+    private static final long LAST_HOP_REPORT_VALIDITY_NANOS = MILLISECONDS.toNanos(500);
+
     final int nodeId;
     volatile boolean queried;
 
-    volatile boolean heard;
-    volatile boolean heardData;
+    volatile boolean frameReceived;
+    volatile boolean dataReceived;
     volatile boolean suspected;
+    volatile boolean suspectedByLastHop;
     volatile long incarnation;
     volatile long roundTripNanos;
-    /** By how much recent round trips exceed the lowest one, or -1 before the first. */
+    /** By how much recent round trips exceed the lowest one, or -1 until the first pong since monitoring began. */
     volatile long delayNanos = -1;
 
     private final TransportSettings settings;
     private boolean monitored;
     private long lastQueryNanos = NEVER;
     private long lastPingNanos = NEVER;
-    private long lastHeardNanos = NEVER;
+    private long lastFrameNanos = NEVER;
     private long lastDataNanos = NEVER;
     private long unansweredSinceNanos = NOT_WAITING;
     /** A pong for a ping sent before this time proves nothing: it is reordered, or precedes a connection failure. */
@@ -44,12 +51,13 @@ final class PeerMonitor {
     private long windowStartNanos = NEVER;
     private long windowRoundTripNanos = Long.MAX_VALUE;
     /** For how long the oldest unanswered ping had waited at the last tick, without this node's own stalls. */
-    private long silenceNanos;
-    /** The peer's longest stall in this window and the previous one. */
-    private long peerStallNanos;
+    private long pingWaitNanos;
+    /** The timeout that the peer's stalls require. It decreases by the time during which no pong is overdue. */
+    private long extendedTimeoutNanos;
 
     private long meanDelayNanos;
-    private long windowPeerStallNanos;
+    private long lastAdvanceNanos = NEVER;
+    private long lastHopReportNanos = NEVER;
     private long backlogEndNanos = NEVER;
 
     PeerMonitor(int nodeId, TransportSettings settings) {
@@ -63,6 +71,14 @@ final class PeerMonitor {
      * @param stallNanos the time since the previous call during which this node did not run
      */
     boolean advanceTime(long nowNanos, long stallNanos) {
+        if (suspectedByLastHop && nowNanos - lastHopReportNanos >= LAST_HOP_REPORT_VALIDITY_NANOS) {
+            suspectedByLastHop = false;
+        }
+        long elapsedNanos = nowNanos - lastAdvanceNanos - stallNanos;
+        lastAdvanceNanos = nowNanos;
+        if (pingWaitNanos <= roundTripNanos + settings.pingIntervalNanos() / 2) {
+            extendedTimeoutNanos = Math.max(0, extendedTimeoutNanos - elapsedNanos);
+        }
         if (queried) {
             queried = false;
             lastQueryNanos = nowNanos;
@@ -74,16 +90,17 @@ final class PeerMonitor {
         } else if (nowNanos - lastQueryNanos > settings.monitorDurationNanos()) {
             if (monitored) {
                 monitored = false;
+                delayNanos = -1;
                 suspected = false;
             }
             return false;
         }
-        if (heard) {
-            heard = false;
-            lastHeardNanos = nowNanos;
+        if (frameReceived) {
+            frameReceived = false;
+            lastFrameNanos = nowNanos;
         }
-        if (heardData) {
-            heardData = false;
+        if (dataReceived) {
+            dataReceived = false;
             lastDataNanos = nowNanos;
         }
         boolean waiting = unansweredSinceNanos != NOT_WAITING;
@@ -91,12 +108,12 @@ final class PeerMonitor {
             if (stallNanos > 0) {
                 unansweredSinceNanos =
                         Math.max(unansweredSinceNanos, Math.min(unansweredSinceNanos + stallNanos, nowNanos));
-                lastHeardNanos = Math.min(lastHeardNanos + stallNanos, nowNanos);
+                lastFrameNanos = Math.min(lastFrameNanos + stallNanos, nowNanos);
             }
-            silenceNanos = nowNanos - unansweredSinceNanos;
+            pingWaitNanos = nowNanos - unansweredSinceNanos;
             suspected = suspected || isTimedOut(nowNanos);
             if (delayNanos >= 0) {
-                delayNanos = Math.max(meanDelayNanos, silenceNanos - roundTripNanos);
+                delayNanos = Math.max(meanDelayNanos, pingWaitNanos - roundTripNanos);
             }
         }
         long intervalNanos = settings.pingIntervalNanos();
@@ -118,13 +135,10 @@ final class PeerMonitor {
     /** Other frames postpone suspicion only for a while, because they do not prove that the peer hears this node. */
     private boolean isTimedOut(long nowNanos) {
         long timeoutNanos = Math.max(
-                Math.clamp(
-                        STALL_FACTOR * peerStallNanos,
-                        settings.suspicionTimeoutNanos() - settings.pingIntervalNanos(),
-                        getMaxTimeoutNanos()),
+                Math.max(extendedTimeoutNanos, settings.suspicionTimeoutNanos() - settings.pingIntervalNanos()),
                 roundTripNanos + settings.suspicionTimeoutNanos() / 2);
-        return Math.min(silenceNanos, nowNanos - lastHeardNanos) > timeoutNanos
-                || silenceNanos > 2 * timeoutNanos - (BUSY_PING_FACTOR - 1) * settings.pingIntervalNanos();
+        return Math.min(pingWaitNanos, nowNanos - lastFrameNanos) > timeoutNanos
+                || pingWaitNanos > 2 * timeoutNanos - (BUSY_PING_FACTOR - 1) * settings.pingIntervalNanos();
     }
 
     private long getMaxTimeoutNanos() {
@@ -142,8 +156,6 @@ final class PeerMonitor {
         if (nowNanos - windowStartNanos > settings.monitorDurationNanos()) {
             roundTripNanos = windowRoundTripNanos;
             windowRoundTripNanos = sampleNanos;
-            peerStallNanos = windowPeerStallNanos;
-            windowPeerStallNanos = 0;
             windowStartNanos = nowNanos;
         } else if (sampleNanos < roundTripNanos) {
             roundTripNanos = sampleNanos;
@@ -151,16 +163,23 @@ final class PeerMonitor {
         meanDelayNanos +=
                 (Math.min(sampleNanos - roundTripNanos, settings.suspicionTimeoutNanos()) - meanDelayNanos) / 4;
         delayNanos = meanDelayNanos;
-        if (silenceNanos > getMaxTimeoutNanos()) {
+        if (pingWaitNanos > getMaxTimeoutNanos()) {
+            extendedTimeoutNanos = 0;
             backlogEndNanos = nowNanos + BACKLOG_FACTOR * settings.suspicionTimeoutNanos();
         } else if (echoNanos >= backlogEndNanos) {
             // Lost pings lengthen only the silence, and this node's own stalls only the round trip.
-            windowPeerStallNanos = Math.max(windowPeerStallNanos, Math.min(silenceNanos, sampleNanos - roundTripNanos));
-            peerStallNanos = Math.max(peerStallNanos, windowPeerStallNanos);
+            long peerStallNanos = Math.min(pingWaitNanos, sampleNanos - roundTripNanos);
+            extendedTimeoutNanos =
+                    Math.clamp(STALL_FACTOR * peerStallNanos, extendedTimeoutNanos, getMaxTimeoutNanos());
         }
-        silenceNanos = 0;
+        pingWaitNanos = 0;
         incarnation = peerIncarnation;
         suspected = false;
+    }
+
+    void recordLastHopSuspicion(long nowNanos) {
+        lastHopReportNanos = nowNanos;
+        suspectedByLastHop = true;
     }
 
     void recordConnectionFailure(long nowNanos) {

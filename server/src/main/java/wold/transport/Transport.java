@@ -19,17 +19,15 @@ public final class Transport implements Network.Receiver {
 
     private final List<LoopTransport> loops = new ArrayList<>();
     private final TransportCounters counters = new TransportCounters();
-    private final UnreachableNodes unreachableNodes = new UnreachableNodes();
+
     private final FailureDetector detector;
     private final ClusterClock clusterClock;
-    private final TransportSettings settings;
 
     /** Creates the transport for {@code contexts}, which holds every loop of the node in index order. */
     public Transport(List<LoopContext> contexts, Network network, TransportSettings settings) {
         if (contexts.size() > MAX_LOOP_COUNT) {
             throw Invariants.createViolation("loopCount=%d exceeds %d", contexts.size(), MAX_LOOP_COUNT);
         }
-        this.settings = settings;
         clusterClock = new ClusterClock(contexts.getFirst().clock());
         detector = new FailureDetector(contexts.getFirst(), network, settings, clusterClock);
         for (LoopContext context : contexts) {
@@ -80,14 +78,6 @@ public final class Transport implements Network.Receiver {
     @Override
     public void onConnectionFailed(int nodeId) {
         detector.postConnectionFailure(nodeId);
-    }
-
-    TransportSettings getSettings() {
-        return settings;
-    }
-
-    UnreachableNodes getUnreachableNodes() {
-        return unreachableNodes;
     }
 
     FailureDetector getDetector() {

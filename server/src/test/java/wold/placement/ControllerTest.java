@@ -75,6 +75,17 @@ class ControllerTest {
     }
 
     @Test
+    void newReplicaOfMetadataGroupContinuesReplacementDelay() {
+        cluster.runFor(2_000);
+        cluster.stopNode(4);
+        cluster.runFor(10_000);
+        cluster.stopNode(3);
+        cluster.runUntil(25_000, () -> getTopology().getReplicas(255)[0] == 1);
+        assertThat(getTopology().hasState(3, State.ACTIVE)).isTrue();
+        cluster.runUntil(12_000, () -> getTopology().hasState(3, State.DEAD));
+    }
+
+    @Test
     void rebuildsDestroyedSiteOnNewNodes() {
         cluster.stopNode(1);
         cluster.stopNode(4);

@@ -14,8 +14,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import wold.runtime.ManualClock;
 
 class ForwardingTableTest {
+    private final ManualClock clock = new ManualClock();
     private int defaultDelayMillis = 10;
     private final Map<Integer, Integer> delayMillisByNodeId = new HashMap<>();
     private final Set<Integer> suspectedIds = new HashSet<>();
@@ -52,6 +54,30 @@ class ForwardingTableTest {
                 }
             }
         }
+    }
+
+    @Test
+    void entersSiteThroughItsLastLiveNodeOnceThatHasAnswered() {
+        createTables(Topologies.createMembers(10));
+        IntStream.range(0, 9).forEach(index -> suspectedIds.add(3 * index + 2));
+        delayMillisByNodeId.put(29, -1);
+        for (int probeCount = 0; probeCount < 7; probeCount++) {
+            assertThat(tableByNodeId.get(1).getNextHop(29)).isEqualTo(2);
+            clock.nowNanos += 500_000_000;
+        }
+        delayMillisByNodeId.clear();
+        assertThat(findPath(1, 29)).containsExactly(29);
+    }
+
+    @Test
+    void nodeOfSmallSiteSpreadsItsMessagesOverItsReplicaPeers() {
+        List<Member> members = Topologies.createMembers(10);
+        members.removeIf(member -> member.site().equals("c") && member.id() > 12);
+        createTables(members);
+        assertThat(IntStream.range(0, 10).mapToObj(index -> findPath(3, 3 * index + 1)))
+                .filteredOn(path -> path.size() == 2)
+                .extracting(List::getFirst)
+                .containsExactly(1, 1, 4, 4, 7);
     }
 
     @Test
@@ -120,6 +146,7 @@ class ForwardingTableTest {
                             member,
                             topology,
                             ForwardingSettings.DEFAULT,
+                            clock,
                             nodeId -> nodeId != member.id() && suspectedIds.contains(nodeId),
                             nodeId -> nodeId == member.id()
                                     ? 0

@@ -61,8 +61,8 @@ class TopologyTest {
                 .isThrownBy(() -> Topology.createFounding(members, 8, 5))
                 .withMessageContaining("2 founders that hold shards in site=a");
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> Topology.createFounding(members, 65_536, 3))
-                .withMessageContaining("shardCount=65536");
+                .isThrownBy(() -> Topology.createFounding(members, 65_535, 3))
+                .withMessageContaining("shardCount=65535");
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> Topology.createFounding(List.of(createMember("a", 0), createMember("a", 0)), 8, 3))
                 .withMessageContaining("repeats");

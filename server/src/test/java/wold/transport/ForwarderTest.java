@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wold.runtime.FaultInjector;
 import wold.runtime.LoopContext;
 import wold.runtime.ManualClock;
@@ -51,24 +53,10 @@ class ForwarderTest {
         assertThat(first.dataFrameCount).isLessThan(TransportSettings.DEFAULT.sharedFramesPerSecond());
     }
 
-    @Test
-    void suspectsSilentNodeBehindLiveHopUntilItAnswers() {
-        Runnable query = () -> first.forwarders.getLast().isSuspected(3);
-        advanceTime(
-                1000 * MILLISECOND,
-                () -> assertThat(first.forwarders.getLast().isSuspected(3)).isFalse());
-        last.paused = true;
-        advanceTime(320 * MILLISECOND, query);
-        assertThat(first.forwarders.getLast().isSuspected(3)).isTrue();
-        assertThat(first.forwarders.getLast().isSuspected(2)).isFalse();
-        last.paused = false;
-        advanceTime(10 * MILLISECOND, query);
-        assertThat(first.forwarders.getLast().isSuspected(3)).isFalse();
-    }
-
-    @Test
-    void learnsOfSilentNodeFromItsRelayWithoutPinging() {
-        hasRelays = true;
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void learnsOfSilentNodeFromItsLastHopWithoutPinging(boolean usesRelays) {
+        hasRelays = usesRelays;
         Forwarder forwarder = first.forwarders.getLast();
         advanceTime(
                 1000 * MILLISECOND, () -> assertThat(forwarder.isSuspected(3)).isFalse());
@@ -76,8 +64,9 @@ class ForwarderTest {
         advanceTime(1000 * MILLISECOND, () -> first.sendValue(1, 3, 0, 0));
         assertThat(forwarder.isSuspected(3)).isFalse();
         last.paused = true;
-        advanceTime(370 * MILLISECOND, () -> first.sendValue(1, 3, 0, 0));
+        advanceTime(320 * MILLISECOND, () -> first.sendValue(1, 3, 0, 0));
         assertThat(forwarder.isSuspected(3)).isTrue();
+        assertThat(forwarder.isSuspected(2)).isFalse();
         last.paused = false;
         advanceTime(520 * MILLISECOND, () -> {});
         assertThat(forwarder.isSuspected(3)).isFalse();

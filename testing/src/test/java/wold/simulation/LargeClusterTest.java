@@ -7,6 +7,7 @@ import static wold.simulation.Scheduler.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import wold.history.WriteRequest;
@@ -34,6 +35,8 @@ class LargeClusterTest {
     private final SimulatedCluster cluster = simulation.cluster;
     private final TrafficMeter meter = new TrafficMeter(cluster);
     private final String[] keyByShard = new String[SHARD_COUNT];
+    private Predicate<SimulatedMachine> isClientMachine =
+            machine -> machine.site != SITE_A && machine.member.gatewayOnly();
     private long lastRequestId;
 
     @Test
@@ -43,28 +46,18 @@ class LargeClusterTest {
         checkTraffic("idle");
         assertThat(commitOnEveryShard("healthy")).isLessThan(SECOND);
 
-        // A machine has three consecutive nodes. The victims share no shard, are unevenly spaced, and include the
-        // metadata group's leader.
+        // A machine has three consecutive nodes. The victims share no shard, and include the metadata group's leader.
         int machineCount = Math.max(3, cluster.machines.size() / 300);
         List<Integer> victimIds = IntStream.range(0, machineCount)
-                .map(index -> getTopology()
-                        .getReplicas(
-                                SHARD_COUNT - index * (index + 3) * SHARD_COUNT / (machineCount * (machineCount + 3)))[
-                        index % 3])
+                .map(index -> getTopology().getReplicas(SHARD_COUNT - index * SHARD_COUNT / machineCount)[index % 3])
                 .flatMap(id -> IntStream.of(id, id - 1, id - 2))
                 .boxed()
                 .toList();
         victimIds.forEach(id -> cluster.machines.get(id - 1).cutPower(SimulatedMachine.UNTIL_STARTED));
         assertThat(commitOnEveryShard("1% dead")).isLessThan(5 * SECOND);
-        // The metadata group's new replica takes over the lead, and restarts the delay of any node that is not yet
-        // DEAD.
-        scheduler.runUntil(
-                90 * SECOND,
-                () -> getTopology().getMoves().isEmpty()
-                        && victimIds.stream().allMatch(id -> getTopology().hasState(id, NodeEntry.State.DEAD)),
-                () -> "the dead nodes were not replaced");
-        scheduler.runFor(3 * SECOND);
+        scheduler.runFor(45 * SECOND);
         checkTraffic("repair");
+        assertThat(getTopology().getMoves()).isEmpty();
 
         assertThat(getTopology().getNodes())
                 .filteredOn(node -> node.state() != NodeEntry.State.ACTIVE)
@@ -81,6 +74,20 @@ class LargeClusterTest {
         scheduler.runFor(15 * SECOND);
         checkTraffic("return");
         simulation.auditCluster(table);
+    }
+
+    @Test
+    void commitsThroughANodeThatHasLostItsThreeEntryNodesOfBothOtherSites() {
+        formCluster();
+        scheduler.runFor(3 * SECOND);
+        SimulatedMachine gateway = cluster.machines.getLast();
+        isClientMachine = gateway::equals;
+        for (String site : List.of("a", "b")) {
+            for (int nodeId : getTopology().selectCounterparts(gateway.member, site, 3)) {
+                cluster.machines.get(nodeId - 1).cutPower(SimulatedMachine.UNTIL_STARTED);
+            }
+        }
+        assertThat(commitOnEveryShard("entry nodes dead")).isLessThan(5 * SECOND);
     }
 
     private TableDefinition formCluster() {
@@ -132,7 +139,7 @@ class LargeClusterTest {
                         keys.stream().map(Scenario::createAppend).toList()),
                 false);
         cluster.<Result>repeatCall(
-                machine -> machine.site != SITE_A && machine.member.gatewayOnly(),
+                isClientMachine,
                 (loop, answer) -> simulation.client.sendWrite(loop, write, answer),
                 result -> RecordingClient.convertResult(result).isFinal(),
                 result -> {

@@ -39,30 +39,30 @@ class SlowNodeTest {
         scheduler.runFor(5 * SECOND);
         cluster.isolateSite(SITE_A);
         scheduler.runUntil(15 * SECOND, () -> isEveryShardLedFrom(SITE_C), () -> "site c does not lead");
-        long electionCount = countElections();
+        long electionCount = scenario.countElections();
         scenario.commitWrite(SITE_C, write);
         scheduler.runFor(60 * SECOND);
-        assertThat(countElections()).isEqualTo(electionCount);
+        assertThat(scenario.countElections()).isEqualTo(electionCount);
     }
 
     @Test
     void holdsNoElectionWhileEveryMachineIsStarved() {
         scheduler.runFor(5 * SECOND);
-        long electionCount = countElections();
+        long electionCount = scenario.countElections();
         for (long millis : new long[] {100, 200, 400, 800, 800, 800, 800, 800, 800, 800}) {
             cluster.machines.forEach(machine -> machine.maxIterationNanos = millis * MILLISECOND);
             scheduler.runFor(3 * SECOND);
         }
-        assertThat(countElections()).isEqualTo(electionCount);
+        assertThat(scenario.countElections()).isEqualTo(electionCount);
     }
 
     @Test
     void slownessAloneMovesNoLeader() {
         scheduler.runFor(5 * SECOND);
-        long electionCount = countElections();
+        long electionCount = scenario.countElections();
         firstLeader.maxIterationNanos = 150 * MILLISECOND;
         scheduler.runFor(60 * SECOND);
-        assertThat(countElections()).isEqualTo(electionCount);
+        assertThat(scenario.countElections()).isEqualTo(electionCount);
     }
 
     @Test
@@ -99,11 +99,11 @@ class SlowNodeTest {
     @Test
     void stalledLinkToTheControllerMovesNoLeader() {
         scheduler.runFor(5 * SECOND);
-        long electionCount = countElections();
+        long electionCount = scenario.countElections();
         List<SimulatedMachine> pair = List.of(firstLeader, secondLeader);
         cluster.addPartition((sender, receiver) -> pair.contains(sender) && pair.contains(receiver));
         scheduler.runFor(20 * SECOND);
-        assertThat(countElections()).isEqualTo(electionCount);
+        assertThat(scenario.countElections()).isEqualTo(electionCount);
     }
 
     @Test
@@ -136,11 +136,5 @@ class SlowNodeTest {
         return IntStream.range(0, GROUP_COUNT)
                 .mapToObj(scenario.simulation.inspector::findLeader)
                 .allMatch(leader -> leader != null && leader.site == site);
-    }
-
-    private long countElections() {
-        return cluster.listLoops().stream()
-                .mapToLong(loop -> loop.getNodeLoop().getRaft().getStatistics().electionCount())
-                .sum();
     }
 }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import wold.placement.map.ControlMessage.Heartbeat;
+import wold.placement.map.ControlMessage.ReplacementTimers;
 import wold.placement.map.PlacementSettings;
 import wold.routing.Move;
 import wold.routing.NodeEntry;
@@ -15,8 +16,8 @@ import wold.routing.NodeEntry.State;
 import wold.routing.Topology;
 
 /**
- * Which nodes run, judged by their heartbeats. Every replica of the metadata group tracks that, so that an election does
- * not restart the replacement delay.
+ * Runs the replacement delay of the nodes whose heartbeats have stopped. Every replica of the metadata group tracks that,
+ * and a new replica adopts the others' timers, so that neither an election nor a move restarts a delay.
  */
 public final class LivenessTracker {
     /** A node counts as live until it has missed this many heartbeats. */
@@ -36,6 +37,7 @@ public final class LivenessTracker {
     private final Map<Integer, Long> replaceableNanosByNodeId = new HashMap<>();
 
     private long lastAdvanceNanos;
+    private long observedNanos;
     private long silenceNanos;
     private long liveThresholdNanos = Long.MIN_VALUE;
 
@@ -90,6 +92,19 @@ public final class LivenessTracker {
         replaceableNanosByNodeId.remove(nodeId);
     }
 
+    public ReplacementTimers getTimers() {
+        return new ReplacementTimers(replaceableNanosByNodeId);
+    }
+
+    /** Adopts the timers of the nodes that have sent no heartbeat to this tracker although they had time to. */
+    public void mergeTimers(ReplacementTimers timers) {
+        timers.elapsedNanosByNodeId().forEach((nodeId, elapsedNanos) -> {
+            if (observedNanos > silenceNanos && !arrivalByNodeId.containsKey(nodeId)) {
+                replaceableNanosByNodeId.merge(nodeId, elapsedNanos, Math::max);
+            }
+        });
+    }
+
     /** Answers as of the last call of {@link #advanceTime}. */
     boolean isLive(int nodeId) {
         Arrival arrival = arrivalByNodeId.get(nodeId);
@@ -107,6 +122,7 @@ public final class LivenessTracker {
         // After a pause of this process, the heartbeats that would end the silence may still be unread.
         long elapsedNanos = Math.min(nowNanos - lastAdvanceNanos, silenceNanos / 2);
         lastAdvanceNanos = nowNanos;
+        observedNanos += elapsedNanos;
         if (settings.avoidsSlowNodes()) {
             slowNodes.advanceTime(topology, this::getTickMillis, nowNanos, elapsedNanos);
         }
@@ -114,6 +130,7 @@ public final class LivenessTracker {
         double silentFraction =
                 (double) countShardsWithout(topology, firstSite, this::isLive) / (topology.getShardCount() + 1);
         swapBackoff.advanceTime(firstSite, silentFraction > LeaderSiteSelector.MIN_UNAVAILABLE_FRACTION, nowNanos);
+        replaceableNanosByNodeId.keySet().removeIf(nodeId -> !topology.hasState(nodeId, State.ACTIVE));
         for (String site : topology.getSites()) {
             Arrays.stream(topology.getHolderIds(site))
                     .filter(this::isLive)

@@ -19,6 +19,7 @@ public sealed interface ControlMessage {
     int FINISHED_MOVES = 85;
     int COLLECTED_HEARTBEATS = 86;
     int LOOP_READINESS = 87;
+    int REPLACEMENT_TIMERS = 88;
 
     int getType();
 
@@ -33,6 +34,7 @@ public sealed interface ControlMessage {
             case HEARTBEAT -> Heartbeat.readFrom(reader);
             case COLLECTED_HEARTBEATS -> CollectedHeartbeats.readFrom(reader);
             case LOOP_READINESS -> new LoopReadiness(reader.readVarint(), Readiness.readFrom(reader));
+            case REPLACEMENT_TIMERS -> ReplacementTimers.readFrom(reader);
             case FINISHED_MOVES -> new FinishedMoves(ClusterMapCodec.readList(reader, ClusterMapCodec::readMove));
             default -> throw new DecodingException("unknown control message type=" + type);
         };
@@ -138,6 +140,29 @@ public sealed interface ControlMessage {
         public void writeTo(ByteWriter writer) {
             writer.writeVarint(heartbeatByNodeId.size());
             heartbeatByNodeId.forEach((nodeId, heartbeat) -> heartbeat.writeTo(writer.writeVarint(nodeId)));
+        }
+    }
+
+    /** For each silent node, the part of its replacement delay that has elapsed on the sender. */
+    record ReplacementTimers(Map<Integer, Long> elapsedNanosByNodeId) implements ControlMessage {
+        static ReplacementTimers readFrom(ByteReader reader) {
+            Map<Integer, Long> elapsedNanosByNodeId = new TreeMap<>();
+            for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+                elapsedNanosByNodeId.put(reader.readVarint(), reader.readVarlong());
+            }
+            return new ReplacementTimers(elapsedNanosByNodeId);
+        }
+
+        @Override
+        public int getType() {
+            return REPLACEMENT_TIMERS;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(elapsedNanosByNodeId.size());
+            elapsedNanosByNodeId.forEach(
+                    (nodeId, elapsedNanos) -> writer.writeVarint(nodeId).writeVarint(elapsedNanos));
         }
     }
 

@@ -16,15 +16,23 @@ public final class MembershipCommands {
         this.directory = directory;
     }
 
-    /** Returns once the node holds no replica, and drops it from {@code cluster.json}. It can be repeated. */
-    public void removeNode(String name) {
+    /** Returns once the node holds no replica, and drops it from {@code cluster.json}. It can be repeated.
+     *
+     * @return the entry at the time it was dropped, with the pid of the latest start
+     */
+    public ClusterFile.Node removeNode(String name) {
         ClusterFile file = directory.readClusterFile();
         file.getNode(name);
         try (AdminClient client = new AdminClient(file)) {
             client.callCluster("RemoveNode", Map.of("Name", name));
         }
         waitForState(name, REMOVAL_TIMEOUT, "removed", state -> state == NodeEntry.State.REMOVED);
-        directory.updateClusterFile(current -> current.withoutNode(name));
+        ClusterFile.Node[] droppedNode = new ClusterFile.Node[1];
+        directory.updateClusterFile(current -> {
+            droppedNode[0] = current.getNode(name);
+            return current.withoutNode(name);
+        });
+        return droppedNode[0];
     }
 
     void waitUntilJoined(String name, Duration timeout) {

@@ -11,9 +11,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import wold.routing.NodeEntry;
 
 /** Real node processes, with TLS. */
 class LocalClusterTest {
@@ -58,6 +60,26 @@ class LocalClusterTest {
             assertThat(callCluster(cluster, "DescribeTransaction")).isEqualTo("CANCELLED");
             assertThat(Files.readString(cluster.getLogFile("c0")))
                     .doesNotContain(cluster.getClusterFile().secretAccessKey());
+        }
+    }
+
+    @Test
+    void stopsNodeThatWasRestartedDuringItsRemoval() throws IOException {
+        try (LocalCluster cluster = LocalCluster.start(directory, OPTIONS.withBasePort(FreePorts.findRange(8)))) {
+            // While their only target is down, the remaining moves cannot finish.
+            cluster.killNode(cluster.addNode("b"));
+            cluster.killNode("b0");
+            CompletableFuture<Void> removal = CompletableFuture.runAsync(() -> cluster.removeNode("b0"));
+            waitForStatus(cluster, status -> status.findState("b0") == NodeEntry.State.DRAINING);
+            cluster.startNode("b0");
+            var process = new NodeProcess(cluster.getClusterFile().getNode("b0").pid(), cluster.getConfigFile("b0"));
+            try {
+                cluster.startNode("b1");
+                removal.join();
+                assertThat(process.isRunning()).isFalse();
+            } finally {
+                process.sendSignal("KILL");
+            }
         }
     }
 

@@ -1,0 +1,57 @@
+package wold.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import wold.runtime.Clock;
+
+/**
+ * The nodes through which one loop's messages enter another site. While all of them are suspected, the site's other
+ * nodes are probed one at a time, because dialing every node of a site that is cut off would flood the network.
+ */
+final class EntryNodes {
+    private static final long MIN_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
+    private final int[] entryIds;
+    private final int[] fallbackIds;
+    private final Clock clock;
+    private final IntPredicate isSuspected;
+    private final IntToLongFunction delayNanos;
+    private int fallbackIndex;
+    private long nextProbeNanos = Long.MIN_VALUE;
+
+    /** {@code entryIds} is not empty. {@code delayNanos} is negative for a node that has not answered a ping yet. */
+    EntryNodes(int[] entryIds, int[] fallbackIds, Clock clock, IntPredicate isSuspected, IntToLongFunction delayNanos) {
+        this.entryIds = entryIds;
+        this.fallbackIds = fallbackIds;
+        this.clock = clock;
+        this.isSuspected = isSuspected;
+        this.delayNanos = delayNanos;
+    }
+
+    /** Returns {@code preferredId} unless it is suspected and another node is known to be reachable. */
+    int selectHop(int preferredId) {
+        if (!isSuspected.test(preferredId)) {
+            return preferredId;
+        }
+        for (int nodeId : entryIds) {
+            if (!isSuspected.test(nodeId)) {
+                return nodeId;
+            }
+        }
+        if (fallbackIds.length == 0) {
+            return preferredId;
+        }
+        int fallbackId = fallbackIds[fallbackIndex];
+        if (!isSuspected.test(fallbackId)) {
+            // An unconfirmed hop would make the nodes of a site that is cut off appear reachable.
+            return delayNanos.applyAsLong(fallbackId) >= 0 ? fallbackId : preferredId;
+        }
+        if (clock.getNanos() >= nextProbeNanos) {
+            nextProbeNanos = clock.getNanos() + MIN_PROBE_INTERVAL_NANOS;
+            fallbackIndex = (fallbackIndex + 1) % fallbackIds.length;
+        }
+        return preferredId;
+    }
+}
