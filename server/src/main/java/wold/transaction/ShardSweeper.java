@@ -57,7 +57,7 @@ final class ShardSweeper {
                 markCount = leader.marks.copyAgedElements(agedMarks, markCount);
                 attemptCount = leader.attempts.copyAgedElements(agedAttempts, attemptCount);
             }
-            services.prefetchSum += participant.prefetchRemoval(agedMarks, markCount)
+            services.prefetchSum += participant.getSweeper().prefetchRemoval(agedMarks, markCount)
                     + coordinator.getAttempts().prefetchRemoval(agedAttempts, attemptCount);
             while (startIndex < endIndex) {
                 sweepShard(dueLeaders.get(startIndex++));
@@ -67,7 +67,7 @@ final class ShardSweeper {
     }
 
     private void sweepShard(ShardLeader leader) {
-        participant.sweepMarks(leader);
+        participant.getSweeper().sweepMarks(leader);
         coordinator.sweepAttempts(leader);
         leader.isSweepScheduled = false;
         if (leader.marks.getElementCount() + leader.attempts.getElementCount() > 0) {

@@ -29,13 +29,14 @@ final class RandomWorkload {
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final RecordingClient client;
-    private final TableDefinition table;
+    private final List<TableDefinition> tables;
     private final TableChurn tableChurn;
 
     private final List<String> keys = new ArrayList<>();
     private final List<SentWrite> sentWrites = new ArrayList<>();
     private final List<Consumer<SimulatedLoop>> weightedOperations = new ArrayList<>();
     private final long maxThinkNanos;
+    private final double checkProbability;
     private final double deleteProbability;
     private final double duplicateProbability;
     private long lastRequestId;
@@ -43,21 +44,23 @@ final class RandomWorkload {
     private int runningClientCount;
     private boolean active = true;
 
-    RandomWorkload(SimulatedCluster cluster, RecordingClient client, TableDefinition table) {
+    RandomWorkload(SimulatedCluster cluster, RecordingClient client, List<TableDefinition> tables) {
         this.cluster = cluster;
         this.scheduler = cluster.scheduler;
         this.client = client;
-        this.table = table;
+        this.tables = tables;
         this.tableChurn = new TableChurn(cluster, client.model);
 
         int sortKeyCount = scheduler.random.nextInt(1, 4);
         for (long partition = scheduler.drawLogUniform(2, 16); partition > 0; partition--) {
             String partitionName = "p" + partition + (char) scheduler.random.nextInt('a', 'z');
+            TableDefinition table = scheduler.drawElement(tables);
             for (int sortIndex = 0; sortIndex < sortKeyCount; sortIndex++) {
                 keys.add(client.model.addKey(table, partitionName, sortIndex));
             }
         }
         maxThinkNanos = scheduler.drawLogUniform(10 * MILLISECOND, 200 * MILLISECOND);
+        checkProbability = scheduler.drawElement(List.of(0.15, 0.15, 0.15, 0.6));
         deleteProbability = scheduler.drawElement(List.of(0.0, 0.1, 0.5));
         duplicateProbability = scheduler.drawElement(List.of(0.0, 0.1, 0.4));
         addOperation(4, 12, this::startTransaction);
@@ -209,7 +212,8 @@ final class RandomWorkload {
         client.readRange(
                 loop,
                 scanning
-                        ? ItemModel.createTableRange(table.id())
+                        ? ItemModel.createTableRange(
+                                scheduler.drawElement(tables).id())
                         : client.model.createPartitionRange(scheduler.drawElement(keys)),
                 !scanning && scheduler.random.nextBoolean(),
                 maxRows,
@@ -223,7 +227,7 @@ final class RandomWorkload {
         for (String key : drawKeys(MAX_ITEM_COUNT)) {
             if (reusesToken && mutations.isEmpty()) {
                 mutations.add(drawAppend(key));
-            } else if (scheduler.drawChance(0.15)) {
+            } else if (scheduler.drawChance(checkProbability)) {
                 mutations.add(Mutation.createCheck(key, createSeenCondition(key)));
             } else {
                 mutations.add(drawWrite(key));

@@ -3,6 +3,7 @@ package wold.simulation;
 import static wold.simulation.SimulatedCluster.LIVENESS_TIMEOUT_NANOS;
 
 import java.io.PrintStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -59,11 +60,16 @@ final class SeedRunner {
     }
 
     private void runPhases() {
-        TableDefinition table = simulation.startCluster();
-        var workload = new RandomWorkload(cluster, simulation.client, table);
+        List<TableDefinition> tables = new ArrayList<>(List.of(simulation.startCluster()));
+        if (scheduler.random.nextBoolean()) {
+            tables.add(simulation.createTable("second"));
+        }
+        var conflictModes = new ConflictModeDriver(cluster);
+        simulation.hasPipelinedTable = conflictModes.startChanges(tables);
+        var workload = new RandomWorkload(cluster, simulation.client, tables);
         var operator = new SimulatedOperator(cluster, simulation.inspector);
         var faults = new FaultDriver(cluster, plan, simulation.inspector, operator);
-        var snapshots = new SnapshotWorkload(cluster, simulation.client, table);
+        var snapshots = new SnapshotWorkload(cluster, simulation.client, tables.getFirst());
         workload.startClients();
         snapshots.startClients();
         faults.scheduleNextFault();
@@ -74,6 +80,7 @@ final class SeedRunner {
         faults.stopFaults();
         simulation.firstFaultNanos = faults.getFirstFaultNanos();
         workload.stopClients();
+        conflictModes.stopChanges();
         snapshots.stopClients();
         scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, workload::isIdle, () -> "a request has no outcome");
         scheduler.runUntil(
@@ -84,7 +91,7 @@ final class SeedRunner {
         workload.replayTokens();
         scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, workload::isIdle, () -> "a replayed token has no outcome");
         snapshots.takeFinalSnapshot();
-        simulation.auditCluster(table);
+        simulation.auditCluster();
         if (cluster.settings.hasShortTokenWindow() && scheduler.drawChance(0.2)) {
             scheduler.runUntil(
                     LIVENESS_TIMEOUT_NANOS,

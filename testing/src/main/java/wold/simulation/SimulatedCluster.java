@@ -11,6 +11,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import wold.item.ConflictMode;
 import wold.item.TableDefinition;
 import wold.node.NodeIdentity;
 import wold.placement.catalog.Catalog;
@@ -184,6 +185,16 @@ final class SimulatedCluster {
                 (catalog, status) -> {
                     TableDefinition table = catalog.getTable(name);
                     callback.accept(Objects.requireNonNull(table, () -> "no table=" + name + " after " + status));
+                });
+    }
+
+    void setConflictMode(TableDefinition table, ConflictMode mode, Runnable callback) {
+        callCatalog(
+                (catalog, answer) ->
+                        catalog.updateTable(table.name(), current -> current.withConflictMode(mode), answer),
+                (_, _) -> {
+                    scheduler.recordEvent("table.conflictMode." + mode, table.name());
+                    callback.run();
                 });
     }
 

@@ -14,8 +14,10 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import wold.history.HistoryChecker;
 import wold.history.Violation;
+import wold.item.ConflictMode;
 import wold.item.TableDefinition;
 import wold.runtime.Row;
+import wold.transaction.contention.ContentionTracker;
 import wold.transaction.protocol.Result;
 
 /** A started cluster with one table and a recording client, and the audit that every seed and scenario ends with. */
@@ -31,6 +33,9 @@ final class Simulation {
     /** Conflicts before this time must have an overlapping writer. */
     long firstFaultNanos;
 
+    boolean hasPipelinedTable;
+    private final List<TableDefinition> tables = new ArrayList<>();
+
     Simulation(Scheduler scheduler, SimulationSettings settings) {
         this.scheduler = scheduler;
         cluster = new SimulatedCluster(scheduler, settings);
@@ -42,10 +47,29 @@ final class Simulation {
     TableDefinition startCluster() {
         cluster.machines.forEach(SimulatedMachine::startProcess);
         inspector.scheduleInvariantChecks();
-        TableDefinition table =
-                cluster.awaitResult(() -> "no table was created", callback -> cluster.createTable("items", callback));
+        TableDefinition table = createTable("items");
         scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, inspector::isEveryReplicaCurrent, () -> "the cluster did not start");
         return table;
+    }
+
+    /** Creates a table that the audit covers. */
+    TableDefinition createTable(String name) {
+        tables.add(cluster.awaitResult(
+                () -> "table=" + name + " was not created", callback -> cluster.createTable(name, callback)));
+        return tables.getLast();
+    }
+
+    /** Returns when every running node has adopted {@code mode}. */
+    void setConflictMode(TableDefinition table, ConflictMode mode) {
+        hasPipelinedTable |= mode == ConflictMode.PIPELINED;
+        cluster.setConflictMode(table, mode, () -> {});
+        scheduler.runUntil(
+                LIVENESS_TIMEOUT_NANOS,
+                () -> cluster.listLoops().stream()
+                        .allMatch(loop -> table.withConflictMode(mode)
+                                .equals(loop.getNodeLoop().getCatalog().getTable(table.name()))),
+                () -> "a node lacks mode=" + mode);
+        scheduler.runFor(50 * Scheduler.MILLISECOND);
     }
 
     /** Repeats {@code call} on machines that satisfy {@code filter}, and returns its first answer of {@code type}. */
@@ -64,17 +88,23 @@ final class Simulation {
     }
 
     /** Waits for all work to end, compares the replicas, reads every key, and checks the whole history. */
-    void auditCluster(TableDefinition table) {
+    void auditCluster() {
         waitUntilQuiescent();
-        compareReplicas(table);
-        List<String> keys = List.copyOf(
-                client.model.getNames(ItemModel.createTableRange(table.id())).values());
+        tables.forEach(this::compareReplicas);
+        List<String> keys = tables.stream()
+                .flatMap(table -> client.model.getNames(ItemModel.createTableRange(table.id())).values().stream())
+                .toList();
         repeatUntil(Result.Items.class, ANY_MACHINE, (loop, answer) -> client.readItems(loop, keys, false, answer));
         cluster.listLoops().forEach(loop -> loop.process.checkTransport());
         List<Violation> violations = HistoryChecker.findViolations(
                 client.events,
                 new HistoryChecker.Limits(
-                        cluster.settings.getTokenWindowNanos(), MARK_RETENTION_NANOS, firstFaultNanos));
+                        cluster.settings.getTokenWindowNanos(),
+                        MARK_RETENTION_NANOS
+                                + (hasPipelinedTable
+                                        ? ContentionTracker.MAX_RESERVATION_MILLIS * Scheduler.MILLISECOND
+                                        : 0),
+                        firstFaultNanos));
         if (!violations.isEmpty()) {
             throw new SimulationFailure(violations.stream()
                     .limit(MAX_REPORTED_VIOLATIONS)

@@ -73,7 +73,7 @@ class LargeClusterTest {
         cluster.machines.forEach(SimulatedMachine::startProcess);
         scheduler.runFor(15 * SECOND);
         checkTraffic("return");
-        simulation.auditCluster(table);
+        simulation.auditCluster();
     }
 
     @Test

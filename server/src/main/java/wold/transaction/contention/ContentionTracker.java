@@ -18,6 +18,9 @@ import wold.transaction.support.TransactionStatistics;
 
 /** One loop's memory of recent conflicts: retry slots for its participants, and hot items for its coordinators. */
 public final class ContentionTracker {
+    /** The longest time for which a rejected writer of a pipelined item keeps condition checks from marking it. */
+    public static final int MAX_RESERVATION_MILLIS = 500;
+
     private static final int MAX_TRACKED_ITEMS = 10_000;
     private static final int FILTER_INDEX_BITS = 15;
     private static final int RETENTION_MILLIS = 10_000;
@@ -36,6 +39,8 @@ public final class ContentionTracker {
 
     /** An item that had a conflict at a participant of this loop. */
     public static final class Contention {
+        public final PipelinedItem pipelined = new PipelinedItem();
+
         private final RetrySchedule schedule = new RetrySchedule();
         /** Its own, since deferrals shorten it and its shard may have a more distant quorum than the loop's others. */
         private final HoldEstimate hold = new HoldEstimate();
@@ -120,13 +125,7 @@ public final class ContentionTracker {
             int writerId,
             double deferralMillis,
             @Nullable Contention hotItem) {
-        Contention contention = contentionByKey.size() < MAX_TRACKED_ITEMS
-                ? contentionByKey.computeIfAbsent(key, _ -> new Contention())
-                : contentionByKey.getOrDefault(key, new Contention());
-        contention.lastConflictMillis = timers.getNowMillis();
-        if (++contention.conflictCount == MIN_HOT_CONFLICT_COUNT) {
-            prefixFilter.set(getFilterBit(KeyLayout.getPrefix(key.bytes())));
-        }
+        Contention contention = recordConflicts(key, 1);
         double nowMillis = clock.getNanos() / 1e6;
         // A slot is the time of an evaluation, which follows the retry's arrival by a deferral.
         double plannedMillis = getPlannedDeferralMillis();
@@ -137,6 +136,43 @@ public final class ContentionTracker {
         return Double.isNaN(slotMillis)
                 ? OVERFLOW_MILLIS + random.nextInt(OVERFLOW_MILLIS)
                 : (int) Math.max(1, Math.round(slotMillis - plannedMillis - (nowMillis - deferralMillis)));
+    }
+
+    /**
+     * Records a conflict on a pipelined item, and returns the delay for a retry that needs no slot, because it will
+     * not mark the item exclusively.
+     */
+    public int planRetryAfterMark(ItemKey key, long markNanos) {
+        Contention contention = recordConflicts(key, 1);
+        Hold hold = computeHold(contention);
+        double ageMillis = (clock.getNanos() - markNanos) / 1e6;
+        return (int) Math.max(1, Math.round(hold.meanMillis() + 2 * hold.jitterMillis() - ageMillis));
+    }
+
+    /** Overlapping shared marks could starve a writer, so its rejection reserves the item until its retry is due. */
+    public void reserveForWriter(ItemKey key, int retryTravelMillis) {
+        Contention contention = recordConflicts(key, MIN_HOT_CONFLICT_COUNT);
+        // A check beside a last agent holds its mark for two round trips.
+        double lengthMillis = 2 * (computeHold(contention).meanMillis() + retryTravelMillis);
+        contention.pipelined.reserveUntil(
+                timers.getNowMillis() + (long) Math.min(lengthMillis, MAX_RESERVATION_MILLIS));
+    }
+
+    /** Keeps {@code hotItem} hot: a final vote would have met the mark of its predecessor. */
+    public void recordAvoidedConflict(Contention hotItem) {
+        hotItem.lastConflictMillis = timers.getNowMillis();
+    }
+
+    private Contention recordConflicts(ItemKey key, int count) {
+        Contention contention = contentionByKey.size() < MAX_TRACKED_ITEMS
+                ? contentionByKey.computeIfAbsent(key, _ -> new Contention())
+                : contentionByKey.getOrDefault(key, new Contention());
+        contention.lastConflictMillis = timers.getNowMillis();
+        contention.conflictCount += count;
+        if (contention.conflictCount >= MIN_HOT_CONFLICT_COUNT) {
+            prefixFilter.set(getFilterBit(KeyLayout.getPrefix(key.bytes())));
+        }
+        return contention;
     }
 
     private Hold computeHold(Contention contention) {
@@ -174,6 +210,7 @@ public final class ContentionTracker {
         contentionByKey.values().removeIf(contention -> contention.lastConflictMillis < oldestMillis);
         prefixFilter.clear();
         contentionByKey.forEach((key, contention) -> {
+            contention.pipelined.halveCounts();
             if (contention.conflictCount >= MIN_HOT_CONFLICT_COUNT) {
                 prefixFilter.set(getFilterBit(KeyLayout.getPrefix(key.bytes())));
             }

@@ -10,9 +10,11 @@ import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
+import wold.runtime.Invariants;
 import wold.runtime.PeerStatus;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
+import wold.transaction.protocol.Message;
 import wold.transaction.protocol.OperationList;
 import wold.transaction.protocol.Outcome;
 import wold.transaction.protocol.Position;
@@ -22,8 +24,13 @@ import wold.transaction.replica.ShardLeader;
 import wold.transaction.support.ChainedTable;
 
 /**
- * A coordinator's knowledge of one attempt. It starts in VOTING at the leader that appended its Begin, or in RECOVERING
- * at a later one, and continues to DECIDED. It is its own timer task while it is undecided.
+ * A coordinator's knowledge of one attempt. It is its own timer task while it is undecided. Each method that changes its
+ * phase or its promises checks the protocol's preconditions, and stops the node if they do not hold.
+ *
+ * <pre>
+ * VOTING (at the leader that appended Begin) -> DECIDED -> FINALIZING
+ * RECOVERING (at a later leader)             -> DECIDED -> FINALIZING
+ * </pre>
  */
 public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
     enum Phase {
@@ -46,10 +53,14 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         int epoch;
         /** Empty for a yes vote. */
         List<Reason> reasons = List.of();
-        /** Whether the answer that the current phase waits for has arrived. */
-        boolean answered;
+        /** Whether the vote is durable. In recovery: whether Query is answered, which makes the absence of one durable too. */
+        boolean voteDurable;
+
+        boolean finalizeAcknowledged;
         /** Whether its Prepare waits for the tentative vote of an earlier participant with a hot item. */
-        boolean deferred;
+        boolean awaitsEarlierVote;
+        /** Whether its request to be the last agent was declined. */
+        boolean delegationDeclined;
         /** Whether it is prepared after the others, and gets a ConditionalCommit if its vote is the last one missing. */
         boolean hot;
 
@@ -115,7 +126,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     boolean watermarkQueued;
 
     int retryTravelMillis;
-    Phase phase;
+    private Phase phase;
 
     @Nullable
     Position voidAttempt;
@@ -125,12 +136,17 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
 
     boolean reportsTentative;
     /** Whether any Release was sent, after which the attempt never commits. */
-    boolean released;
+    private boolean released;
 
-    boolean noticeSent;
-    boolean conditionalCommitSent;
-    /** Whether a notice or a ConditionalCommit has promised a commit if certain votes are durable. */
-    boolean commitPromised;
+    private boolean noticeSent;
+    /** Whether a ConditionalCommit or a final Prepare lets a participant install its vote without a Commit. */
+    private boolean delegated;
+    /** Whether a notice or a delegation has promised a commit if certain votes are durable. */
+    private boolean commitPromised;
+
+    /** Null unless a participant has sent a DelegationRequest. */
+    @Nullable
+    LastAgent lastAgent;
 
     boolean hasHotPart;
     int slotDelayMillis;
@@ -241,15 +257,143 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         return Objects.requireNonNull(operations).selectShard(operationShards, part.shard);
     }
 
-    /** From here on, {@code answered} means that the participant has acknowledged Finalize. */
+    Phase getPhase() {
+        return phase;
+    }
+
+    boolean isReleased() {
+        return released;
+    }
+
+    boolean isNoticeSent() {
+        return noticeSent;
+    }
+
+    boolean isDelegated() {
+        return delegated;
+    }
+
+    /** Returns whether a no vote permits a Release. A tentative one can still be lost and replaced by a yes. */
+    boolean mayReleaseOn(boolean isVoteDurable) {
+        return !released && (isVoteDurable || !commitPromised);
+    }
+
+    /** Returns whether the coordinator may still stop waiting for a vote. */
+    boolean mayTimeOut() {
+        return phase == Phase.VOTING && !noticeSent && !delegated && !hasAllDurableVotes();
+    }
+
+    void recordVote(Part part, Message.VoteReport report) {
+        checkTransition("record a vote", phase == Phase.VOTING && !part.voteDurable);
+        part.setVoteId(report.voteId());
+        part.reasons = report.reasons();
+        part.epoch = report.epoch();
+        part.voteDurable = report.durable();
+        part.awaitsEarlierVote = false;
+        slotDelayMillis = Math.max(slotDelayMillis, report.slotDelayMillis());
+    }
+
+    void recordQueryAnswer(Part part, Message.QueryAnswer answer) {
+        checkTransition("record the answer to a Query", phase == Phase.RECOVERING && !part.voteDurable);
+        part.setVoteId(answer.voteId());
+        part.reasons = answer.reasons();
+        part.epoch = answer.epoch();
+        part.voteDurable = true;
+        released |= answer.released();
+    }
+
+    void recordRelease() {
+        checkTransition("release", phase == Phase.VOTING && (!commitPromised || hasDurableNo()));
+        released = true;
+    }
+
+    void recordNotice(boolean isCommit) {
+        checkTransition("send a notice", phase == Phase.VOTING && !noticeSent && !(isCommit && released));
+        noticeSent = true;
+        commitPromised |= isCommit;
+    }
+
+    /** From here on, the attempt commits if {@code decidingPart} casts a durable yes. */
+    void recordDelegation(Part decidingPart) {
+        checkTransition(
+                "delegate the decision",
+                phase == Phase.VOTING
+                        && !released
+                        && leader.isCommitted(index)
+                        && hasDurableYesVotesExcept(decidingPart));
+        delegated = true;
+        commitPromised = true;
+    }
+
     void recordDecision(Outcome newOutcome, long newDecisionIndex) {
+        boolean isFixedByVotes = hasAllDurableVotes() && leader.isCommitted(index);
+        boolean isPermitted = newOutcome instanceof Outcome.Voided
+                ? isFixedByVotes || (released && mayTimeOut())
+                : isFixedByVotes
+                        && (newOutcome.isCommitted() ? !released && hasDurableYesVotesExcept(null) : hasDurableNo());
+        checkTransition("decide", outcome == null && isPermitted);
+        enterDecidedPhase(newOutcome, newDecisionIndex);
+    }
+
+    /** Adopts the Decision of an earlier leader. */
+    void restoreDecision(Command.Decision decision) {
+        checkTransition("restore a Decision", phase == Phase.RECOVERING);
+        enterDecidedPhase(Outcome.decode(decision.outcome()), 0);
+        restoreVotes(decision);
+    }
+
+    void startFinalizing() {
+        checkTransition("send Finalize", hasCommittedDecision());
+        phase = Phase.FINALIZING;
+    }
+
+    private void enterDecidedPhase(Outcome newOutcome, long newDecisionIndex) {
         outcome = newOutcome;
         decisionIndex = newDecisionIndex;
         phase = Phase.DECIDED;
         operations = null;
-        for (Part part : parts) {
-            part.answered = false;
+        lastAgent = null;
+    }
+
+    private void checkTransition(String action, boolean isLegal) {
+        if (!isLegal) {
+            throw Invariants.createViolation(
+                    "attempt=%s cannot %s: phase=%s, beginCommitted=%b, released=%b, noticeSent=%b, delegated=%b, commitPromised=%b, voteIds=%s, allDurable=%b",
+                    getId(),
+                    action,
+                    phase,
+                    leader.isCommitted(index),
+                    released,
+                    noticeSent,
+                    delegated,
+                    commitPromised,
+                    listVoteIds(),
+                    hasAllDurableVotes());
         }
+    }
+
+    /** Returns whether every participant except {@code excludedPart} has cast a durable yes. */
+    boolean hasDurableYesVotesExcept(@Nullable Part excludedPart) {
+        for (Part part : parts) {
+            if (!part.equals(excludedPart) && !(part.voteDurable && part.voteIndex != 0 && part.reasons.isEmpty())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean hasDurableNo() {
+        for (Part part : parts) {
+            if (part.voteDurable && !part.reasons.isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether {@code part} has no vote, and its next Prepare waits for the votes of others. */
+    boolean isPrepareWithheld(Part part) {
+        return part.awaitsEarlierVote || (lastAgent != null && lastAgent.awaitsFinalPrepare(part));
     }
 
     /** Returns the highest snapshot epoch of the votes held now. Every message that lets a vote install carries it. */
@@ -261,9 +405,9 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         return epoch;
     }
 
-    boolean hasAllAnswers() {
+    boolean hasAllDurableVotes() {
         for (Part part : parts) {
-            if (!part.answered) {
+            if (!part.voteDurable) {
                 return false;
             }
         }
@@ -275,10 +419,12 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     Part findDecidingPart() {
         Part deciding = null;
         for (Part part : parts) {
-            if (part.voteIndex == 0 || !part.reasons.isEmpty() || (!part.answered && (deciding != null || !part.hot))) {
+            if (part.voteIndex == 0
+                    || !part.reasons.isEmpty()
+                    || (!part.voteDurable && (deciding != null || !part.hot))) {
                 return null;
             }
-            deciding = part.answered ? deciding : part;
+            deciding = part.voteDurable ? deciding : part;
         }
         return deciding;
     }
@@ -318,7 +464,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         return scratch.toByteArray();
     }
 
-    void restoreVotes(Command.Decision decision) {
+    private void restoreVotes(Command.Decision decision) {
         ByteReader reader = new ByteReader(decision.voteIds());
         for (int partIndex = 0; reader.hasRemaining(); partIndex++) {
             parts[partIndex].voteTerm = reader.readVarlong();

@@ -25,9 +25,9 @@ final class AttemptFinisher {
 
     /** The attempt's Decision must have committed. */
     void finalizeAttempt(Attempt attempt) {
-        attempt.phase = Phase.FINALIZING;
+        attempt.startFinalizing();
         for (Part part : attempt.parts) {
-            if (!part.answered) {
+            if (!part.finalizeAcknowledged) {
                 sendFinalize(attempt, part);
             }
         }
@@ -78,7 +78,7 @@ final class AttemptFinisher {
             }
             // After any other outcome, a participant that missed the Release asks about its orphan vote.
             if (attempt.isCommitted()
-                    && !part.answered
+                    && !part.finalizeAcknowledged
                     && services.watermarks.getResolvedIndex(part.shard) < part.voteIndex) {
                 isResolved = false;
                 finalizeIfDue(attempt, part);
@@ -93,12 +93,12 @@ final class AttemptFinisher {
     }
 
     private void finalizeIfDue(Attempt attempt, Part part) {
-        boolean isOverdue = attempt.phase == Phase.FINALIZING
+        boolean isOverdue = attempt.getPhase() == Phase.FINALIZING
                 || services.timers.getNowMillis() - attempt.startMillis >= services.settings.getWatermarkWaitMillis();
         if (isOverdue
                 ? services.isResendDue(part.shard, part.lastTargetId, attempt.startMillis, part.lastSendMillis)
                 : services.isMisrouted(part.shard, part.lastTargetId, part.lastSendMillis)) {
-            attempt.phase = Phase.FINALIZING;
+            attempt.startFinalizing();
             sendFinalize(attempt, part);
         }
     }

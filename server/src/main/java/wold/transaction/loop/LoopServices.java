@@ -11,6 +11,7 @@ import wold.runtime.LoopStorage;
 import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
 import wold.runtime.TimerWheel;
+import wold.transaction.contention.ConflictModes;
 import wold.transaction.contention.ContentionTracker;
 import wold.transaction.coordinator.Attempt;
 import wold.transaction.protocol.Caller;
@@ -34,6 +35,7 @@ public final class LoopServices {
     public final ContentionTracker contention;
     public final Admission admission;
     public final Watermarks watermarks;
+    public final ConflictModes conflictModes = new ConflictModes();
     public final CommitWatches watches = new CommitWatches(this);
     public final WatermarkSender watermarkSender = new WatermarkSender(this);
     public final ByteWriter scratch = new ByteWriter(256);

@@ -8,8 +8,8 @@ import wold.transaction.replica.ShardLeader;
 import wold.transaction.support.ChainedTable;
 
 /**
- * The changes of one yes vote or plain write, from their evaluation until the store has them. While PENDING it is an
- * exclusive hold on its items: readers may wait for it, and writers never do. Only a {@link Vote} is in a table.
+ * The changes of one yes vote or plain write, from their evaluation until the store has them. While PENDING it
+ * holds its items: readers may wait for it, and writers never do. Only a {@link Vote} is in a table.
  */
 public sealed class Mark extends ChainedTable.Entry<Vote> permits Vote {
     static final TailItems.Item[] NO_ITEMS = {};
@@ -22,6 +22,8 @@ public sealed class Mark extends ChainedTable.Entry<Vote> permits Vote {
     Resolution resolution = Resolution.PENDING;
     /** The index of the entry that resolved it. */
     long resolvedIndex;
+    /** Whether some of its items are in {@link SharedMarks}. */
+    boolean holdsSharedMarks;
 
     private @Nullable List<Runnable> readers;
 
@@ -42,6 +44,11 @@ public sealed class Mark extends ChainedTable.Entry<Vote> permits Vote {
 
     public boolean isPending() {
         return resolution == Resolution.PENDING;
+    }
+
+    /** Returns whether it is installed in the tail state although its transaction has not yet committed. */
+    boolean isUncommittedInstall() {
+        return false;
     }
 
     /** Runs {@code reader} at the moment that the mark is resolved, before another writer can take the items. */

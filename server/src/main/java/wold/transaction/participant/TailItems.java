@@ -14,6 +14,7 @@ import wold.runtime.Clock;
 import wold.runtime.Invariants;
 import wold.runtime.KeyRange;
 import wold.runtime.ShardStore;
+import wold.transaction.contention.ContentionTracker.Contention;
 import wold.transaction.loop.Admission;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Command.Resolution;
@@ -40,8 +41,10 @@ public final class TailItems {
         public final ItemChange change;
         /** The latest earlier write, which the store may not have yet. */
         final @Nullable ItemChange earlierWrite;
-        /** Whether a newer change to the key has replaced it in the table. */
+        /** Whether it is absent from the table, because it is a shared check or a newer change has replaced it. */
         boolean superseded;
+
+        boolean shared;
 
         Item(int hash, Mark mark, ItemChange change, @Nullable ItemChange earlierWrite) {
             super(hash);
@@ -63,11 +66,14 @@ public final class TailItems {
 
     private final Clock clock;
     private final Admission admission;
+    private final LoopServices services;
     private final Hasher64 hasher;
+    private final SharedMarks sharedMarks = new SharedMarks();
     private final WriteEvaluator evaluator = new WriteEvaluator();
     private final ChainedTable<Item> table = new ChainedTable<>();
 
     public TailItems(LoopServices services) {
+        this.services = services;
         clock = services.markClock;
         admission = services.admission;
         hasher = Hashing.xxh3_64(services.context.random().nextLong());
@@ -94,10 +100,41 @@ public final class TailItems {
         return table.prefetchAnnounced();
     }
 
+    /** Returns the mark that makes {@code operation} a conflict; of several shared ones, the newest. */
     @Nullable
-    Mark findMark(ShardLeader leader, byte[] key) {
-        Item item = findItem(leader, key, hashKey(key));
-        return item != null && item.mark.isPending() ? item.mark : null;
+    Mark findConflictingMark(ShardLeader leader, Operation operation) {
+        int hash = hashKey(operation.key());
+        return findConflictingMark(leader, operation, hash, findItem(leader, operation.key(), hash));
+    }
+
+    boolean hasOverlappingSharedMarks(ShardLeader leader, byte[] key) {
+        SharedMarks.Holders holders = sharedMarks.findHolders(leader, key, hashKey(key));
+        return holders != null && holders.overlapped;
+    }
+
+    private @Nullable Mark findConflictingMark(ShardLeader leader, Operation operation, int hash, @Nullable Item item) {
+        byte[] key = operation.key();
+        if (item != null
+                && (item.mark.isPending()
+                        || (item.mark.isUncommittedInstall() && !services.conflictModes.isPipelined(key)))) {
+            return item.mark;
+        }
+        SharedMarks.Holders holders = sharedMarks.findHolders(leader, key, hash);
+        return holders == null
+                        || (!WritePrograms.isWrite(operation.program()) && services.conflictModes.isPipelined(key))
+                ? null
+                : holders.newestMark;
+    }
+
+    /** Returns whether a reservation for a writer rejects {@code operation}. A write ends the reservation. */
+    private boolean applyReservation(Operation operation) {
+        Contention hotItem = services.conflictModes.isPipelined(operation.key())
+                ? services.contention.findHotItem(operation.key())
+                : null;
+        if (hotItem != null && WritePrograms.isWrite(operation.program())) {
+            hotItem.pipelined.endReservation();
+        }
+        return hotItem != null && hotItem.pipelined.isReserved(services.timers.getNowMillis());
     }
 
     /** Returns the value without any pending write, null if there is none, or {@link ShardStore#NOT_CACHED}. */
@@ -115,8 +152,9 @@ public final class TailItems {
         if (leader.isTableDropped(key)) {
             return new Effect(null, Reason.TABLE_DELETED, null);
         }
-        Item item = findItem(leader, key, hashKey(key));
-        if (item != null && item.mark.isPending()) {
+        int hash = hashKey(key);
+        Item item = findItem(leader, key, hash);
+        if (findConflictingMark(leader, operation, hash, item) != null || applyReservation(operation)) {
             return new Effect(null, Reason.CONFLICT, null);
         }
         byte[] value = WritePrograms.readsItem(operation.program()) || leader.hasOpenSnapshot
@@ -157,21 +195,32 @@ public final class TailItems {
     /** Adds a plain write, which the entry at {@code index} installs. */
     void addWrite(ShardLeader leader, ItemChange change, long index) {
         Mark mark = new Mark(0, leader, clock.getNanos());
-        addMark(mark, List.of(change));
+        addMark(mark, List.of(change), false);
         resolveMark(mark, Resolution.INSTALLED, index);
     }
 
-    void addMark(Mark mark, List<ItemChange> changes) {
+    /** The checks of an {@code isInherited} vote are shared in any table, since its mode may have changed. */
+    void addMark(Mark mark, List<ItemChange> changes, boolean isInherited) {
         ShardLeader leader = mark.leader;
         mark.items = new Item[changes.size()];
         for (int index = 0; index < changes.size(); index++) {
             ItemChange change = changes.get(index);
             int hash = hashKey(change.key());
             Item earlier = findItem(leader, change.key(), hash);
+            boolean isShared = !change.isWrite() && (isInherited || services.conflictModes.isPipelined(change.key()));
+            if ((earlier != null && earlier.mark.isPending())
+                    || (!isShared && sharedMarks.findHolders(leader, change.key(), hash) != null)) {
+                throw Invariants.createViolation("shard=%d has two conflicting marks on one item", leader.shard);
+            }
+            if (isShared) {
+                mark.items[index] = new Item(hash, mark, change, null);
+                mark.items[index].shared = true;
+                mark.items[index].superseded = true;
+                mark.holdsSharedMarks = true;
+                sharedMarks.addHolder(mark, change.key(), hash);
+                continue;
+            }
             if (earlier != null) {
-                if (earlier.mark.isPending()) {
-                    throw Invariants.createViolation("shard=%d has two pending votes on one item", leader.shard);
-                }
                 earlier.superseded = true;
                 table.removeEntry(earlier);
             }
@@ -182,6 +231,12 @@ public final class TailItems {
     }
 
     void resolveMark(Mark mark, Resolution resolution, long index) {
+        if (!mark.isPending() || resolution == Resolution.PENDING) {
+            throw Invariants.createViolation(
+                    "shard=%d cannot change a mark from resolution=%s to %s",
+                    mark.leader.shard, mark.resolution, resolution);
+        }
+        releaseSharedMarks(mark);
         mark.resolution = resolution;
         mark.resolvedIndex = index;
         CollectedReads collectedReads = mark.leader.collectedReads;
@@ -205,6 +260,7 @@ public final class TailItems {
 
     /** For a mark whose resolution the store reflects, or whose leader's term has ended. */
     void removeItems(Mark mark) {
+        releaseSharedMarks(mark);
         for (Item item : mark.items) {
             if (!item.superseded) {
                 table.removeEntry(item);
@@ -226,6 +282,16 @@ public final class TailItems {
             }
         }
         return differences;
+    }
+
+    private void releaseSharedMarks(Mark mark) {
+        for (int index = 0; mark.holdsSharedMarks && index < mark.items.length; index++) {
+            Item item = mark.items[index];
+            if (item.shared) {
+                sharedMarks.removeHolder(mark, item.change.key(), item.hash);
+            }
+        }
+        mark.holdsSharedMarks = false;
     }
 
     private int hashKey(byte[] key) {

@@ -28,6 +28,9 @@ public final class Vote extends Mark {
     /** Whether the coordinator was told of it before it was durable. */
     boolean reportedTentative;
 
+    /** Whether a last agent installed it directly after its append. */
+    boolean installedAtOnce;
+
     boolean dropped;
     boolean watermarkQueued;
 
@@ -58,6 +61,11 @@ public final class Vote extends Mark {
     @Override
     long prefetchFields() {
         return hash + attemptTerm + queryTargetId + (nextTentative == null ? 0 : 1) + (dropped ? 1 : 0);
+    }
+
+    @Override
+    boolean isUncommittedInstall() {
+        return installedAtOnce && !leader.isCommitted(index);
     }
 
     /** Returns whether a coordinator can know of this vote. Until then, its attempt has not taken effect. */

@@ -63,7 +63,8 @@ public sealed interface Message {
      * @param reportsTentative whether the coordinator has a use for a yes vote before it is durable
      * @param retryTravelMillis the least time from a conflict until the client's retry is back at the participant
      * @param writerId part of the payload digest, by which the participant recognizes a retry under a new token
-     * @param deferralMicros {@link #MAY_DEFER}, {@link #MUST_VOTE}, or the time of the Deferral that this answers
+     * @param deferralMicros the time of the Deferral that this answers, or 0
+     * @param delegation set only in a final Prepare
      */
     record Prepare(
             Position attempt,
@@ -73,16 +74,32 @@ public sealed interface Message {
             boolean reportsTentative,
             int retryTravelMillis,
             int writerId,
-            int deferralMicros)
+            Kind kind,
+            int deferralMicros,
+            @Nullable Delegation delegation)
             implements CoordinatorMessage {
-        public static final int MAY_DEFER = 0;
-        public static final int MUST_VOTE = 2;
+        /** The answers that a participant without a vote may give instead of casting one. */
+        public enum Kind {
+            /** Deferral or DelegationRequest. */
+            FIRST,
+            /** DelegationRequest. */
+            LATER,
+            /** None. */
+            MUST_VOTE
+        }
 
         @Override
         public long senderTerm() {
             return attempt.term();
         }
     }
+
+    /**
+     * States that Begin has committed and that every other vote is a durable yes, so the receiver's vote decides.
+     *
+     * @param requestPosition the {@code tailPosition} of the receiver's DelegationRequest
+     */
+    record Delegation(Position requestPosition, int epoch) {}
 
     /** Commit of exactly {@code voteId}, or Release if that is null; with {@code drop}, Finalize. */
     record Resolve(
@@ -114,6 +131,17 @@ public sealed interface Message {
      * {@code timeMicros} is odd, and has the low bits of the participant's clock.
      */
     record Deferral(Position attempt, int participantShard, int timeMicros) implements ParticipantMessage {}
+
+    /**
+     * Answers a Prepare of a hot item in a pipelined table: the participant has no vote at {@code tailPosition}, keeps
+     * nothing, and asks to be the last agent. {@code weight} is the recent number of requests that a mark would reject.
+     */
+    record DelegationRequest(Position attempt, Position tailPosition, int weight) implements ParticipantMessage {
+        @Override
+        public int participantShard() {
+            return tailPosition.shard();
+        }
+    }
 
     record FinalizeAcknowledgement(Position attempt, int participantShard) implements ParticipantMessage {}
 

@@ -9,6 +9,7 @@ import static wold.transaction.protocol.FieldCodec.writeNullablePosition;
 import static wold.transaction.protocol.FieldCodec.writePosition;
 import static wold.transaction.protocol.FieldCodec.writeReasons;
 
+import java.util.List;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.DecodingException;
@@ -35,9 +36,16 @@ public final class MessageCodec {
         ORPHAN_RELEASE,
         WATERMARK_REPORT,
         DEFERRAL,
+        DELEGATION_REQUEST,
         CONDITIONAL_COMMIT
     }
 
+    // The flags of a Prepare.
+    private static final int RELEASED_FLAG = 1;
+    private static final int REPORTS_TENTATIVE_FLAG = 2;
+    private static final int DELEGATION_FLAG = 4;
+
+    private static final Message.Prepare.Kind[] PREPARE_KINDS = Message.Prepare.Kind.values();
     private static final int FIRST_TYPE = 48;
     private static final Type[] TYPES = Type.values();
 
@@ -97,11 +105,23 @@ public final class MessageCodec {
                 ByteWriter writer = beginMessage(nodeId, address, Type.PREPARE, prepare.attempt());
                 OperationList.writeOperations(writer, prepare.operations());
                 writeNullablePosition(writer, prepare.voidAttempt());
-                writer.writeBoolean(prepare.released())
-                        .writeBoolean(prepare.reportsTentative())
+                Message.Delegation delegation = prepare.delegation();
+                writer.writeByte((prepare.released() ? RELEASED_FLAG : 0)
+                                | (prepare.reportsTentative() ? REPORTS_TENTATIVE_FLAG : 0)
+                                | (delegation == null ? 0 : DELEGATION_FLAG))
                         .writeVarint(prepare.retryTravelMillis())
                         .writeInt(prepare.writerId())
+                        .writeByte(prepare.kind().ordinal())
                         .writeVarint(prepare.deferralMicros());
+                if (delegation != null) {
+                    writePosition(writer, delegation.requestPosition());
+                    writer.writeVarint(delegation.epoch());
+                }
+            }
+            case Message.DelegationRequest request -> {
+                ByteWriter writer = beginMessage(nodeId, address, Type.DELEGATION_REQUEST, request.attempt());
+                writePosition(writer, request.tailPosition());
+                writer.writeVarint(request.weight());
             }
             case Message.Deferral deferral ->
                 beginMessage(nodeId, address, Type.DEFERRAL, deferral.attempt())
@@ -179,16 +199,9 @@ public final class MessageCodec {
                 new Message.Watch(reader.readLong(), reader.readVarint(), readPosition(reader), reader.readBoolean());
             case WATCHED -> new Message.Watched(reader.readLong(), readPosition(reader));
             case NOT_LEADER -> new Message.NotLeader(reader.readVarint(), reader.readVarint());
-            case PREPARE ->
-                new Message.Prepare(
-                        readPosition(reader),
-                        readList(reader, FieldCodec::readOperation),
-                        readNullablePosition(reader),
-                        reader.readBoolean(),
-                        reader.readBoolean(),
-                        reader.readVarint(),
-                        reader.readInt(),
-                        reader.readVarint());
+            case PREPARE -> readPrepare(reader);
+            case DELEGATION_REQUEST ->
+                new Message.DelegationRequest(readPosition(reader), readPosition(reader), reader.readVarint());
             case DEFERRAL -> new Message.Deferral(readPosition(reader), reader.readVarint(), reader.readVarint());
             case CONDITIONAL_COMMIT ->
                 new Message.ConditionalCommit(readPosition(reader), readPosition(reader), reader.readVarint());
@@ -241,5 +254,25 @@ public final class MessageCodec {
         ByteWriter writer = beginMessage(nodeId, address, type);
         writePosition(writer, attempt);
         return writer;
+    }
+
+    private static Message.Prepare readPrepare(ByteReader reader) {
+        Position attempt = readPosition(reader);
+        List<Operation> operations = readList(reader, FieldCodec::readOperation);
+        Position voidAttempt = readNullablePosition(reader);
+        int flags = reader.readByte();
+        return new Message.Prepare(
+                attempt,
+                operations,
+                voidAttempt,
+                (flags & RELEASED_FLAG) != 0,
+                (flags & REPORTS_TENTATIVE_FLAG) != 0,
+                reader.readVarint(),
+                reader.readInt(),
+                reader.readEnum(PREPARE_KINDS),
+                reader.readVarint(),
+                (flags & DELEGATION_FLAG) == 0
+                        ? null
+                        : new Message.Delegation(readPosition(reader), reader.readVarint()));
     }
 }

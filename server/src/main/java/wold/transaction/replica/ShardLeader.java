@@ -12,6 +12,7 @@ import wold.transaction.coordinator.Attempt;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.participant.Mark;
 import wold.transaction.participant.Vote;
+import wold.transaction.protocol.Position;
 import wold.transaction.read.CollectedReads;
 import wold.transaction.snapshot.LeaderSnapshot;
 import wold.transaction.support.SweepList;
@@ -37,6 +38,8 @@ public final class ShardLeader extends LeaderLog {
 
     public long firstTentativeIndex = Long.MAX_VALUE;
     public boolean isSweepScheduled;
+    /** The highest index of a vote that was dropped in this term. */
+    public long highestDroppedVoteIndex;
 
     /** Set by {@link #snapshot}, so that a write reads that object only while a snapshot is open. */
     public boolean hasOpenSnapshot;
@@ -93,6 +96,11 @@ public final class ShardLeader extends LeaderLog {
             isSweepScheduled = true;
             scheduleSweep.accept(this);
         }
+    }
+
+    /** Returns whether {@code position} is of this term, and no vote that was appended after it has been dropped. */
+    public boolean retainsVotesAfter(Position position) {
+        return position.term() == term && highestDroppedVoteIndex <= position.index();
     }
 
     public void addFence(int coordinatorShard, long fenceTerm) {

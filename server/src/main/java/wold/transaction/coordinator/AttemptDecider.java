@@ -1,0 +1,188 @@
+package wold.transaction.coordinator;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import wold.transaction.coordinator.Attempt.Part;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.Caller;
+import wold.transaction.protocol.Command;
+import wold.transaction.protocol.Message;
+import wold.transaction.protocol.Outcome;
+import wold.transaction.protocol.Position;
+import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.Result;
+import wold.transaction.replica.ShardLeader;
+
+/** Turns an attempt's votes into its outcome: it sends Release, the notice, ConditionalCommit, Commit and the reply. */
+final class AttemptDecider {
+    private final LoopServices services;
+    private final PrepareSender prepares;
+    private final AttemptFinisher finisher;
+
+    AttemptDecider(LoopServices services, PrepareSender prepares, AttemptFinisher finisher) {
+        this.services = services;
+        this.prepares = prepares;
+        this.finisher = finisher;
+    }
+
+    void handleVote(Attempt attempt, Message.VoteReport report) {
+        Part part = attempt.getPart(report.participantShard());
+        if (part.voteDurable) {
+            return;
+        }
+        attempt.recordVote(part, report);
+        for (int index = 0; index < part.reasons.size(); index++) {
+            if (part.reasons.get(index).code() == Reason.Code.CONFLICT) {
+                services.contention.recordReportedConflict(
+                        attempt.getOperations(part).get(index).key());
+            }
+        }
+        if (attempt.isReleased() && part.reasons.isEmpty()) {
+            // The first Release may have arrived while the participant was loading an item.
+            sendResolve(attempt, part, null);
+        }
+        if (!part.reasons.isEmpty() && attempt.mayReleaseOn(report.durable())) {
+            releaseAttempt(attempt);
+        }
+        if (attempt.hasAllDurableVotes()) {
+            attempt.leader.awaitCommit(attempt.index, () -> decideAttempt(attempt));
+        } else if (attempt.reportsTentative || attempt.isReleased() || attempt.lastAgent != null) {
+            prepares.sendWithheldPrepares(attempt);
+            sendNoticeIfComplete(attempt);
+        }
+        if (attempt.hasHotPart && !attempt.isDelegated() && attempt.findDecidingPart() != null) {
+            attempt.leader.awaitCommit(attempt.index, () -> sendConditionalCommit(attempt));
+        }
+    }
+
+    void handleQueryAnswer(Attempt attempt, Message.QueryAnswer answer) {
+        Part part = attempt.getPart(answer.participantShard());
+        if (part.voteDurable) {
+            return;
+        }
+        attempt.recordQueryAnswer(part, answer);
+        if (attempt.hasAllDurableVotes()) {
+            services.reachFaultPoint("coordinator.afterRecoveryAnswers");
+            appendDecision(attempt, attempt.computeOutcome(), true);
+        }
+    }
+
+    /** Stops waiting for the missing votes. */
+    void handleTimeout(Attempt attempt) {
+        releaseAttempt(attempt);
+        appendDecision(attempt, new Outcome.Voided(attempt.getId()), false);
+    }
+
+    /** Lets a hot participant clear its mark when its own vote is durable, without a round trip to here. */
+    private void sendConditionalCommit(Attempt attempt) {
+        Part part = attempt.findDecidingPart();
+        if (part != null
+                && attempt.getPhase() == Attempt.Phase.VOTING
+                && !attempt.isReleased()
+                && !attempt.isDelegated()) {
+            attempt.recordDelegation(part);
+            services.sendToShard(
+                    part.shard,
+                    new Message.ConditionalCommit(
+                            attempt.getId(), Objects.requireNonNull(part.getVoteId()), attempt.getEpoch()));
+            services.reachFaultPoint("coordinator.afterConditionalCommit");
+        }
+    }
+
+    private void sendNoticeIfComplete(Attempt attempt) {
+        Caller caller = attempt.firstCaller;
+        if (attempt.isNoticeSent() || caller == null || !attempt.leader.canUseNotice(caller)) {
+            return;
+        }
+        if (attempt.computeOutcome() instanceof Outcome.Final outcome) {
+            attempt.recordNotice(outcome.isCommitted());
+            List<Position> positions = attempt.listVoteIds();
+            positions.add(attempt.getId());
+            attempt.leader.sendNotice(caller, attempt.addRetrySlot(outcome.result()), positions, false);
+            services.reachFaultPoint("coordinator.afterNotice");
+        }
+    }
+
+    private void releaseAttempt(Attempt attempt) {
+        attempt.recordRelease();
+        for (Part part : attempt.parts) {
+            if (part.reasons.isEmpty() && !attempt.isPrepareWithheld(part)) {
+                sendResolve(attempt, part, null);
+            }
+        }
+        services.reachFaultPoint("coordinator.afterRelease");
+    }
+
+    /** Begin and every vote have committed, which fixes the outcome. */
+    private void decideAttempt(Attempt attempt) {
+        services.reachFaultPoint("coordinator.afterVotesDurable");
+        Outcome outcome = attempt.computeOutcome();
+        appendDecision(attempt, outcome, false);
+        if (outcome instanceof Outcome.Final(Result result)) {
+            if (outcome.isCommitted()) {
+                for (Part part : attempt.parts) {
+                    sendResolve(attempt, part, part.getVoteId());
+                }
+            }
+            replyToCallers(attempt, result);
+        }
+    }
+
+    private void appendDecision(Attempt attempt, Outcome outcome, boolean isRecovered) {
+        ShardLeader leader = attempt.leader;
+        byte[] voteIds = attempt.encodeVoteIds(outcome.isCommitted(), services.scratch);
+        // Callers and participants already have an outcome that durable votes fixed in this term.
+        boolean isAwaited = isRecovered || outcome instanceof Outcome.Voided;
+        long decisionIndex = leader.appendCommand(
+                new Command.Decision(
+                        attempt.index, leader.getClockMillis(), outcome.encode(), voteIds, attempt.getEpoch()),
+                isAwaited);
+        attempt.recordDecision(outcome, decisionIndex);
+        services.admission.addUndecided(-1);
+        countOutcome(outcome);
+        attempt.answerInspections();
+        if (isAwaited) {
+            leader.awaitCommit(() -> announceDecision(attempt));
+        }
+        services.reachFaultPoint("coordinator.afterDecisionAppended");
+    }
+
+    private void announceDecision(Attempt attempt) {
+        services.reachFaultPoint("coordinator.afterDecisionCommitted");
+        finisher.finalizeAttempt(attempt);
+        attempt.answerInspections();
+        if (attempt.outcome instanceof Outcome.Final(Result result)) {
+            replyToCallers(attempt, result);
+        } else {
+            requestRetries(attempt);
+        }
+    }
+
+    private void sendResolve(Attempt attempt, Part part, @Nullable Position voteId) {
+        var resolve = new Message.Resolve(attempt.getId(), attempt.leader.term, voteId, false, attempt.getEpoch());
+        if (voteId == null) {
+            // The part may still wait for the answer to its Prepare.
+            services.sendToShard(part.shard, resolve);
+        } else {
+            services.sendToPart(part, resolve);
+        }
+    }
+
+    private void replyToCallers(Attempt attempt, Result result) {
+        attempt.answerCallers(caller -> attempt.leader.sendReply(caller, attempt.addRetrySlot(result)));
+    }
+
+    void requestRetries(Attempt attempt) {
+        attempt.answerCallers(caller -> attempt.leader.requestRetry(caller, true));
+    }
+
+    private void countOutcome(Outcome outcome) {
+        switch (outcome) {
+            case Outcome.Voided _ -> services.voidCount++;
+            case Outcome.Final(Result.Cancelled cancelled) when cancelled.hasConflict() -> services.conflictCount++;
+            case Outcome.Final(Result.Cancelled _) -> services.declinedCount++;
+            case Outcome.Final _ -> services.committedCount++;
+        }
+    }
+}

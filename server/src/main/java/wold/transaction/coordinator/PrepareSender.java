@@ -1,0 +1,161 @@
+package wold.transaction.coordinator;
+
+import java.util.Objects;
+import wold.transaction.coordinator.Attempt.Part;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.Message;
+import wold.transaction.protocol.OperationList;
+
+/**
+ * Decides when each participant gets which Prepare. Without hot items, all get theirs at once. Participants with hot
+ * items are prepared later, so that they hold their marks for less time or, as the last agent, not at all.
+ */
+final class PrepareSender {
+    /** A last agent that has found this many final Prepares stale gets an ordinary one, which always yields a vote. */
+    private static final int MAX_FINAL_PREPARE_COUNT = 4;
+
+    private final LoopServices services;
+
+    PrepareSender(LoopServices services) {
+        this.services = services;
+    }
+
+    void sendFirstPrepares(Attempt attempt, OperationList operations) {
+        orderHotParts(attempt, operations);
+        for (Part part : attempt.parts) {
+            if (!part.awaitsEarlierVote) {
+                sendPrepare(attempt, part, part.hot ? Message.Prepare.Kind.LATER : Message.Prepare.Kind.FIRST, 0);
+            }
+        }
+    }
+
+    void sendLaterPrepare(Attempt attempt, Part part) {
+        sendPrepare(attempt, part, Message.Prepare.Kind.LATER, 0);
+    }
+
+    /** The other participants received their Prepare one in-site round trip ago, which is the delay that was requested. */
+    void handleDeferral(Attempt attempt, Message.Deferral deferral) {
+        Part part = attempt.getPart(deferral.participantShard());
+        if (!part.hot && !part.voteDurable && !attempt.isPrepareWithheld(part)) {
+            part.hot = true;
+            attempt.hasHotPart = true;
+            sendPrepare(attempt, part, Message.Prepare.Kind.LATER, deferral.timeMicros());
+            services.reachFaultPoint("coordinator.afterDeferral");
+        }
+    }
+
+    void handleDelegationRequest(Attempt attempt, Message.DelegationRequest request) {
+        Part part = attempt.getPart(request.participantShard());
+        LastAgent agent = attempt.lastAgent;
+        if (part.voteDurable || part.delegationDeclined) {
+            return;
+        }
+        attempt.hasHotPart = true;
+        if (agent != null && part.equals(agent.part)) {
+            agent.requestPosition = request.tailPosition();
+            if (agent.finalPrepareCount > 0) {
+                part.delegationDeclined = ++agent.finalPrepareCount > MAX_FINAL_PREPARE_COUNT;
+                sendLaterPrepare(attempt, part);
+            }
+        } else if (attempt.isReleased() || part.voteIndex != 0) {
+            part.delegationDeclined = true;
+            sendLaterPrepare(attempt, part);
+        } else if (agent == null) {
+            attempt.lastAgent = new LastAgent(part, request);
+        } else {
+            agent.addCandidate(part, request);
+        }
+        sendWithheldPrepares(attempt);
+        services.reachFaultPoint("coordinator.afterDelegationRequest");
+    }
+
+    /**
+     * Sends the next withheld Prepare whose preceding votes have arrived. A released attempt sends all of them, since
+     * recovery would find it void without a vote from each participant.
+     */
+    void sendWithheldPrepares(Attempt attempt) {
+        for (Part part : attempt.parts) {
+            if (attempt.isReleased()
+                    ? attempt.isPrepareWithheld(part)
+                    : part.awaitsEarlierVote && !awaitsOrderedVote(attempt)) {
+                part.awaitsEarlierVote = false;
+                sendLaterPrepare(attempt, part);
+            } else if (attempt.isPrepareWithheld(part) && attempt.hasDurableYesVotesExcept(part)) {
+                attempt.leader.awaitCommit(attempt.index, () -> sendFinalPrepare(attempt, part));
+            }
+        }
+        if (attempt.isReleased()) {
+            attempt.lastAgent = null;
+        }
+    }
+
+    /** Without a last agent in view, every participant reports its tentative vote; with one, only the hot ones do. */
+    private static boolean awaitsOrderedVote(Attempt attempt) {
+        for (Part part : attempt.parts) {
+            if (part.voteIndex == 0 && !attempt.isPrepareWithheld(part) && (part.hot || attempt.lastAgent == null)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void sendFinalPrepare(Attempt attempt, Part part) {
+        LastAgent agent = attempt.lastAgent;
+        if (agent != null && agent.awaitsFinalPrepare(part)) {
+            attempt.recordDelegation(part);
+            agent.finalPrepareCount = 1;
+            // A retry reaches this participant only after its other votes, too.
+            attempt.retryTravelMillis += (int) (services.timers.getNowMillis() - attempt.startMillis);
+            sendLaterPrepare(attempt, part);
+            services.reachFaultPoint("coordinator.afterFinalPrepare");
+        }
+    }
+
+    /**
+     * Attempts that prepare two hot items at once can each win one and abort each other indefinitely. So participants
+     * with hot items are prepared one after another, in shard order, which costs an in-site round trip each.
+     */
+    private void orderHotParts(Attempt attempt, OperationList operations) {
+        for (int index = 0; index < operations.size(); index++) {
+            if (services.contention.isHot(operations.getKeyPrefix(index))) {
+                attempt.getPart(attempt.operationShards[index]).awaitsEarlierVote = true;
+            }
+        }
+        Part firstHotPart = null;
+        for (Part part : attempt.parts) {
+            if (part.awaitsEarlierVote && firstHotPart == null) {
+                part.awaitsEarlierVote = false;
+                firstHotPart = part;
+            } else if (part.awaitsEarlierVote) {
+                part.hot = true;
+                Objects.requireNonNull(firstHotPart).hot = true;
+                attempt.hasHotPart = true;
+                attempt.reportsTentative = true;
+            }
+        }
+    }
+
+    private void sendPrepare(Attempt attempt, Part part, Message.Prepare.Kind kind, int deferralMicros) {
+        LastAgent agent = attempt.lastAgent;
+        boolean isAgent = agent != null && part.equals(agent.part);
+        // A last agent that has voted on a copy of its first Prepare gets no final one.
+        boolean mustVote = attempt.isReleased()
+                || part.delegationDeclined
+                || (agent != null && isAgent && agent.finalPrepareCount == 0);
+        services.sendToPart(
+                part,
+                new Message.Prepare(
+                        attempt.getId(),
+                        attempt.getOperations(part),
+                        attempt.voidAttempt,
+                        attempt.isReleased(),
+                        attempt.reportsTentative || part.hot,
+                        attempt.retryTravelMillis,
+                        (int) attempt.payload.low(),
+                        mustVote ? Message.Prepare.Kind.MUST_VOTE : kind,
+                        deferralMicros,
+                        agent != null && isAgent && !mustVote
+                                ? new Message.Delegation(agent.requestPosition, attempt.getEpoch())
+                                : null));
+    }
+}

@@ -1,0 +1,102 @@
+package wold.transaction.participant;
+
+import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.Command;
+import wold.transaction.protocol.Command.Resolution;
+import wold.transaction.protocol.Message;
+import wold.transaction.protocol.Position;
+import wold.transaction.replica.ShardLeader;
+
+/** Installs or releases each vote once, as its coordinator directs. */
+final class VoteResolver {
+    private final LoopServices services;
+    private final TailItems items;
+    private final VoteTable votes;
+
+    VoteResolver(LoopServices services, TailItems items, VoteTable votes) {
+        this.services = services;
+        this.items = items;
+        this.votes = votes;
+    }
+
+    void handleResolve(ShardLeader leader, int senderId, Message.Resolve resolve) {
+        Position attempt = resolve.attempt();
+        Vote vote = votes.findVote(leader, attempt);
+        if (vote != null) {
+            vote.coordinatorId = senderId;
+            // A vote under another id came from a duplicate Prepare after the committed vote was dropped.
+            if (vote.getId().equals(resolve.voteId())) {
+                installVote(vote, resolve.epoch(), resolve.drop());
+            } else {
+                resolveVote(vote, Resolution.RELEASED, resolve.drop());
+            }
+            services.reachFaultPoint(
+                    resolve.drop() ? "participant.afterFinalizeAppended" : "participant.afterResolveAppended");
+        }
+        if (resolve.drop() && resolve.voteId() != null) {
+            if (vote == null) {
+                // A deposed leader may lack the vote. It cannot commit this entry, so it cannot acknowledge.
+                leader.appendCommand(new Command.AdvanceClock(leader.getClockMillis()), false);
+            }
+            leader.awaitCommit(() -> services.sendMessage(
+                    senderId, attempt.shard(), new Message.FinalizeAcknowledgement(attempt, leader.shard)));
+        }
+    }
+
+    void handleConditionalCommit(ShardLeader leader, Message.ConditionalCommit commit) {
+        Vote vote = votes.findVote(leader, commit.attempt());
+        // A vote under another id may replace one that a failover lost, and then the attempt can still commit with it.
+        if (vote != null && vote.getId().equals(commit.voteId())) {
+            leader.awaitCommit(vote.index, () -> installConditionally(vote, commit));
+        }
+    }
+
+    void handleOrphanRelease(ShardLeader leader, Message.OrphanRelease release) {
+        Vote vote = votes.findVote(leader, release.attempt());
+        if (vote != null && vote.getId().equals(release.voteId())) {
+            services.reachFaultPoint("participant.beforeOrphanRelease");
+            resolveVote(vote, Resolution.RELEASED, true);
+        }
+    }
+
+    /** Installs a last agent's new yes vote before its commit, which is the commit point of the attempt. */
+    void installFinalVote(Vote vote) {
+        vote.installedAtOnce = true;
+        resolveVote(vote, Resolution.INSTALLED, false);
+        services.reachFaultPoint("participant.afterFinalInstall");
+    }
+
+    void releaseVote(Vote vote) {
+        resolveVote(vote, Resolution.RELEASED, false);
+    }
+
+    private void installConditionally(Vote vote, Message.ConditionalCommit commit) {
+        installVote(vote, commit.epoch(), false);
+        services.reachFaultPoint("participant.afterConditionalInstall");
+    }
+
+    /** {@code epoch} is the highest snapshot epoch among the attempt's votes. */
+    private void installVote(Vote vote, int epoch, boolean drop) {
+        if (epoch != 0 && vote.isPending()) {
+            vote.leader.snapshot.prepareInstall(vote.index, vote.items, epoch);
+        }
+        resolveVote(vote, Resolution.INSTALLED, drop);
+    }
+
+    private void resolveVote(Vote vote, Resolution resolution, boolean drop) {
+        boolean wasPending = vote.isPending();
+        if (!wasPending && !drop) {
+            return;
+        }
+        long index = vote.leader.appendCommand(new Command.Resolve(vote.index, resolution, drop), false);
+        if (drop) {
+            votes.dropVote(vote);
+        }
+        if (wasPending) {
+            if (resolution == Resolution.INSTALLED && vote.term == vote.leader.term && !vote.installedAtOnce) {
+                services.contention.recordHold(vote.hotItem, vote.createdNanos);
+            }
+            items.resolveMark(vote, resolution, index);
+        }
+    }
+}

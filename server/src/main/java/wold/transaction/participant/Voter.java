@@ -1,0 +1,144 @@
+package wold.transaction.participant;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wold.transaction.contention.ContentionTracker.Contention;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.Command;
+import wold.transaction.protocol.ItemChange;
+import wold.transaction.protocol.Message;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Reason;
+import wold.transaction.replica.ShardLeader;
+
+/** Answers Prepare. {@link #castVote} is the only place where a vote is cast. */
+final class Voter {
+    private final LoopServices services;
+    private final TailItems items;
+    private final VoteTable votes;
+    private final VoteReporter reporter;
+    private final VoteResolver resolver;
+    private final HotItemPolicy hotItems;
+
+    Voter(
+            LoopServices services,
+            TailItems items,
+            VoteTable votes,
+            VoteReporter reporter,
+            VoteResolver resolver,
+            HotItemPolicy hotItems) {
+        this.services = services;
+        this.items = items;
+        this.votes = votes;
+        this.reporter = reporter;
+        this.resolver = resolver;
+        this.hotItems = hotItems;
+    }
+
+    void handlePrepare(ShardLeader leader, int senderId, Message.Prepare prepare) {
+        Vote voidVote = prepare.voidAttempt() == null ? null : votes.findVote(leader, prepare.voidAttempt());
+        if (voidVote != null) {
+            resolver.releaseVote(voidVote);
+        }
+        Vote vote = votes.findVote(leader, prepare.attempt());
+        boolean isRepeated = vote != null;
+        if (vote == null) {
+            Contention hotItem = hotItems.findFirstHotItem(prepare);
+            Message answer = createAnswerWithoutVote(leader, prepare, hotItem != null);
+            if (answer != null) {
+                services.sendMessage(senderId, prepare.attempt().shard(), answer);
+                return;
+            }
+            vote = castVote(leader, prepare, hotItem);
+        }
+        if (vote == null) {
+            items.loadItems(
+                    leader,
+                    prepare.operations().stream().map(Operation::key).toList(),
+                    () -> resumePrepare(leader, senderId, prepare));
+            return;
+        }
+        vote.coordinatorId = senderId;
+        if (prepare.released()) {
+            resolver.releaseVote(vote);
+        }
+        if (leader.isCommitted(vote.index)) {
+            reporter.sendReport(vote, true);
+        } else if (!vote.reasons.isEmpty()
+                || (prepare.reportsTentative()
+                        && (isRepeated || leader.collectedReads == null || !leader.collectedReads.omitsReport(vote)))) {
+            vote.reportedTentative = true;
+            reporter.sendReport(vote, false);
+        }
+    }
+
+    /** The coordinator may have been fenced since {@code prepare} arrived. */
+    private void resumePrepare(ShardLeader leader, int senderId, Message.Prepare prepare) {
+        if (!leader.isFenced(prepare.attempt().shard(), prepare.senderTerm())) {
+            handlePrepare(leader, senderId, prepare);
+        }
+    }
+
+    /** Returns null if the leader should vote now. */
+    private @Nullable Message createAnswerWithoutVote(ShardLeader leader, Message.Prepare prepare, boolean hasHotItem) {
+        if (!leader.isAcceptingWork()) {
+            // Leadership is moving or the log is far ahead of the followers. The coordinator repeats the Prepare.
+            return new Message.NotLeader(leader.shard, services.context.nodeId());
+        }
+        Message.Delegation delegation = prepare.delegation();
+        if (delegation == null) {
+            return hasHotItem ? hotItems.createAnswerWithoutVote(leader, prepare) : null;
+        }
+        if (leader.retainsVotesAfter(delegation.requestPosition())) {
+            return null;
+        }
+        // This may be a late copy for an attempt that has committed with a vote that is now dropped. Only a coordinator
+        // that still waits for the vote answers a new request.
+        services.reachFaultPoint("participant.afterStaleFinalPrepare");
+        return new Message.DelegationRequest(prepare.attempt(), leader.getTailPosition(), 0);
+    }
+
+    /** Evaluates the operations, appends the vote and marks the items. Returns null if an item must be loaded first. */
+    private @Nullable Vote castVote(ShardLeader leader, Message.Prepare prepare, @Nullable Contention hotItem) {
+        Message.Delegation delegation = prepare.delegation();
+        if (delegation != null && delegation.epoch() != 0) {
+            leader.snapshot.observeEpoch(delegation.epoch());
+        }
+        List<Operation> operations = prepare.operations();
+        List<ItemChange> changes = new ArrayList<>(operations.size());
+        List<Reason> reasons = new ArrayList<>(operations.size());
+        for (int index = 0; index < operations.size(); index++) {
+            TailItems.Effect effect = items.evaluateOperation(leader, operations.get(index));
+            if (effect == null) {
+                return null;
+            }
+            reasons.add(effect.reason());
+            if (effect.change() != null) {
+                changes.add(effect.change());
+            }
+        }
+        boolean yes = changes.size() == operations.size();
+        long index = yes
+                ? leader.appendYesVote(prepare.attempt(), changes)
+                : leader.appendCommand(new Command.Vote(prepare.attempt(), reasons, ItemChange.NO_CHANGES), true);
+        Vote vote = new Vote(
+                leader,
+                prepare.attempt(),
+                leader.term,
+                index,
+                yes ? List.of() : reasons,
+                services.markClock.getNanos());
+        items.addMark(vote, yes ? changes : List.of(), false);
+        vote.hotItem = hotItem;
+        votes.addVote(vote);
+        reporter.reportWhenDurable(vote);
+        services.reachFaultPoint("participant.afterVoteAppended");
+        // An install would fail one more round of a multi-shard read that omits reports.
+        if (yes && delegation != null && (leader.collectedReads == null || !leader.collectedReads.omitsReport(vote))) {
+            resolver.installFinalVote(vote);
+        }
+        hotItems.recordVote(vote, prepare);
+        return vote;
+    }
+}

@@ -1,0 +1,49 @@
+package wold.simulation;
+
+import java.util.List;
+import wold.item.ConflictMode;
+import wold.item.TableDefinition;
+
+/** Gives a seed's tables their conflict modes: all exclusive, a fixed choice for each, or changes throughout the run. */
+final class ConflictModeDriver {
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private boolean changing;
+
+    ConflictModeDriver(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        scheduler = cluster.scheduler;
+    }
+
+    /** Returns whether any table will be pipelined. */
+    boolean startChanges(List<TableDefinition> tables) {
+        if (scheduler.random.nextBoolean()) {
+            return false;
+        }
+        changing = scheduler.drawChance(0.3);
+        for (TableDefinition table : tables.subList(0, 1 + scheduler.random.nextInt(tables.size()))) {
+            changeMode(table, ConflictMode.PIPELINED);
+        }
+        return true;
+    }
+
+    void stopChanges() {
+        changing = false;
+    }
+
+    private void changeMode(TableDefinition table, ConflictMode mode) {
+        cluster.setConflictMode(
+                table,
+                mode,
+                () -> scheduler.scheduleTask(
+                        scheduler.drawLogUniform(50 * Scheduler.MILLISECOND, 3 * Scheduler.SECOND), () -> {
+                            if (changing) {
+                                changeMode(
+                                        table,
+                                        mode == ConflictMode.PIPELINED
+                                                ? ConflictMode.EXCLUSIVE
+                                                : ConflictMode.PIPELINED);
+                            }
+                        }));
+    }
+}
