@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +33,8 @@ public class ReadModel {
         SECOND_PASS_DURABLE_VOTE,
         // Rules that were added with the last agent.
         SECOND_PASS_UNDISCLOSED_INSTALL,
-        READ_WAITS_FOR_INSTALLED_VOTE
+        READ_WAITS_FOR_INSTALLED_VOTE,
+        SECOND_PASS_AT_LAST_AGENT
     }
 
     /** A yes vote. It is durable on two sites before its leader knows. Identity is the vote id. */
@@ -87,10 +89,16 @@ public class ReadModel {
 
     record FirstPass(int term, List<Writer> value, Vote mark, List<Vote> finalVotes) {}
 
+    record MissingVote(int shardIndex, int term) {}
+
     static final class Reader extends Call {
         final Map<Integer, FirstPass> firstPasses = new HashMap<>();
         final Map<Writer, Map<Integer, Vote>> inspectedVotes = new HashMap<>();
         final List<Integer> validatedIndexes = new ArrayList<>();
+        /** For each writer that the read excludes, a shard at which it had no vote, and that shard's term. */
+        final Map<Writer, MissingVote> missingVotes = new LinkedHashMap<>();
+
+        final List<Writer> validatedWriters = new ArrayList<>();
 
         List<Writer> listWriters() {
             return firstPasses.values().stream()
@@ -223,6 +231,13 @@ public class ReadModel {
         if (!actions.isEmpty()) return;
         List<Writer> writers = reader.listWriters();
         for (Writer writer : writers) {
+            for (int index : writer.shardIndexes) {
+                if (reader.inspectedVotes.containsKey(writer) || writer.votes.containsKey(index)) continue;
+                actions.add(() -> {
+                    reader.inspectedVotes.put(writer, Map.of());
+                    reader.missingVotes.put(writer, new MissingVote(index, shards[index].term));
+                });
+            }
             if (!reader.inspectedVotes.containsKey(writer) && (writer.holdsAllVotes() || writer.aborted)) {
                 actions.add(() -> reader.inspectedVotes.put(writer, Map.copyOf(writer.heldVotes)));
             }
@@ -232,7 +247,18 @@ public class ReadModel {
         for (int index : reader.shardIndexes) {
             if (!reader.validatedIndexes.contains(index)) actions.add(() -> validateShard(reader, index));
         }
-        boolean knowsOutcomes = writers.stream().allMatch(writer -> writer.committed || writer.aborted);
+        reader.missingVotes.forEach((writer, missing) -> {
+            if (reader.validatedWriters.contains(writer)) return;
+            actions.add(() -> {
+                reader.validatedWriters.add(writer);
+                reader.aborted = rules.contains(Rule.SECOND_PASS_AT_LAST_AGENT)
+                        && (writer.votes.containsKey(missing.shardIndex)
+                                || shards[missing.shardIndex].term != missing.term);
+            });
+        });
+        if (reader.validatedWriters.size() < reader.missingVotes.size()) return;
+        boolean knowsOutcomes = writers.stream()
+                .allMatch(writer -> writer.committed || writer.aborted || reader.missingVotes.containsKey(writer));
         boolean isTailDurable = reader.firstPasses.values().stream()
                 .flatMap(pass -> pass.finalVotes.stream())
                 .allMatch(vote -> vote.durable);
@@ -268,7 +294,9 @@ public class ReadModel {
 
     void finishRead(Reader reader) {
         reader.firstPasses.forEach((index, pass) -> {
-            boolean includesMark = pass.mark != null && !pass.mark.writer.aborted;
+            boolean includesMark = pass.mark != null
+                    && !pass.mark.writer.aborted
+                    && !reader.missingVotes.containsKey(pass.mark.writer);
             if (includesMark) {
                 Writer writer = pass.mark.writer;
                 reader.aborted |= writer.heldVotes.get(index) != pass.mark

@@ -41,7 +41,7 @@ class LargeClusterTest {
 
     @Test
     void boundsControlTrafficAndCommitsOnEveryShardThroughFaults() {
-        TableDefinition table = formCluster();
+        formCluster();
         scheduler.runFor(3 * SECOND);
         checkTraffic("idle");
         assertThat(commitOnEveryShard("healthy")).isLessThan(SECOND);

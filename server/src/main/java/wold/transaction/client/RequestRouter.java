@@ -331,6 +331,7 @@ public final class RequestRouter {
             case Request.Describe _,
                     Request.Read _,
                     Request.Collect _,
+                    Request.CollectFinalVote _,
                     Request.Inspect _,
                     Request.Validate _,
                     Request.ReadShards _ -> false;

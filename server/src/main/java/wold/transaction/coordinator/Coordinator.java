@@ -158,6 +158,7 @@ public final class Coordinator {
             case Message.DelegationRequest request -> {
                 if (attempt != null && attempt.getPhase() == Attempt.Phase.VOTING) {
                     prepares.handleDelegationRequest(attempt, request);
+                    attempt.answerInspections();
                 }
             }
             case Message.QueryAnswer answer -> {

@@ -40,6 +40,10 @@ final class LastAgent {
         highestWeight = Math.max(highestWeight, request.weight());
     }
 
+    boolean lacksVote() {
+        return part != null && part.voteIndex == 0;
+    }
+
     boolean awaitsFinalPrepare(Part candidate) {
         return candidate.equals(part) && finalPrepareCount == 0 && candidate.voteIndex == 0;
     }

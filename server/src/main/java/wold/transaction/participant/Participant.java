@@ -71,6 +71,11 @@ public final class Participant {
         return votes.prefetchAnnounced() + items.prefetchAnnounced();
     }
 
+    /** Returns whether the leader provably has cast no vote for {@code attempt} since its DelegationRequest. */
+    public boolean lacksFinalVote(ShardLeader leader, Position attempt, Position requestPosition) {
+        return leader.retainsVotesAfter(requestPosition) && votes.findVote(leader, attempt) == null;
+    }
+
     public void handleOrphanRelease(ShardLeader leader, Message.OrphanRelease release) {
         resolver.handleOrphanRelease(leader, release);
     }

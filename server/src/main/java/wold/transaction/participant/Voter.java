@@ -10,6 +10,7 @@ import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
+import wold.transaction.read.CollectedReads;
 import wold.transaction.replica.ShardLeader;
 
 /** Answers Prepare. {@link #castVote} is the only place where a vote is cast. */
@@ -37,6 +38,16 @@ final class Voter {
     }
 
     void handlePrepare(ShardLeader leader, int senderId, Message.Prepare prepare) {
+        CollectedReads reads = leader.collectedReads;
+        if (reads != null && prepare.delegation() != null && reads.wouldFailRead(prepare)) {
+            reads.postponePrepare(prepare, () -> resumePrepare(leader, senderId, prepare));
+            services.reachFaultPoint("participant.afterFinalPreparePostponed");
+        } else {
+            answerPrepare(leader, senderId, prepare);
+        }
+    }
+
+    private void answerPrepare(ShardLeader leader, int senderId, Message.Prepare prepare) {
         Vote voidVote = prepare.voidAttempt() == null ? null : votes.findVote(leader, prepare.voidAttempt());
         if (voidVote != null) {
             resolver.releaseVote(voidVote);
@@ -73,10 +84,10 @@ final class Voter {
         }
     }
 
-    /** The coordinator may have been fenced since {@code prepare} arrived. */
+    /** The term may have ended, or the coordinator been fenced, since {@code prepare} arrived. */
     private void resumePrepare(ShardLeader leader, int senderId, Message.Prepare prepare) {
-        if (!leader.isFenced(prepare.attempt().shard(), prepare.senderTerm())) {
-            handlePrepare(leader, senderId, prepare);
+        if (leader.isServing() && !leader.isFenced(prepare.attempt().shard(), prepare.senderTerm())) {
+            answerPrepare(leader, senderId, prepare);
         }
     }
 
@@ -134,8 +145,10 @@ final class Voter {
         votes.addVote(vote);
         reporter.reportWhenDurable(vote);
         services.reachFaultPoint("participant.afterVoteAppended");
-        // An install would fail one more round of a multi-shard read that omits reports.
-        if (yes && delegation != null && (leader.collectedReads == null || !leader.collectedReads.omitsReport(vote))) {
+        if (leader.collectedReads != null) {
+            leader.collectedReads.recordVote(prepare.attempt());
+        }
+        if (yes && delegation != null) {
             resolver.installFinalVote(vote);
         }
         hotItems.recordVote(vote, prepare);

@@ -30,11 +30,21 @@ public sealed interface Request {
      */
     record Collect(long readId, Selection selection, boolean omitsReports) implements Request {}
 
+    /** Votes, once the coordinator has what is {@code awaited}. Absent if it does not know the attempt. */
+    record Inspect(Position attempt, Awaited awaited) implements Request {
+        /** A final outcome satisfies each of them. */
+        public enum Awaited {
+            ALL_VOTES_OR_LAST_AGENT,
+            ALL_VOTES,
+            OUTCOME
+        }
+    }
+
     /**
-     * Asks an attempt's coordinator for its Votes, as soon as it holds one of each participant or, with
-     * {@code awaitsOutcome}, knows the outcome. Absent if it does not know the attempt.
+     * A first pass at the last agent of {@code attempt}: Absent if that has provably cast no vote since
+     * {@code requestPosition}, and otherwise InProgress. Its second pass fails if a vote was cast in between.
      */
-    record Inspect(Position attempt, boolean awaitsOutcome) implements Request {}
+    record CollectFinalVote(long readId, Position attempt, Position requestPosition) implements Request {}
 
     /**
      * The second pass: Committed if the first pass saw committed state and, unless {@code ignoresWrites}, no write that it

@@ -21,6 +21,7 @@ final class RequestCodec {
         COLLECT,
         VALIDATE,
         READ_SHARDS,
+        COLLECT_FINAL_VOTE,
         INSPECT
     }
 
@@ -53,7 +54,12 @@ final class RequestCodec {
             }
             case Request.Inspect inspect -> {
                 FieldCodec.writePosition(writeType(writer, Type.INSPECT), inspect.attempt());
-                writer.writeBoolean(inspect.awaitsOutcome());
+                writer.writeByte(inspect.awaited().ordinal());
+            }
+            case Request.CollectFinalVote collect -> {
+                FieldCodec.writePosition(
+                        writeType(writer, Type.COLLECT_FINAL_VOTE).writeLong(collect.readId()), collect.attempt());
+                FieldCodec.writePosition(writer, collect.requestPosition());
             }
             case Request.Validate validate -> {
                 FieldCodec.writePosition(
@@ -76,7 +82,11 @@ final class RequestCodec {
             case DROP_TABLE -> new Request.DropTable(reader.readVarint());
             case READ -> new Request.Read(readSelection(reader));
             case COLLECT -> new Request.Collect(reader.readLong(), readSelection(reader), reader.readBoolean());
-            case INSPECT -> new Request.Inspect(FieldCodec.readPosition(reader), reader.readBoolean());
+            case INSPECT ->
+                new Request.Inspect(FieldCodec.readPosition(reader), reader.readEnum(Request.Inspect.Awaited.values()));
+            case COLLECT_FINAL_VOTE ->
+                new Request.CollectFinalVote(
+                        reader.readLong(), FieldCodec.readPosition(reader), FieldCodec.readPosition(reader));
             case VALIDATE ->
                 new Request.Validate(reader.readLong(), FieldCodec.readPosition(reader), reader.readBoolean());
             case READ_SHARDS -> new Request.ReadShards(readSelection(reader));

@@ -65,11 +65,10 @@ final class ResultCodec {
             case Result.Unknown _ -> writeType(writer, Type.UNKNOWN);
             case Result.Versions versions ->
                 FieldCodec.writeList(writeType(writer, Type.VERSIONS), versions.items(), ItemVersions::writeVersions);
-            case Result.Votes votes ->
-                FieldCodec.writeList(
-                        writeType(writer, Type.VOTES).writeBoolean(votes.decided()),
-                        votes.voteIds(),
-                        FieldCodec::writePosition);
+            case Result.Votes votes -> {
+                FieldCodec.writeList(writeType(writer, Type.VOTES), votes.voteIds(), FieldCodec::writePosition);
+                FieldCodec.writeNullablePosition(writer.writeBoolean(votes.decided()), votes.lastAgentPosition());
+            }
         }
     }
 
@@ -95,10 +94,11 @@ final class ResultCodec {
             case REFUSED -> new Result.Refused(reader.readEnum(CAUSES));
             case UNKNOWN -> new Result.Unknown();
             case VERSIONS -> new Result.Versions(FieldCodec.readList(reader, ItemVersions::readVersions));
-            case VOTES -> {
-                boolean decided = reader.readBoolean();
-                yield new Result.Votes(FieldCodec.readList(reader, FieldCodec::readPosition), decided);
-            }
+            case VOTES ->
+                new Result.Votes(
+                        FieldCodec.readList(reader, FieldCodec::readPosition),
+                        reader.readBoolean(),
+                        FieldCodec.readNullablePosition(reader));
         };
     }
 

@@ -1,17 +1,24 @@
 package wold.transaction.read;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wold.expression.WritePrograms;
+import wold.transaction.loop.LoopServices;
 import wold.transaction.participant.Mark;
 import wold.transaction.participant.Vote;
 import wold.transaction.protocol.ItemChange;
+import wold.transaction.protocol.Message;
+import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Request;
 
 /**
  * The selections of multi-shard reads between their two passes, on one leader in one term. A selection that is
  * missing, because it was written, expired or evicted, fails its second pass.
+ *
+ * <p>A last agent's installs would fail every round of a read, so final Prepares wait here for its second pass.
  */
 public final class CollectedReads {
     private static final int MAX_READ_COUNT = 1024;
@@ -21,24 +28,54 @@ public final class CollectedReads {
         /** The write marks that the first pass returned. The reader learns their outcomes from their coordinators. */
         final List<Mark> returnedMarks;
 
+        /** The attempt that must remain without a vote. Its read has an empty selection. */
+        private final @Nullable Position excludedAttempt;
+
         private final long readId;
         private final Position position;
         private final long deadlineMillis;
         private boolean omitsReports;
+        private long collectedMillis;
+        /** Whether a copy of its second pass has succeeded. Later copies must not fail and overtake that reply. */
+        boolean validated;
 
-        CollectedRead(Request.Collect collect, Position position, List<Mark> returnedMarks, long deadlineMillis) {
+        CollectedRead(
+                Request.Collect collect,
+                Position position,
+                List<Mark> returnedMarks,
+                @Nullable Position excludedAttempt,
+                long deadlineMillis) {
             readId = collect.readId();
             selection = collect.selection();
             omitsReports = collect.omitsReports();
             this.position = position;
             this.returnedMarks = returnedMarks;
+            this.excludedAttempt = excludedAttempt;
             this.deadlineMillis = deadlineMillis;
+        }
+
+        private boolean isFailedBy(Message.Prepare finalPrepare) {
+            for (Operation operation : finalPrepare.operations()) {
+                if (WritePrograms.isWrite(operation.program()) && selection.coversKey(operation.key())) {
+                    return true;
+                }
+            }
+            return finalPrepare.attempt().equals(excludedAttempt);
         }
     }
 
+    private record PostponedPrepare(Message.Prepare prepare, long deadlineMillis, Runnable resume) {}
+
+    private final LoopServices services;
+    private final ArrayDeque<PostponedPrepare> postponedPrepares = new ArrayDeque<>();
     private final List<CollectedRead> reads = new ArrayList<>();
 
+    CollectedReads(LoopServices services) {
+        this.services = services;
+    }
+
     void addRead(CollectedRead read) {
+        read.collectedMillis = services.timers.getNowMillis();
         if (reads.size() == MAX_READ_COUNT) {
             reads.removeFirst();
         }
@@ -62,7 +99,8 @@ public final class CollectedReads {
 
     public void recordWrite(byte[] key, Mark mark) {
         if (!reads.isEmpty()) {
-            reads.removeIf(read -> read.selection.coversKey(key) && !read.returnedMarks.contains(mark));
+            reads.removeIf(
+                    read -> !read.validated && read.selection.coversKey(key) && !read.returnedMarks.contains(mark));
         }
     }
 
@@ -79,8 +117,46 @@ public final class CollectedReads {
         return false;
     }
 
-    void resumeReports(long readId) {
-        reads.forEach(read -> read.omitsReports &= read.readId != readId);
+    public void recordVote(Position attempt) {
+        if (!reads.isEmpty()) {
+            reads.removeIf(read -> !read.validated && attempt.equals(read.excludedAttempt));
+        }
+    }
+
+    /** Also removes the duplicates of its first pass. */
+    void recordValidation(CollectedRead validatedRead) {
+        validatedRead.validated = true;
+        validatedRead.omitsReports = false;
+        reads.removeIf(read -> read.readId == validatedRead.readId && !read.validated);
+    }
+
+    /** Returns whether evaluating {@code finalPrepare} now could fail a read whose second pass is expected soon. */
+    public boolean wouldFailRead(Message.Prepare finalPrepare) {
+        long oldestMillis = services.timers.getNowMillis() - services.settings.markWaitMillis();
+        for (CollectedRead read : reads) {
+            if (!read.validated && read.collectedMillis >= oldestMillis && read.isFailedBy(finalPrepare)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Runs {@code resume} when no read would fail, or after half of {@code markWaitMillis}, so that writers never starve. */
+    public void postponePrepare(Message.Prepare finalPrepare, Runnable resume) {
+        int maxDelayMillis = services.settings.markWaitMillis() / 2;
+        postponedPrepares.add(
+                new PostponedPrepare(finalPrepare, services.timers.getNowMillis() + maxDelayMillis, resume));
+        services.timers.scheduleTask(maxDelayMillis, this::resumePrepares);
+    }
+
+    void resumePrepares() {
+        while (!postponedPrepares.isEmpty()) {
+            PostponedPrepare first = postponedPrepares.getFirst();
+            if (services.timers.getNowMillis() < first.deadlineMillis && wouldFailRead(first.prepare)) {
+                return;
+            }
+            postponedPrepares.remove().resume.run();
+        }
     }
 
     /** Returns whether none is left. */

@@ -3,6 +3,9 @@ package wold.transaction.read;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.transaction.client.RequestRouter;
 import wold.transaction.loop.LoopServices;
@@ -15,18 +18,24 @@ import wold.transaction.protocol.Result;
 /**
  * Learns from their coordinators what becomes of the write marks that one round of a read has met. An attempt that
  * commits takes effect when the last of its votes is disclosed. So the read includes it if its coordinator held exactly
- * the committed votes before the second pass started.
+ * the committed votes before the second pass started. It excludes an attempt whose last agent has no vote in the second
+ * pass, because waiting for that vote would take a round trip between sites.
  */
 final class MarkOutcomes {
+    private static final Result.Votes EXCLUDED = new Result.Votes(List.of(), true, null);
+
     private final LoopServices services;
     private final RequestRouter requests;
     /** The latest answer about each attempt; null before the first. */
     private final Map<Position, Result.@Nullable Votes> votesByAttempt = new LinkedHashMap<>();
 
     private final Map<Position, List<Position>> heldVoteIdsByAttempt = new LinkedHashMap<>();
+    /** The second pass for each attempt whose last agent had no vote. */
+    private final Map<Position, Request.Validate> validationsByAttempt = new LinkedHashMap<>();
+
     private int outstandingCount;
-    /** Null unless an inspection is running. */
-    private @Nullable Runnable onInspected;
+    /** Null unless a step is running. */
+    private @Nullable Runnable onStepFinished;
 
     MarkOutcomes(LoopServices services, RequestRouter requests) {
         this.services = services;
@@ -37,41 +46,39 @@ final class MarkOutcomes {
         votesByAttempt.put(pending.attempt(), null);
     }
 
-    /**
-     * Asks for the undecided attempts' votes or, after that, for their outcomes. Runs {@code callback} once, when all
-     * have answered or after {@code markWaitMillis}.
-     */
-    @SuppressWarnings("ReferenceEquality")
-    void inspectAttempts(boolean awaitsOutcome, Runnable callback) {
+    /** Runs {@code callback} once: when each attempt has all its votes or an idle last agent, or after a timeout. */
+    void awaitVotes(Runnable callback) {
+        startStep(
+                List.copyOf(votesByAttempt.keySet()),
+                callback,
+                attempt -> inspectAttempt(attempt, Request.Inspect.Awaited.ALL_VOTES_OR_LAST_AGENT));
+    }
+
+    /** Belongs to the second pass. Runs {@code callback} once: when each attempt is decided or excluded, or after a timeout. */
+    void awaitOutcomes(Runnable callback) {
         List<Position> attempts = votesByAttempt.entrySet().stream()
                 .filter(entry -> entry.getValue() == null
-                        ? !awaitsOutcome
+                        ? validationsByAttempt.containsKey(entry.getKey())
                         : !entry.getValue().decided())
                 .map(Map.Entry::getKey)
                 .toList();
-        if (attempts.isEmpty()) {
-            callback.run();
-            return;
-        }
-        onInspected = callback;
-        outstandingCount = attempts.size();
-        for (Position attempt : attempts) {
-            requests.sendRequest(attempt.shard(), new Request.Inspect(attempt, awaitsOutcome), result -> {
-                // The mark of an attempt that its coordinator does not know stays for a while, so that is no answer.
-                if (onInspected == callback && result instanceof Result.Votes votes) {
-                    votesByAttempt.put(attempt, votes);
-                    heldVoteIdsByAttempt.putIfAbsent(attempt, votes.voteIds());
-                    if (--outstandingCount == 0) {
-                        finishInspection(callback);
-                    }
+        startStep(attempts, callback, attempt -> {
+            Request.Validate validate = validationsByAttempt.get(attempt);
+            if (validate == null) {
+                inspectAttempt(attempt, Request.Inspect.Awaited.OUTCOME);
+                return;
+            }
+            sendRequest(validate.collectedAt().shard(), validate, (result, _) -> {
+                if (result instanceof Result.Committed) {
+                    votesByAttempt.put(attempt, EXCLUDED);
                 }
+                finishAttempt();
             });
-        }
-        services.timers.scheduleTask(services.settings.markWaitMillis(), () -> finishInspection(callback));
+        });
     }
 
     boolean hasAllVotes() {
-        return heldVoteIdsByAttempt.size() == votesByAttempt.size();
+        return heldVoteIdsByAttempt.size() + validationsByAttempt.size() == votesByAttempt.size();
     }
 
     /** Returns whether the read includes the write, excludes it, or cannot tell. */
@@ -94,11 +101,72 @@ final class MarkOutcomes {
                 : Resolution.PENDING;
     }
 
-    @SuppressWarnings("ReferenceEquality")
-    private void finishInspection(Runnable callback) {
-        if (onInspected == callback) {
-            onInspected = null;
+    private void inspectAttempt(Position attempt, Request.Inspect.Awaited awaited) {
+        sendRequest(attempt.shard(), new Request.Inspect(attempt, awaited), (result, _) -> {
+            // The mark of an attempt that its coordinator does not know stays for a while, so that is no answer.
+            if (!(result instanceof Result.Votes votes)) {
+                return;
+            }
+            if (votes.lastAgentPosition() != null) {
+                collectFinalVote(attempt, votes.lastAgentPosition());
+                return;
+            }
+            votesByAttempt.put(attempt, votes);
+            heldVoteIdsByAttempt.putIfAbsent(attempt, votes.voteIds());
+            finishAttempt();
+        });
+    }
+
+    private void collectFinalVote(Position attempt, Position requestPosition) {
+        long readId = services.context.random().nextLong();
+        sendRequest(
+                requestPosition.shard(),
+                new Request.CollectFinalVote(readId, attempt, requestPosition),
+                (result, position) -> {
+                    if (result instanceof Result.Absent && position != null) {
+                        validationsByAttempt.put(attempt, new Request.Validate(readId, position, false));
+                        services.reachFaultPoint("reader.afterAttemptExcluded");
+                        finishAttempt();
+                    } else {
+                        inspectAttempt(attempt, Request.Inspect.Awaited.ALL_VOTES);
+                    }
+                });
+    }
+
+    private void startStep(List<Position> attempts, Runnable callback, Consumer<Position> startAttempt) {
+        if (attempts.isEmpty()) {
             callback.run();
+            return;
         }
+        onStepFinished = callback;
+        outstandingCount = attempts.size();
+        attempts.forEach(startAttempt);
+        services.timers.scheduleTask(services.settings.markWaitMillis(), () -> {
+            if (callback.equals(onStepFinished)) {
+                finishStep();
+            }
+        });
+    }
+
+    /** Ignores a reply that arrives after the end of the current step. */
+    private void sendRequest(int shard, Request request, BiConsumer<Result, @Nullable Position> onReply) {
+        Runnable step = Objects.requireNonNull(onStepFinished);
+        requests.startRequest(shard, request, (result, position) -> {
+            if (step.equals(onStepFinished)) {
+                onReply.accept(result, position);
+            }
+        });
+    }
+
+    private void finishAttempt() {
+        if (--outstandingCount == 0) {
+            finishStep();
+        }
+    }
+
+    private void finishStep() {
+        Runnable callback = Objects.requireNonNull(onStepFinished);
+        onStepFinished = null;
+        callback.run();
     }
 }

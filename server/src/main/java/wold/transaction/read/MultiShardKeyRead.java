@@ -72,7 +72,7 @@ final class MultiShardKeyRead {
                     .map(ItemVersions::pending)
                     .filter(Objects::nonNull)
                     .forEach(marks::addMark);
-            marks.inspectAttempts(false, () -> validateRound(round, parts, marks));
+            marks.awaitVotes(() -> validateRound(round, parts, marks));
         });
     }
 
@@ -96,7 +96,7 @@ final class MultiShardKeyRead {
                 startRound();
             }
         });
-        marks.inspectAttempts(true, finishStep);
+        marks.awaitOutcomes(finishStep);
     }
 
     private void finishRound(Result.Items result, boolean isLast) {

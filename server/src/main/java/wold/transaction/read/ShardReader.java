@@ -82,11 +82,8 @@ public final class ShardReader {
         List<Mark> returnedMarks = new ArrayList<>();
         Runnable onEvaluation = () -> {
             evaluatedAt[0] = leader.getTailPosition();
-            if (leader.collectedReads == null) {
-                leader.collectedReads = new CollectedReads();
-            }
-            leader.collectedReads.addRead(
-                    new CollectedRead(collect, evaluatedAt[0], returnedMarks, caller.deadlineMillis()));
+            getCollectedReads(leader)
+                    .addRead(new CollectedRead(collect, evaluatedAt[0], returnedMarks, null, caller.deadlineMillis()));
         };
         Consumer<Result> onResult = result -> services.sendMessage(
                 caller.nodeId(), caller.loopIndex(), new Message.Collected(caller.requestId(), result, evaluatedAt[0]));
@@ -97,21 +94,46 @@ public final class ShardReader {
         }
     }
 
+    public void handleCollectFinalVote(
+            ShardLeader leader, Caller caller, Request.CollectFinalVote collect, boolean lacksVote) {
+        if (lacksVote) {
+            var noKeys = new Request.Collect(collect.readId(), new Request.Keys(List.of(), false), false);
+            getCollectedReads(leader)
+                    .addRead(new CollectedRead(
+                            noKeys, leader.getTailPosition(), List.of(), collect.attempt(), caller.deadlineMillis()));
+        }
+        Result result = lacksVote ? new Result.Absent() : new Result.InProgress();
+        services.sendMessage(
+                caller.nodeId(),
+                caller.loopIndex(),
+                new Message.Collected(caller.requestId(), result, leader.getTailPosition()));
+    }
+
     public void handleValidate(ShardLeader leader, Caller caller, Request.Validate validate) {
-        CollectedReads collectedReads = leader.collectedReads == null ? new CollectedReads() : leader.collectedReads;
+        CollectedReads collectedReads = getCollectedReads(leader);
         CollectedRead read = collectedReads.findRead(validate.readId(), validate.collectedAt());
         boolean valid = validate.ignoresWrites()
                 ? validate.collectedAt().term() == leader.term
-                : read != null && !hasNewMark(leader, read);
+                : read != null && (read.validated || !hasNewMark(leader, read));
         if (valid) {
-            collectedReads.resumeReports(validate.readId());
+            if (read != null) {
+                collectedReads.recordValidation(read);
+            }
             leader.replyAfterConfirmation(caller, Outcome.Final.COMMITTED.result());
-            // A resent second pass must not fail, and overtake this reply, only because the first copy has arrived.
+
             leader.awaitConfirmation(() -> collectedReads.removeRead(validate.readId()));
         } else {
             collectedReads.removeRead(validate.readId());
             leader.sendReply(caller, new Result.Absent());
         }
+        collectedReads.resumePrepares();
+    }
+
+    private CollectedReads getCollectedReads(ShardLeader leader) {
+        if (leader.collectedReads == null) {
+            leader.collectedReads = new CollectedReads(services);
+        }
+        return leader.collectedReads;
     }
 
     /** Returns whether a write mark that the first pass did not return may belong to an attempt that has taken effect. */

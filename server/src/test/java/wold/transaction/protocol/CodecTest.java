@@ -37,14 +37,15 @@ class CodecTest {
             createCall(new Request.DropTable(4)),
             createCall(new Request.Read(KEYS)),
             createCall(new Request.Collect(8, RANGE, true)),
-            createCall(new Request.Inspect(ATTEMPT, true)),
+            createCall(new Request.Inspect(ATTEMPT, Request.Inspect.Awaited.OUTCOME)),
+            createCall(new Request.CollectFinalVote(9, ATTEMPT, VOTE)),
             createCall(new Request.Validate(8, VOTE, true)),
             createCall(new Request.ReadShards(RANGE)),
             new Message.Reply(1, new Result.Cancelled(REASONS, -1)),
             new Message.Reply(1, new Result.Written(null, VALUE)),
             new Message.Reply(1, new Result.Refused(Result.Cause.DISK_FULL)),
             new Message.Reply(1, new Result.Items(Arrays.asList(null, VALUE), BitSet.valueOf(new byte[] {1}))),
-            new Message.Reply(1, new Result.Votes(List.of(VOTE), true)),
+            new Message.Reply(1, new Result.Votes(List.of(VOTE), true, VOTE)),
             new Message.Reply(
                     1,
                     new Result.Versions(List.of(

@@ -15,23 +15,23 @@ class MarkOutcomesTest {
 
     @Test
     void includesAWriteOnlyAfterTheCommitOfTheHeldVotes() {
-        assertThat(resolveMark(MARK_VOTE, HELD_VOTES, new Result.Votes(HELD_VOTES, true)))
+        assertThat(resolveMark(MARK_VOTE, HELD_VOTES, new Result.Votes(HELD_VOTES, true, null)))
                 .isEqualTo(Resolution.INSTALLED);
-        assertThat(resolveMark(MARK_VOTE, HELD_VOTES, new Result.Votes(HELD_VOTES, false)))
+        assertThat(resolveMark(MARK_VOTE, HELD_VOTES, new Result.Votes(HELD_VOTES, false, null)))
                 .isEqualTo(Resolution.PENDING);
-        assertThat(resolveMark(MARK_VOTE, HELD_VOTES, new Result.Votes(List.of(), true)))
+        assertThat(resolveMark(MARK_VOTE, HELD_VOTES, new Result.Votes(List.of(), true, null)))
                 .isEqualTo(Resolution.RELEASED);
     }
 
     @Test
     void cannotTellIfAnyVoteWasCastAgain() {
-        var committed = new Result.Votes(List.of(MARK_VOTE, new Position(2, 2, 20)), true);
+        var committed = new Result.Votes(List.of(MARK_VOTE, new Position(2, 2, 20)), true, null);
         assertThat(resolveMark(MARK_VOTE, HELD_VOTES, committed)).isEqualTo(Resolution.PENDING);
     }
 
     @Test
     void cannotTellForTheMarkOfADuplicatePrepare() {
-        assertThat(resolveMark(new Position(1, 1, 30), HELD_VOTES, new Result.Votes(HELD_VOTES, true)))
+        assertThat(resolveMark(new Position(1, 1, 30), HELD_VOTES, new Result.Votes(HELD_VOTES, true, null)))
                 .isEqualTo(Resolution.PENDING);
     }
 }

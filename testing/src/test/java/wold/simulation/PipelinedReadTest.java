@@ -1,0 +1,98 @@
+package wold.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import wold.item.TableDefinition;
+import wold.transaction.protocol.Result;
+
+/** Closed-loop purchases on pipelined counters, beside closed-loop atomic reads of their items. Times are virtual. */
+class PipelinedReadTest {
+    private static final int COUNTER_COUNT = 3;
+    private static final int ACCOUNT_COUNT = 60;
+
+    private final Scenario scenario = new Scenario();
+    private final Scheduler scheduler = scenario.scheduler;
+    private final TableDefinition table = scenario.createPipelinedTable();
+    private final List<String> counters = IntStream.range(0, COUNTER_COUNT)
+            .mapToObj(shard -> scenario.createHotKey(table, shard))
+            .toList();
+    private final List<String> accounts = IntStream.range(0, ACCOUNT_COUNT)
+            .mapToObj(index -> scenario.createKey(index / COUNTER_COUNT % 3))
+            .toList();
+    private final List<Call> writes = new ArrayList<>();
+    private final List<Call> reads = new ArrayList<>();
+    private boolean running = true;
+
+    private record Call(Result result, long latencyMillis) {}
+
+    @ParameterizedTest
+    @CsvSource({"true, false, 1, 1", "true, true, 1, 1", "false, true, 1, 1", "true, false, 24, 4", "true, true, 8, 2"})
+    void starvesNeitherReadersNorWriters(
+            boolean readsCounters, boolean readsAccounts, int readerCount, int inSiteDelayMillis) {
+        scenario.cluster.network.inSiteDelayNanos = inSiteDelayMillis * MILLISECOND;
+        IntStream.range(0, ACCOUNT_COUNT).forEach(this::schedulePurchase);
+        scheduler.runFor(300 * MILLISECOND);
+        List<String> keys = new ArrayList<>(readsCounters ? counters : List.of());
+        keys.addAll(readsAccounts ? accounts : List.of());
+        IntStream.range(0, readerCount).forEach(_ -> scheduleRead(keys));
+        scheduler.runFor(2 * SECOND);
+        running = false;
+        scheduler.runFor(2 * SECOND);
+        assertThat(reads)
+                .hasSizeGreaterThan(8 * readerCount)
+                .extracting(Call::result)
+                .hasOnlyElementsOfType(Result.Items.class);
+        assertThat(writes)
+                .hasSizeGreaterThan(7 * ACCOUNT_COUNT)
+                .extracting(Call::result)
+                .hasOnlyElementsOfType(Result.Committed.class);
+        assertThat(writes.stream().mapToLong(Call::latencyMillis).max().orElseThrow())
+                .isLessThan(300);
+        scenario.finishScenario();
+    }
+
+    /** The delay exceeds the time for which an account's mark can outlive the reply. */
+    private void schedulePurchase(int index) {
+        scheduleCall(
+                scheduler.random.nextLong(50, 100) * MILLISECOND,
+                writes,
+                (loop, callback) -> scenario.client.sendWrite(
+                        loop,
+                        scenario.createTransaction(accounts.get(index), counters.get(index % COUNTER_COUNT)),
+                        callback),
+                () -> schedulePurchase(index));
+    }
+
+    private void scheduleRead(List<String> keys) {
+        scheduleCall(
+                scheduler.random.nextLong(20 * MILLISECOND),
+                reads,
+                (loop, callback) -> scenario.client.readItems(loop, keys, false, callback),
+                () -> scheduleRead(keys));
+    }
+
+    private void scheduleCall(
+            long delayNanos,
+            List<Call> calls,
+            BiConsumer<SimulatedLoop, Consumer<Result>> send,
+            Runnable scheduleNext) {
+        scenario.cluster.connectClient(delayNanos, SimulatedCluster.ANY_MACHINE, loop -> {
+            long startNanos = scheduler.getNanos();
+            send.accept(loop, result -> {
+                calls.add(new Call(result, (scheduler.getNanos() - startNanos) / MILLISECOND));
+                if (running) {
+                    scheduleNext.run();
+                }
+            });
+        });
+    }
+}
