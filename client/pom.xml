@@ -3,6 +3,11 @@
   <parent><groupId>wold</groupId><artifactId>wold-parent</artifactId><version>0.1.0</version></parent>
   <artifactId>wold-client</artifactId>
 
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
+
   <dependencies>
     <dependency><groupId>software.amazon.awssdk</groupId><artifactId>dynamodb</artifactId></dependency>
   </dependencies>

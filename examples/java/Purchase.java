@@ -1,6 +1,8 @@
 // Pays 30 points for an order, at most once. Usage: wold java Purchase.java CLUSTER_JSON ORDER_ID
+import javax.net.ssl.TrustManagerFactory;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.dynamodb.DynamoDbClient;
 import software.amazon.awssdk.services.dynamodb.DynamoDbClientBuilder;
@@ -13,7 +15,7 @@ import wold.client.WoldClient;
 
 static final AttributeValue MEMBER_ID = AttributeValue.fromS("java-member");
 
-void main(String[] arguments) {
+void main(String[] arguments) throws IOException, GeneralSecurityException {
     if (arguments.length != 2) {
         System.err.println("usage: Purchase.java CLUSTER_JSON ORDER_ID");
         System.exit(2);
@@ -26,7 +28,12 @@ void main(String[] arguments) {
                 .add(URI.create(node.get("endpoint").asString()));
     }
     List<List<URI>> sites = List.copyOf(urisBySite.values());
+    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trust.init(cluster.hasNonNull("ca_file")
+            ? loadAuthorities(Path.of(arguments[0]).resolveSibling(cluster.get("ca_file").asString()))
+            : (KeyStore) null);
     Supplier<DynamoDbClientBuilder> builderFactory = () -> DynamoDbClient.builder()
+            .httpClientBuilder(Apache5HttpClient.builder().tlsTrustManagersProvider(trust::getTrustManagers))
             .region(Region.of(cluster.get("region").asString()))
             .credentialsProvider(StaticCredentialsProvider.create(AwsBasicCredentials.create(
                     cluster.get("access_key_id").asString(), cluster.get("secret_access_key").asString())));
@@ -58,6 +65,17 @@ void main(String[] arguments) {
         var read = GetItemRequest.builder().tableName("example_accounts").key(Map.of("member_id", MEMBER_ID)).build();
         IO.println(orderId + ": " + outcome + ", balance " + client.getItem(read).item().get("balance").n());
     }
+}
+
+KeyStore loadAuthorities(Path caFile) throws IOException, GeneralSecurityException {
+    KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+    authorities.load(null, null);
+    try (InputStream input = Files.newInputStream(caFile)) {
+        for (var certificate : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+            authorities.setCertificateEntry("ca-" + authorities.size(), certificate);
+        }
+    }
+    return authorities;
 }
 
 void createTable(DynamoDbClient sdk, String tableName, String keyName) {

@@ -45,7 +45,7 @@ final class RetryLoop {
         while (true) {
             Endpoints.Endpoint endpoint = endpoints.selectEndpoint(failoverCount);
             long timeoutMillis =
-                    Math.clamp(policy.deadlineMillis() - getElapsedMillis(), 1, policy.requestTimeoutMillis());
+                    Math.max(1, Math.min(policy.deadlineMillis() - getElapsedMillis(), policy.requestTimeoutMillis()));
             try {
                 return request.apply(
                         endpoint.client,
@@ -68,32 +68,33 @@ final class RetryLoop {
 
     /** Rethrows {@code error} if it is permanent. */
     private static Failure classifyError(SdkException error) {
-        return switch (error) {
-            case AbortedException _ -> throw error;
-            case SdkClientException _ -> Failure.UNAVAILABLE;
-            case TransactionInProgressException _ -> Failure.IN_PROGRESS;
-            case AwsServiceException service when service.statusCode() >= 500 -> Failure.UNAVAILABLE;
-            case AwsServiceException service when service.isThrottlingException() -> Failure.THROTTLED;
-            default -> throw error;
-        };
-    }
+        if (error instanceof SdkClientException && !(error instanceof AbortedException)) { return Failure.UNAVAILABLE; }
+if (error instanceof TransactionInProgressException) { return Failure.IN_PROGRESS; }
+if (error instanceof AwsServiceException service) {
+if (service.statusCode() >= 500 || isClockSkew(service)) { return Failure.UNAVAILABLE; }
+if (service.isThrottlingException()) { return Failure.THROTTLED; }
+}
+throw error;
+}
 
-    void waitBeforeRetry(Failure failure, SdkException error) throws DeadlineException {
-        switch (policy.decideRetry(
-                failure, retryCount++, getRetryAfterMillis(error), getElapsedMillis(), ThreadLocalRandom.current())) {
-            case RetryPolicy.GiveUp _ -> throw new DeadlineException(error);
-            case RetryPolicy.Retry retry -> {
-                try {
-                    Thread.sleep(retry.delayMillis());
-                } catch (InterruptedException e) {
-                    Thread.currentThread().interrupt();
-                    throw AbortedException.create("interrupted before a retry; the outcome is unknown", e);
-                }
-            }
-        }
-    }
+/** The wrong clock may be this node's alone. A wrong secret has the same error code and another message. */
+private static boolean isClockSkew(AwsServiceException error) {
+String message = String.valueOf(error.awsErrorDetails().errorMessage());
+return message.startsWith("Signature expired") || message.startsWith("Signature not yet current");
+}
 
-    private static int getRetryAfterMillis(SdkException error) {
+void waitBeforeRetry(Failure failure, SdkException error) throws DeadlineException {
+RetryPolicy.Decision decision = policy.decideRetry(failure, retryCount++, getRetryAfterMillis(error), getElapsedMillis(), ThreadLocalRandom.current());
+if (!(decision instanceof RetryPolicy.Retry retry)) { throw new DeadlineException(error); }
+try {
+Thread.sleep(retry.delayMillis());
+} catch (InterruptedException e) {
+Thread.currentThread().interrupt();
+throw AbortedException.create("interrupted before a retry; the outcome is unknown", e);
+}
+}
+
+private static int getRetryAfterMillis(SdkException error) {
         if (error instanceof AwsServiceException service) {
             return service.awsErrorDetails()
                     .sdkHttpResponse()

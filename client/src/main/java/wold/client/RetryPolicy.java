@@ -29,7 +29,7 @@ public record RetryPolicy(int requestTimeoutMillis, int deadlineMillis, boolean 
         IN_PROGRESS(10),
         /** The node refused this request because of overload. */
         THROTTLED(100),
-        /** A timeout, a closed connection or a 5xx status: the request may or may not apply. */
+        /** A timeout, a closed connection, a 5xx status or a skewed clock: the request may or may not apply. */
         UNAVAILABLE(25);
 
         private final int baseBackoffMillis;

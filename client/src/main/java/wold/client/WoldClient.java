@@ -94,7 +94,12 @@ public final class WoldClient implements AutoCloseable {
         });
     }
 
-    /** As {@link #writeTransaction(String, List, Instant)}, with an idempotency item that never expires. */
+    /** Returns the ClientRequestToken that {@code idempotencyKey} uses after {@code tokenIndex} conflicts. */
+public static String deriveToken(String idempotencyTable, String idempotencyKey, int tokenIndex) {
+return Digests.deriveToken(idempotencyTable, idempotencyKey, tokenIndex);
+}
+
+/** As {@link #writeTransaction(String, List, Instant)}, with an idempotency item that never expires. */
     public Outcome writeTransaction(String idempotencyKey, List<TransactWriteItem> items) {
         return writeTransaction(idempotencyKey, items, null);
     }
@@ -160,7 +165,7 @@ public final class WoldClient implements AutoCloseable {
 
     /** Returns null if the next token must be tried. The last reason is the idempotency item's. */
     private static @Nullable Outcome interpretCancellation(List<CancellationReason> reasons, String digest) {
-        CancellationReason keyReason = reasons.getLast();
+        CancellationReason keyReason = reasons.get(reasons.size() - 1);
         if (keyReason.code().equals("ConditionalCheckFailed")) {
             // The other reasons are irrelevant: the earlier commit may itself have made their conditions false.
             return AttributeValue.fromS(digest).equals(keyReason.item().get(DIGEST_ATTRIBUTE))

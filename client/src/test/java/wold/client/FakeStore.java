@@ -39,7 +39,8 @@ final class FakeStore {
 
     final ArrayDeque<Fault> faults = new ArrayDeque<>();
     final Set<String> silentHosts = new HashSet<>();
-    final List<String> receivedTokens = new ArrayList<>();
+    final Map<String, String> signatureErrorByHost = new HashMap<>();
+final List<String> receivedTokens = new ArrayList<>();
     final List<String> contactedHosts = new ArrayList<>();
     final Map<String, Map<String, AttributeValue>> idempotencyItems = new HashMap<>();
     int balance = 10;
@@ -58,7 +59,10 @@ final class FakeStore {
                 if (silentHosts.contains(uri.getHost())) {
                     throw ApiCallTimeoutException.create(1000);
                 }
-                handleRequest(request);
+                if (signatureErrorByHost.containsKey(uri.getHost())) {
+throw DynamoDbException.builder().statusCode(400).awsErrorDetails(describeError("InvalidSignatureException", 0).toBuilder().errorMessage(signatureErrorByHost.get(uri.getHost())).build()).build();
+}
+handleRequest(request);
                 return TransactWriteItemsResponse.builder().build();
             }
 

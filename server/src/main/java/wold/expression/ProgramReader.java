@@ -50,7 +50,11 @@ final class ProgramReader {
         }
     }
 
-    Opcode readOpcode() {
+    int getPosition() { return code.getPosition(); }
+
+void setPosition(int offset) { code.wrap(program, offset, program.length - offset); }
+
+Opcode readOpcode() {
         return code.readEnum(Opcode.CONSTANTS);
     }
 

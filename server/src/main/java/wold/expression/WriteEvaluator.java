@@ -38,7 +38,8 @@ public final class WriteEvaluator {
         if (!hasAttributes) {
             return kind == Kind.DELETE ? DELETED : UNCHANGED;
         }
-        Value base = kind == Kind.UPDATE && item != null ? Value.wrap(item) : Value.wrap(program, attributesOffset);
+        if (item == null && WritePrograms.hasFlag(program, WritePrograms.HAS_UPDATE) && updates.hasOnlyRemovals()) { return UNCHANGED; }
+Value base = kind == Kind.UPDATE && item != null ? Value.wrap(item) : Value.wrap(program, attributesOffset);
         return new Evaluation.Write(
                 WritePrograms.hasFlag(program, WritePrograms.HAS_UPDATE)
                         ? updates.updateItem(base)

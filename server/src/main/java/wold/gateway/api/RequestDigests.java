@@ -10,7 +10,7 @@ import wold.runtime.ByteWriter;
 public final class RequestDigests {
     private static final int TOKEN_DOMAIN = 1;
     private static final int INVOCATION_DOMAIN = 2;
-    private static final int MAX_TOKEN_CHARS = 36;
+    public static final int MAX_TOKEN_CHARS = 36;
 
     private final ByteWriter input = new ByteWriter(256);
 

@@ -6,7 +6,9 @@ import wold.transaction.protocol.Result;
 
 /** DescribeTransaction and CancelTransaction. */
 final class TokenRequests {
-    private TokenRequests() {}
+    private static final String REVOKED_MESSAGE = Cancellations.REVOKED + ". A commit from over ten minutes before that would have expired from the ledger";
+
+private TokenRequests() {}
 
     static Runnable prepareDescribe(Call call) {
         Digest token = readToken(call);
@@ -29,7 +31,7 @@ final class TokenRequests {
             case Result.Absent _ -> respondWithStatus(call, "NOT_FOUND");
             case Result.Revoked _ ->
                 call.respondWithObject(json -> json.writeStringProperty("Status", "CANCELLED")
-                        .writeStringProperty("Message", Cancellations.REVOKED));
+                        .writeBooleanProperty("Revoked", true).writeStringProperty("Message", REVOKED_MESSAGE));
             case Result.Cancelled cancelled ->
                 call.respondWithObject(json -> Cancellations.writeReasons(
                         json.writeStringProperty("Status", "CANCELLED"), cancelled.reasons(), List.of()));
