@@ -37,14 +37,26 @@ final class Digests {
 
     private static String digestValue(Object value) {
         if (value instanceof SdkPojo pojo) {
-return hashParts("object", pojo.sdkFields().stream().flatMap(field -> digestField(pojo, field)).sorted());
-}
-if (value instanceof Map<?, ?> map) {
-return hashParts("map", map.entrySet().stream().map(entry -> digestValue(List.of(entry.getKey(), entry.getValue()))).sorted());
-}
-if (value instanceof List<?> list) { return hashParts("list", list.stream().map(Digests::digestValue)); }
-if (value instanceof SdkBytes bytes) { return hashParts("bytes", Stream.of(HexFormat.of().formatHex(bytes.asByteArrayUnsafe()))); }
-return hashParts("text", Stream.of(value.toString()));
+            return hashParts(
+                    "object",
+                    pojo.sdkFields().stream()
+                            .flatMap(field -> digestField(pojo, field))
+                            .sorted());
+        }
+        if (value instanceof Map<?, ?> map) {
+            return hashParts(
+                    "map",
+                    map.entrySet().stream()
+                            .map(entry -> digestValue(List.of(entry.getKey(), entry.getValue())))
+                            .sorted());
+        }
+        if (value instanceof List<?> list) {
+            return hashParts("list", list.stream().map(Digests::digestValue));
+        }
+        if (value instanceof SdkBytes bytes) {
+            return hashParts("bytes", Stream.of(HexFormat.of().formatHex(bytes.asByteArrayUnsafe())));
+        }
+        return hashParts("text", Stream.of(value.toString()));
     }
 
     /** An unset field contributes nothing, so a field that a later SDK adds does not change the digest. */

@@ -68,33 +68,44 @@ final class RetryLoop {
 
     /** Rethrows {@code error} if it is permanent. */
     private static Failure classifyError(SdkException error) {
-        if (error instanceof SdkClientException && !(error instanceof AbortedException)) { return Failure.UNAVAILABLE; }
-if (error instanceof TransactionInProgressException) { return Failure.IN_PROGRESS; }
-if (error instanceof AwsServiceException service) {
-if (service.statusCode() >= 500 || isClockSkew(service)) { return Failure.UNAVAILABLE; }
-if (service.isThrottlingException()) { return Failure.THROTTLED; }
-}
-throw error;
-}
+        if (error instanceof SdkClientException && !(error instanceof AbortedException)) {
+            return Failure.UNAVAILABLE;
+        }
+        if (error instanceof TransactionInProgressException) {
+            return Failure.IN_PROGRESS;
+        }
+        if (error instanceof AwsServiceException service) {
+            if (service.statusCode() >= 500 || isClockSkew(service)) {
+                return Failure.UNAVAILABLE;
+            }
+            if (service.isThrottlingException()) {
+                return Failure.THROTTLED;
+            }
+        }
+        throw error;
+    }
 
-/** The wrong clock may be this node's alone. A wrong secret has the same error code and another message. */
-private static boolean isClockSkew(AwsServiceException error) {
-String message = String.valueOf(error.awsErrorDetails().errorMessage());
-return message.startsWith("Signature expired") || message.startsWith("Signature not yet current");
-}
+    /** The wrong clock may be this node's alone. A wrong secret has the same error code and another message. */
+    private static boolean isClockSkew(AwsServiceException error) {
+        String message = String.valueOf(error.getMessage());
+        return message.startsWith("Signature expired") || message.startsWith("Signature not yet current");
+    }
 
-void waitBeforeRetry(Failure failure, SdkException error) throws DeadlineException {
-RetryPolicy.Decision decision = policy.decideRetry(failure, retryCount++, getRetryAfterMillis(error), getElapsedMillis(), ThreadLocalRandom.current());
-if (!(decision instanceof RetryPolicy.Retry retry)) { throw new DeadlineException(error); }
-try {
-Thread.sleep(retry.delayMillis());
-} catch (InterruptedException e) {
-Thread.currentThread().interrupt();
-throw AbortedException.create("interrupted before a retry; the outcome is unknown", e);
-}
-}
+    void waitBeforeRetry(Failure failure, SdkException error) throws DeadlineException {
+        RetryPolicy.Decision decision = policy.decideRetry(
+                failure, retryCount++, getRetryAfterMillis(error), getElapsedMillis(), ThreadLocalRandom.current());
+        if (!(decision instanceof RetryPolicy.Retry retry)) {
+            throw new DeadlineException(error);
+        }
+        try {
+            Thread.sleep(retry.delayMillis());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw AbortedException.create("interrupted before a retry; the outcome is unknown", e);
+        }
+    }
 
-private static int getRetryAfterMillis(SdkException error) {
+    private static int getRetryAfterMillis(SdkException error) {
         if (error instanceof AwsServiceException service) {
             return service.awsErrorDetails()
                     .sdkHttpResponse()

@@ -95,11 +95,11 @@ public final class WoldClient implements AutoCloseable {
     }
 
     /** Returns the ClientRequestToken that {@code idempotencyKey} uses after {@code tokenIndex} conflicts. */
-public static String deriveToken(String idempotencyTable, String idempotencyKey, int tokenIndex) {
-return Digests.deriveToken(idempotencyTable, idempotencyKey, tokenIndex);
-}
+    public static String deriveToken(String idempotencyTable, String idempotencyKey, int tokenIndex) {
+        return Digests.deriveToken(idempotencyTable, idempotencyKey, tokenIndex);
+    }
 
-/** As {@link #writeTransaction(String, List, Instant)}, with an idempotency item that never expires. */
+    /** As {@link #writeTransaction(String, List, Instant)}, with an idempotency item that never expires. */
     public Outcome writeTransaction(String idempotencyKey, List<TransactWriteItem> items) {
         return writeTransaction(idempotencyKey, items, null);
     }
@@ -173,7 +173,9 @@ return Digests.deriveToken(idempotencyTable, idempotencyKey, tokenIndex);
                     : new Outcome.KeyReused();
         }
         // Beside a conflict, a false condition is not final: the conflicting writer may be committing this very key.
-        if (reasons.stream().anyMatch(reason -> reason.code().equals("TransactionConflict"))) {
+        if (reasons.stream()
+                .anyMatch(reason -> reason.code().equals("TransactionConflict")
+                        || reason.code().equals("ThrottlingError"))) {
             return null;
         }
         if (!keyReason.code().equals("None")) {

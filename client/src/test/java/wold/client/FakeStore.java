@@ -40,7 +40,7 @@ final class FakeStore {
     final ArrayDeque<Fault> faults = new ArrayDeque<>();
     final Set<String> silentHosts = new HashSet<>();
     final Map<String, String> signatureErrorByHost = new HashMap<>();
-final List<String> receivedTokens = new ArrayList<>();
+    final List<String> receivedTokens = new ArrayList<>();
     final List<String> contactedHosts = new ArrayList<>();
     final Map<String, Map<String, AttributeValue>> idempotencyItems = new HashMap<>();
     int balance = 10;
@@ -60,9 +60,14 @@ final List<String> receivedTokens = new ArrayList<>();
                     throw ApiCallTimeoutException.create(1000);
                 }
                 if (signatureErrorByHost.containsKey(uri.getHost())) {
-throw DynamoDbException.builder().statusCode(400).awsErrorDetails(describeError("InvalidSignatureException", 0).toBuilder().errorMessage(signatureErrorByHost.get(uri.getHost())).build()).build();
-}
-handleRequest(request);
+                    throw DynamoDbException.builder()
+                            .statusCode(400)
+                            .awsErrorDetails(describeError("InvalidSignatureException", 0).toBuilder()
+                                    .errorMessage(signatureErrorByHost.get(uri.getHost()))
+                                    .build())
+                            .build();
+                }
+                handleRequest(request);
                 return TransactWriteItemsResponse.builder().build();
             }
 

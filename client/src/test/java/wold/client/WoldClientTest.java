@@ -123,21 +123,22 @@ class WoldClientTest {
     }
 
     @Test
-void failsOverFromNodesWithSkewedClocks() {
-store.signatureErrorByHost.put("a0", "Signature expired: 20270106T093000Z is more than 300 seconds from");
-store.signatureErrorByHost.put("b0", "Signature not yet current: 20270106T093000Z is more than 300 seconds");
-assertThat(startClient().writeTransaction("order-1", DEBIT)).isEqualTo(COMMITTED);
-assertThat(store.contactedHosts).containsExactly("a0", "b0", "a1");
-}
+    void failsOverFromNodesWithSkewedClocks() {
+        store.signatureErrorByHost.put("a0", "Signature expired: 20270106T093000Z is more than 300 seconds from");
+        store.signatureErrorByHost.put("b0", "Signature not yet current: 20270106T093000Z is more than 300 seconds");
+        assertThat(startClient().writeTransaction("order-1", DEBIT)).isEqualTo(COMMITTED);
+        assertThat(store.contactedHosts).containsExactly("a0", "b0", "a1");
+    }
 
-@Test
-void throwsAWrongSignatureWithoutFailover() {
-store.signatureErrorByHost.put("a0", "The request signature we calculated does not match");
-assertThatThrownBy(() -> startClient().writeTransaction("order-1", DEBIT)).isInstanceOf(DynamoDbException.class);
-assertThat(store.contactedHosts).containsExactly("a0");
-}
+    @Test
+    void throwsAWrongSignatureWithoutFailover() {
+        store.signatureErrorByHost.put("a0", "The request signature we calculated does not match");
+        assertThatThrownBy(() -> startClient().writeTransaction("order-1", DEBIT))
+                .isInstanceOf(DynamoDbException.class);
+        assertThat(store.contactedHosts).containsExactly("a0");
+    }
 
-@Test
+    @Test
     void throwsAPermanentErrorWithoutARetry() {
         injectFaults(Fault.INVALID);
         assertThatThrownBy(() -> startClient().writeTransaction("order-1", DEBIT))

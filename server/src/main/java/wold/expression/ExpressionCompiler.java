@@ -25,12 +25,15 @@ public final class ExpressionCompiler {
     private final LinkedHashMap<Template.Source, Template> templates = new LinkedHashMap<>(64, 0.75f, true);
     private int cacheWeight;
 
-    /** Returns the input of {@link WriteEvaluator}. Actions with equal parameters have equal programs. */
-    public byte[] compileWrite(KeySchema schema, WriteAction action) {
+    /**
+     * Returns the input of {@link WriteEvaluator}. Actions with equal parameters have equal programs.
+     * {@code schema} serves only to reject an update of a key attribute.
+     */
+    public byte[] compileWrite(@Nullable KeySchema schema, WriteAction action) {
         checkAction(action);
         Template template = getTemplate(createSource(action), action.names, action.values);
         Value[] values = template.bindValues(action.values);
-        Value keyAttribute = findKeyAttribute(schema, template);
+        Value keyAttribute = schema == null ? null : findKeyAttribute(schema, template);
         if (keyAttribute != null) {
             throw ValidationException.createForParameter(
                     "Cannot update attribute " + keyAttribute.getString() + ". This attribute is part of the key");
@@ -46,17 +49,6 @@ public final class ExpressionCompiler {
     /** Returns whether a valid {@code action} could become invalid with other small values of the same types. */
     public boolean checksValueContent(WriteAction action) {
         return getTemplate(createSource(action), action.names, action.values).checksValueContent();
-    }
-
-    /** Returns the part of the old or new {@code item} that the action's ReturnValues selects, which may be empty. */
-    public byte[] projectReturnValues(WriteAction action, byte[] item) {
-        if (action.returnValues != ReturnValues.UPDATED_OLD && action.returnValues != ReturnValues.UPDATED_NEW) {
-            return item;
-        }
-        PathTree targets =
-                getTemplate(createSource(action), action.names, action.values).getPaths();
-        return (targets == null ? new PathTree() : targets)
-                .projectItem(item, action.returnValues == ReturnValues.UPDATED_OLD);
     }
 
     public ReadPlan compileRead(KeySchema schema, ReadExpressions read) {

@@ -1,5 +1,6 @@
 package wold.expression;
 
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -24,6 +25,28 @@ final class PathTree {
 
     private boolean leaf;
     private @Nullable Call action;
+
+    /** Reads the instructions of an update. The actions of the result have no arguments. */
+    static PathTree readTargets(ProgramReader reader) {
+        var tree = new PathTree();
+        Opcode opcode = reader.readOpcode();
+        if (opcode == Opcode.UPDATE_MEMBERS || opcode == Opcode.UPDATE_ELEMENTS) {
+            for (int remaining = reader.readInteger(); remaining > 0; remaining--) {
+                if (opcode == Opcode.UPDATE_MEMBERS) {
+                    tree.members.put(reader.readName(), readTargets(reader));
+                } else {
+                    tree.elements.put(reader.readInteger(), readTargets(reader));
+                }
+            }
+            return tree;
+        }
+        if (opcode != Opcode.REMOVE) {
+            reader.skipOperand();
+        }
+        tree.leaf = true;
+        tree.action = new Call(opcode, List.of());
+        return tree;
+    }
 
     NavigableMap<Value, PathTree> getMembers() {
         return members;

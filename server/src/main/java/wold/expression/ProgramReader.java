@@ -50,11 +50,15 @@ final class ProgramReader {
         }
     }
 
-    int getPosition() { return code.getPosition(); }
+    int getPosition() {
+        return code.getPosition();
+    }
 
-void setPosition(int offset) { code.wrap(program, offset, program.length - offset); }
+    void setPosition(int offset) {
+        code.wrap(program, offset, program.length - offset);
+    }
 
-Opcode readOpcode() {
+    Opcode readOpcode() {
         return code.readEnum(Opcode.CONSTANTS);
     }
 

@@ -40,28 +40,30 @@ final class UpdateInterpreter {
     }
 
     /** Returns whether the update has only REMOVE and DELETE actions. The reader's position does not change. */
-boolean hasOnlyRemovals() {
-int offset = reader.getPosition();
-boolean hasOnlyRemovals = skipRemovals();
-reader.setPosition(offset);
-return hasOnlyRemovals;
-}
+    boolean hasOnlyRemovals() {
+        int offset = reader.getPosition();
+        boolean hasOnlyRemovals = skipRemovals();
+        reader.setPosition(offset);
+        return hasOnlyRemovals;
+    }
 
-/** Returns false at the first SET or ADD. */
-private boolean skipRemovals() {
-Opcode opcode = reader.readOpcode();
-if (opcode == Opcode.DELETE) {
-reader.skipOperand();
-} else if (opcode == Opcode.UPDATE_MEMBERS || opcode == Opcode.UPDATE_ELEMENTS) {
-for (int remaining = reader.readInteger(); remaining > 0; remaining--) {
-reader.readInteger();
-if (!skipRemovals()) { return false; }
-}
-}
-return opcode != Opcode.SET && opcode != Opcode.ADD;
-}
+    /** Returns false at the first SET or ADD. */
+    private boolean skipRemovals() {
+        Opcode opcode = reader.readOpcode();
+        if (opcode == Opcode.DELETE) {
+            reader.skipOperand();
+        } else if (opcode == Opcode.UPDATE_MEMBERS || opcode == Opcode.UPDATE_ELEMENTS) {
+            for (int remaining = reader.readInteger(); remaining > 0; remaining--) {
+                reader.readInteger();
+                if (!skipRemovals()) {
+                    return false;
+                }
+            }
+        }
+        return opcode != Opcode.SET && opcode != Opcode.ADD;
+    }
 
-/** Writes the new value of one member or element, after its {@code name} if it has one, or writes nothing. */
+    /** Writes the new value of one member or element, after its {@code name} if it has one, or writes nothing. */
     private void updateEntry(@Nullable Value name, @Nullable Value oldValue, int level) {
         Opcode opcode = reader.readOpcode();
         if (opcode == Opcode.REMOVE) {

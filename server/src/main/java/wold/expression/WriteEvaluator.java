@@ -25,6 +25,25 @@ public final class WriteEvaluator {
         }
     }
 
+    /** Returns what ReturnValues selects, after {@code program} has changed {@code oldItem} into {@code newItem}. */
+    public byte @Nullable [] selectReturnValues(byte[] program, byte @Nullable [] oldItem, byte @Nullable [] newItem) {
+        boolean returnsOldItem = WritePrograms.returnsOldItem(program);
+        byte[] item = returnsOldItem ? oldItem : WritePrograms.returnsNewItem(program) ? newItem : null;
+        if (item == null || !WritePrograms.hasFlag(program, WritePrograms.RETURNS_TARGETS_ONLY)) {
+            return item;
+        }
+        if (!WritePrograms.hasFlag(program, WritePrograms.HAS_UPDATE)) {
+            return null;
+        }
+        reader.open(program, oldItem);
+        reader.skipValue();
+        if (WritePrograms.hasFlag(program, WritePrograms.HAS_CONDITION)) {
+            // Only the evaluation finds the end of the condition's instructions.
+            conditions.evaluateCondition();
+        }
+        return PathTree.readTargets(reader).projectItem(item, returnsOldItem);
+    }
+
     private Evaluation runProgram(byte[] program, byte @Nullable [] item) {
         reader.open(program, item);
         Kind kind = WritePrograms.getKind(program);
@@ -38,8 +57,10 @@ public final class WriteEvaluator {
         if (!hasAttributes) {
             return kind == Kind.DELETE ? DELETED : UNCHANGED;
         }
-        if (item == null && WritePrograms.hasFlag(program, WritePrograms.HAS_UPDATE) && updates.hasOnlyRemovals()) { return UNCHANGED; }
-Value base = kind == Kind.UPDATE && item != null ? Value.wrap(item) : Value.wrap(program, attributesOffset);
+        if (item == null && WritePrograms.hasFlag(program, WritePrograms.HAS_UPDATE) && updates.hasOnlyRemovals()) {
+            return UNCHANGED;
+        }
+        Value base = kind == Kind.UPDATE && item != null ? Value.wrap(item) : Value.wrap(program, attributesOffset);
         return new Evaluation.Write(
                 WritePrograms.hasFlag(program, WritePrograms.HAS_UPDATE)
                         ? updates.updateItem(base)

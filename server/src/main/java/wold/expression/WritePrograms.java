@@ -13,6 +13,7 @@ public final class WritePrograms {
     private static final int RETURNS_OLD_ITEM = 0x10;
     private static final int RETURNS_NEW_ITEM = 0x20;
     static final int RETURNS_OLD_ITEM_ON_FAILURE = 0x40;
+    static final int RETURNS_TARGETS_ONLY = 0x80;
 
     /** The flags and the count of actions. */
     static final int HEADER_BYTES = 2;
@@ -49,21 +50,33 @@ public final class WritePrograms {
         return hasFlag(program, RETURNS_NEW_ITEM);
     }
 
+    /** Returns {@code program}, or a copy that returns the whole item instead of the updated attributes. */
+    public static byte[] clearTargetsOnlyFlag(byte[] program) {
+        if (!hasFlag(program, RETURNS_TARGETS_ONLY)) {
+            return program;
+        }
+        byte[] copy = program.clone();
+        copy[0] = (byte) (copy[0] & ~RETURNS_TARGETS_ONLY);
+        return copy;
+    }
+
     /** Sets the number of actions in the request, from 1 to 255, in a program that nobody has read yet. */
     public static void setActionCount(byte[] program, int actionCount) {
         program[1] = (byte) actionCount;
     }
 
     /** Returns whether the item, or the key attributes of a new one, follow the values. */
-    static boolean hasAttributes(byte[] program) {
+    public static boolean hasAttributes(byte[] program) {
         return getKind(program) == Kind.PUT || getKind(program) == Kind.UPDATE;
     }
 
     static int encodeFlags(WriteAction action) {
         int returnFlag = switch (action.returnValues) {
             case NONE -> 0;
-            case ALL_OLD, UPDATED_OLD -> RETURNS_OLD_ITEM;
-            case ALL_NEW, UPDATED_NEW -> RETURNS_NEW_ITEM;
+            case ALL_OLD -> RETURNS_OLD_ITEM;
+            case UPDATED_OLD -> RETURNS_OLD_ITEM | RETURNS_TARGETS_ONLY;
+            case ALL_NEW -> RETURNS_NEW_ITEM;
+            case UPDATED_NEW -> RETURNS_NEW_ITEM | RETURNS_TARGETS_ONLY;
         };
         return action.kind.ordinal()
                 | returnFlag

@@ -1,6 +1,11 @@
 package wold.ledger;
 
+import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 
-/** What the ledger holds for a token: the digest of its payload and its encoded outcome. */
-public record LedgerEntry(Digest payload, byte[] outcome) {}
+/**
+ * What the ledger holds for a token.
+ *
+ * @param outcome null if it is too large for memory, so that {@link TokenLedger#readSpilledOutcome} must read it
+ */
+public record LedgerEntry(Digest payload, byte @Nullable [] outcome, int outcomeLength) {}

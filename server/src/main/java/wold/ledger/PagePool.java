@@ -14,6 +14,21 @@ public final class PagePool {
     private final List<ByteBuffer> slabs = new ArrayList<>();
     private final LongArrayList freeAddresses = new LongArrayList();
     private long pageCount;
+    private long spilledBytes;
+
+    /** Returns the size of the outcomes that the loop's ledgers keep on disk instead of in pages. */
+    public long getSpilledBytes() {
+        return spilledBytes;
+    }
+
+    /** Spilled outcomes may take four times {@code maxLedgerBytes} of disk, and those above 4 KiB half of that. */
+    public boolean hasRoomForOutcome(int byteCount, long maxLedgerBytes) {
+        return byteCount <= TokenLedger.MAX_INLINE_BYTES || spilledBytes < maxLedgerBytes * (byteCount > 4096 ? 2 : 4);
+    }
+
+    void addSpilledBytes(long byteCount) {
+        spilledBytes += byteCount;
+    }
 
     public long getUsedBytes() {
         return (pageCount - freeAddresses.size()) * PAGE_BYTES;

@@ -120,12 +120,14 @@ class UpdateTest {
 
     @Test
     void projectsUpdatedAttributes() {
-        ExpressionCompiler compiler = new ExpressionCompiler();
+        var evaluator = new WriteEvaluator();
         WriteAction action = createUpdate("SET m.x = :5, a = :1 REMOVE l[0]");
-        assertThat(compiler.projectReturnValues(action.setReturnValues(ReturnValues.UPDATED_OLD), ITEM))
+        assertThat(evaluator.selectReturnValues(
+                        compileAction(action.setReturnValues(ReturnValues.UPDATED_OLD)), ITEM, null))
                 .isEqualTo(Items.encode(Map.of("m", Map.of("x", 1), "l", List.of(0))));
         byte[] newItem = applyAction(action, ITEM);
-        assertThat(compiler.projectReturnValues(action.setReturnValues(ReturnValues.UPDATED_NEW), newItem))
+        assertThat(evaluator.selectReturnValues(
+                        compileAction(action.setReturnValues(ReturnValues.UPDATED_NEW)), ITEM, newItem))
                 .isEqualTo(Items.encode(Map.of("m", Map.of("x", 5), "a", 1)));
         assertThat(WritePrograms.returnsNewItem(compileAction(action))).isTrue();
         assertThat(WritePrograms.returnsOldItem(compileAction(action))).isFalse();

@@ -133,6 +133,11 @@ final class GatewayFixture implements Clock {
             }
 
             @Override
+            public int getFirstAttemptHash() {
+                return 0;
+            }
+
+            @Override
             public boolean tryReserve(int byteCount) {
                 return byteCount <= maxResponseBytes;
             }

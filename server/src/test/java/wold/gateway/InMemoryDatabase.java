@@ -20,6 +20,7 @@ import wold.transaction.client.Database;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
+import wold.transaction.protocol.WriteId;
 
 /** A sorted map without a ledger. A test can script results, and hold answers back. */
 class InMemoryDatabase implements Database {
@@ -34,22 +35,25 @@ class InMemoryDatabase implements Database {
     private final NavigableMap<byte[], byte[]> items = new TreeMap<>(Arrays::compareUnsigned);
 
     @Override
-    public void writeTransaction(Digest token, List<Operation> writes, Consumer<Result> callback) {
+    public void writeTransaction(Digest token, Digest payload, List<Operation> writes, Consumer<Result> callback) {
         requestIds.add(token);
         operations.addAll(writes);
         answer(callback, () -> applyWrites(writes));
     }
 
     @Override
-    public void writeItem(Digest requestId, Operation operation, Consumer<Result> callback) {
-        requestIds.add(requestId);
+    public void writeItem(WriteId requestId, Operation operation, Consumer<Result> callback) {
+        requestIds.add(requestId == null ? null : requestId.digest());
         operations.add(operation);
         answer(callback, () -> {
             byte[] oldItem = items.get(operation.key());
             Result result = applyWrites(List.of(operation));
-            return result instanceof Result.Committed
-                    ? new Result.Written(oldItem, items.get(operation.key()))
-                    : result;
+            if (!(result instanceof Result.Committed)) {
+                return result;
+            }
+            byte[] attributes =
+                    new WriteEvaluator().selectReturnValues(operation.program(), oldItem, items.get(operation.key()));
+            return new Result.Written(attributes, attributes);
         });
     }
 

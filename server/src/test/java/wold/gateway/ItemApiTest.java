@@ -206,7 +206,8 @@ class ItemApiTest {
         var deleted = new Result.Cancelled(List.of(Reason.TABLE_DELETED, Reason.NONE), -1);
         String item = "{'member_id':{'S':'m'},'other':{'S':'o'}}";
         String transaction = "{'TransactItems':[{'Put':{'TableName':'accounts','Item':" + item
-                + "}},{'Update':{'TableName':'merchants','Key':{'merchant_id':{'S':'x'}},'UpdateExpression':'REMOVE a'}}]}";
+                + "}},{'Update':{'TableName':'merchants','Key':{'merchant_id':{'S':'x'}},"
+                + "'UpdateExpression':'SET a = :a','ExpressionAttributeValues':{':a':{'N':'1'}}}}]}";
         fixture.catalog.storeTable(GatewayFixture.defineTable("accounts", "other", null));
         fixture.catalog.storeTable(GatewayFixture.defineTable("merchants", "merchant_id", null));
         fixture.database.scriptedResults.add(deleted);
@@ -216,7 +217,7 @@ class ItemApiTest {
                         .get("Item"))
                 .isEqualTo(parseJson(item));
         assertThat(fixture.call("Scan", "{'TableName':'merchants'}").getJson().get("Items"))
-                .isEqualTo(parseJson("[{'merchant_id':{'S':'x'}}]"));
+                .isEqualTo(parseJson("[{'merchant_id':{'S':'x'},'a':{'N':'1'}}]"));
 
         fixture.catalog.storeTable(GatewayFixture.defineTable("merchants", "a", null));
         fixture.database.scriptedResults.add(deleted);

@@ -83,7 +83,7 @@ class TokenLedgerTest {
             long ageMillis = ledger.getClockMillis() - expected.decisionMillis;
             if (ageMillis < RETENTION_MILLIS) {
                 assertThat(ledger.findEntry(probe).payload()).isEqualTo(expected.payload);
-                assertThat(ledger.findEntry(probe).outcome()).isEqualTo(expected.outcome);
+                assertThat(readOutcome(probe)).isEqualTo(expected.outcome);
             } else if (ageMillis >= RETENTION_MILLIS + 250) {
                 assertThat(ledger.findEntry(probe)).isNull();
             }
@@ -91,6 +91,28 @@ class TokenLedgerTest {
         ledger.advanceClock(ledger.getClockMillis() + 2 * RETENTION_MILLIS);
         ledger.saveChunks();
         assertThat(rows).isEmpty();
+        assertThat(pool.getSpilledBytes()).isZero();
+    }
+
+    @Test
+    void keepsLargeOutcomesOutOfMemory() {
+        Random random = new Random(1);
+        for (int count = 0; count < 100; count++) {
+            ledger.addRecord(createDigest(random), createDigest(random), new byte[100_000]);
+        }
+        assertThat(pool.getUsedBytes()).isEqualTo(PagePool.PAGE_BYTES);
+        assertThat(pool.getSpilledBytes()).isEqualTo(10_000_000);
+        assertThat(pool.hasRoomForOutcome(100_000, 4_000_000)).isFalse();
+        assertThat(pool.hasRoomForOutcome(1_000, 4_000_000)).isTrue();
+        assertThat(pool.hasRoomForOutcome(100, 1_000_000)).isTrue();
+    }
+
+    private byte[] readOutcome(Digest token) {
+        byte[][] outcome = {ledger.findEntry(token).outcome()};
+        if (outcome[0] == null) {
+            ledger.readSpilledOutcome(token, spilled -> outcome[0] = spilled);
+        }
+        return outcome[0];
     }
 
     private void restartLedger() {
@@ -111,7 +133,8 @@ class TokenLedgerTest {
                     if (method.getName().equals("put")) {
                         return rows.compute((byte[]) arguments[0], (_, _) -> (byte[]) arguments[1]);
                     }
-                    var entry = rows.ceilingEntry(((KeyRange) arguments[0]).start());
+                    var range = (KeyRange) arguments[0];
+                    var entry = rows.subMap(range.start(), range.end()).firstEntry();
                     ((Consumer<List<Row>>) arguments[4])
                             .accept(entry == null ? List.of() : List.of(new Row(entry.getKey(), entry.getValue())));
                     return null;

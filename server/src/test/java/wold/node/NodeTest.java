@@ -105,7 +105,8 @@ class NodeTest {
             result.set(cluster.awaitAnswer(
                     nodeId,
                     (loop, callback) -> loop.getDatabase()
-                            .writeTransaction(new Digest(token, conflictCount.get()), operations, callback)));
+                            .writeTransaction(
+                                    new Digest(token, conflictCount.get()), new Digest(1, 1), operations, callback)));
             if (result.get() instanceof Result.Cancelled cancelled
                     && cancelled.reasons().stream().anyMatch(reason -> reason.code() == Reason.Code.CONFLICT)) {
                 // A new leader may still hold the marks of the previous transaction.

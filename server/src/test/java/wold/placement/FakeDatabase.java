@@ -22,6 +22,7 @@ import wold.transaction.client.Database;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
+import wold.transaction.protocol.WriteId;
 
 /** One unreplicated store for all nodes of a {@link ControlPlaneCluster}. */
 final class FakeDatabase implements Database {
@@ -44,7 +45,8 @@ final class FakeDatabase implements Database {
     }
 
     @Override
-    public void writeItem(Digest requestId, Operation operation, Consumer<Result> callback) {
+    public void writeItem(WriteId writeId, Operation operation, Consumer<Result> callback) {
+        Digest requestId = writeId == null ? null : writeId.digest();
         answerLater(callback, () -> {
             Result result = requestId == null
                     ? applyOperation(operation)
@@ -84,7 +86,7 @@ final class FakeDatabase implements Database {
     }
 
     @Override
-    public void writeTransaction(Digest token, List<Operation> operations, Consumer<Result> callback) {
+    public void writeTransaction(Digest token, Digest payload, List<Operation> operations, Consumer<Result> callback) {
         throw new UnsupportedOperationException();
     }
 

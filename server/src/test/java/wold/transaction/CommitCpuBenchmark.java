@@ -172,7 +172,7 @@ final class CommitCpuBenchmark {
             long nowMillis = getNowMillis();
             for (List<Operation> operations : transactions) {
                 var token = new Digest(random.nextLong(), random.nextLong());
-                host.getDatabase().writeTransaction(token, operations, countResult);
+                host.getDatabase().writeTransaction(token, token, operations, countResult);
             }
             while (!inbox.isEmpty() && inbox.getFirst().dueMillis() <= nowMillis) {
                 Frame frame = inbox.removeFirst();

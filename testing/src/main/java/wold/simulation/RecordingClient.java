@@ -18,12 +18,14 @@ import wold.history.Outcome.ReasonCode;
 import wold.history.Outcome.Status;
 import wold.history.WriteRequest;
 import wold.item.Digest;
+import wold.runtime.ByteWriter;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
 import wold.transaction.client.Database;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
+import wold.transaction.protocol.WriteId;
 
 /** Calls a loop's {@link Database}, records each call in the history, and checks what one answer alone can show. */
 final class RecordingClient {
@@ -66,10 +68,15 @@ final class RecordingClient {
         long nowNanos = scheduler.getNanos();
         long firstUseNanos = token == null ? nowNanos : firstUseNanosByToken.computeIfAbsent(token, _ -> nowNanos);
         BiConsumer<Database, Consumer<Result>> call = write.isPlain()
-                ? (database, answer) ->
-                        database.writeItem(digest, write.operations().getFirst(), answer)
-                : (database, answer) ->
-                        database.writeTransaction(Objects.requireNonNull(digest), write.operations(), answer);
+                ? (database, answer) -> database.writeItem(
+                        digest == null ? null : new WriteId(digest, 0),
+                        write.operations().getFirst(),
+                        answer)
+                : (database, answer) -> database.writeTransaction(
+                        Objects.requireNonNull(digest),
+                        Operation.computeDigest(write.operations(), new ByteWriter(256)),
+                        write.operations(),
+                        answer);
         callDatabase(loop, write.isPlain() ? "plainWrite" : "transaction", request, call, callback, (start, result) -> {
             Outcome outcome = convertWriteResult(start, result);
             events.add(new Event.Write(start, scheduler.getNanos(), request, outcome));
@@ -225,7 +232,7 @@ final class RecordingClient {
             case CONFLICT -> new Outcome.Reason(ReasonCode.CONFLICT, ItemState.ABSENT);
             case CONDITION_FAILED ->
                 new Outcome.Reason(ReasonCode.CONDITION_FAILED, ItemModel.decodeItem(reason.detail()));
-            case INVALID, TABLE_DELETED -> new Outcome.Reason(ReasonCode.OTHER, ItemState.ABSENT);
+            case INVALID, TABLE_DELETED, THROTTLED -> new Outcome.Reason(ReasonCode.OTHER, ItemState.ABSENT);
         };
     }
 

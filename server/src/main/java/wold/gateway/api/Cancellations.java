@@ -17,6 +17,9 @@ import wold.transaction.protocol.Result;
 final class Cancellations {
     static final String REVOKED = "Transaction cancelled by a CancelTransaction request for its token";
 
+    static final String THROTTLED =
+            "the items that writes returned in the last ten minutes fill their disk budget. Retry later, or without ALL_OLD and ALL_NEW";
+
     private static final String CONDITION_FAILED = "The conditional request failed";
     private static final String CONFLICT = "Transaction is ongoing for the item";
 
@@ -54,6 +57,7 @@ final class Cancellations {
             case CONDITION_FAILED -> ApiError.CONDITIONAL_CHECK_FAILED;
             case CONFLICT, NONE -> ApiError.TRANSACTION_CONFLICT;
             case INVALID -> ApiError.VALIDATION;
+            case THROTTLED -> ApiError.THROTTLING;
             case TABLE_DELETED -> ApiError.RESOURCE_NOT_FOUND;
         };
         return error.toResponse(
@@ -98,6 +102,7 @@ final class Cancellations {
     private static String getCodeName(Reason reason) {
         return switch (reason.code()) {
             case NONE -> "None";
+            case THROTTLED -> "ThrottlingError";
             case CONDITION_FAILED -> "ConditionalCheckFailed";
             case CONFLICT -> "TransactionConflict";
             case INVALID, TABLE_DELETED -> "ValidationError";
@@ -109,6 +114,7 @@ final class Cancellations {
         return switch (reason.code()) {
             case CONDITION_FAILED -> CONDITION_FAILED;
             case CONFLICT, NONE -> CONFLICT;
+            case THROTTLED -> THROTTLED;
             case INVALID -> detail == null ? "The update is invalid" : new String(detail, UTF_8);
             case TABLE_DELETED -> "The table was deleted";
         };

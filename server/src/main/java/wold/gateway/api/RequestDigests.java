@@ -2,6 +2,7 @@ package wold.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.item.ValidationException;
 import wold.runtime.ByteWriter;
@@ -22,6 +23,24 @@ public final class RequestDigests {
                     "ClientRequestToken must have 1 to " + MAX_TOKEN_CHARS + " characters, got " + length);
         }
         input.truncate(0).writeByte(TOKEN_DOMAIN).writeBytes(token.getBytes(UTF_8));
+        return Digest.compute(input.getArray(), 0, input.getLength());
+    }
+
+    void beginPayload() {
+        input.truncate(0);
+    }
+
+    /** {@code keyAttributes} is null if {@code program} contains them. */
+    void addPayloadAction(String tableName, byte[] program, byte @Nullable [] keyAttributes) {
+        input.writeByte(tableName.length());
+        for (int index = 0; index < tableName.length(); index++) {
+            input.writeByte(tableName.charAt(index));
+        }
+        input.writeBytes(program).writeNullableBytes(keyAttributes);
+    }
+
+    /** Returns the digest of the actions since {@link #beginPayload}, which a table's deletion does not change. */
+    Digest digestPayload() {
         return Digest.compute(input.getArray(), 0, input.getLength());
     }
 

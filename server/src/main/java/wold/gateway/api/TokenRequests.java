@@ -6,9 +6,10 @@ import wold.transaction.protocol.Result;
 
 /** DescribeTransaction and CancelTransaction. */
 final class TokenRequests {
-    private static final String REVOKED_MESSAGE = Cancellations.REVOKED + ". A commit from over ten minutes before that would have expired from the ledger";
+    private static final String REVOKED_MESSAGE =
+            Cancellations.REVOKED + ". A commit from over ten minutes before that would have expired from the ledger";
 
-private TokenRequests() {}
+    private TokenRequests() {}
 
     static Runnable prepareDescribe(Call call) {
         Digest token = readToken(call);
@@ -31,7 +32,8 @@ private TokenRequests() {}
             case Result.Absent _ -> respondWithStatus(call, "NOT_FOUND");
             case Result.Revoked _ ->
                 call.respondWithObject(json -> json.writeStringProperty("Status", "CANCELLED")
-                        .writeBooleanProperty("Revoked", true).writeStringProperty("Message", REVOKED_MESSAGE));
+                        .writeBooleanProperty("Revoked", true)
+                        .writeStringProperty("Message", REVOKED_MESSAGE));
             case Result.Cancelled cancelled ->
                 call.respondWithObject(json -> Cancellations.writeReasons(
                         json.writeStringProperty("Status", "CANCELLED"), cancelled.reasons(), List.of()));

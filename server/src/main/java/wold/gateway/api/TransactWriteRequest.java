@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import wold.expression.WriteAction;
 import wold.expression.WritePrograms;
 import wold.gateway.http.Response;
 import wold.gateway.json.JsonReader;
@@ -25,7 +26,11 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
     private final @Nullable Digest clientToken;
     private final KeySchema[] schemas;
     private List<Operation> operations;
-    private @Nullable Response invalidKeyResponse;
+    private final Digest payload;
+    /** The answer, unless the token has an outcome, if an action does not fit the current tables. */
+    private @Nullable Response rejection;
+
+    private boolean isTableMissing;
 
     TransactWriteRequest(Call call) {
         this.call = call;
@@ -49,7 +54,9 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
         clientToken = tokenText == null ? null : context.digests().digestToken(tokenText);
         schemas = new KeySchema[actions.size()];
         operations = new ArrayList<>(actions.size());
+        context.digests().beginPayload();
         compileActions(actions);
+        payload = context.digests().digestPayload();
     }
 
     private void compileActions(List<TransactAction> actions) {
@@ -57,8 +64,7 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
             switch (actions.get(index)) {
                 case TransactAction.Compiled(KeySchema schema, Operation operation) -> {
                     WritePrograms.setActionCount(operation.program(), actions.size());
-                    operations.add(operation);
-                    schemas[index] = schema;
+                    addOperation(index, schema, operation);
                 }
                 case TransactAction.Parsed parsed -> compileAction(index, parsed);
             }
@@ -77,11 +83,26 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
     private void compileAction(int index, TransactAction.Parsed action) {
         try {
             ItemWrite write = ItemWrite.compile(call.getContext(), action.kind(), action.parameters(), schemas.length);
-            operations.add(write.operation());
-            schemas[index] = write.schema();
-        } catch (KeySchemaException e) {
-            recordInvalidKey(index, Tables.parseName(action.parameters().tableName), e);
+            addOperation(index, write.schema(), write.operation());
+        } catch (ApiException | ValidationException e) {
+            // An error that does not depend on the table is thrown again here.
+            WriteAction unbound = ItemWrite.createAction(action.kind(), action.parameters(), schemas.length);
+            String tableName = Tables.parseName(action.parameters().tableName);
+            byte[] program = call.getContext().compiler().compileWrite(null, unbound);
+            call.getContext()
+                    .digests()
+                    .addPayloadAction(
+                            tableName, program, WritePrograms.hasAttributes(program) ? null : unbound.getAttributes());
+            recordRejection(index, tableName, e);
         }
+    }
+
+    private void addOperation(int index, KeySchema schema, Operation operation) {
+        operations.add(operation);
+        schemas[index] = schema;
+        byte[] program = operation.program();
+        byte[] keyAttributes = WritePrograms.hasAttributes(program) ? null : schema.decodeKey(operation.key());
+        call.getContext().digests().addPayloadAction(schema.getTable().name(), program, keyAttributes);
     }
 
     /**
@@ -101,7 +122,7 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
                         : schema.encodeKeyOfItem(item);
                 operations.add(new Operation(key, stale.program()));
             } catch (KeySchemaException e) {
-                recordInvalidKey(index, tableName, e);
+                recordRejection(index, tableName, e);
             }
             schemas[index] = schema;
         }
@@ -109,27 +130,45 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
         return this;
     }
 
-    private void recordInvalidKey(int index, String tableName, KeySchemaException error) {
-        if (invalidKeyResponse == null) {
-            invalidKeyResponse = Cancellations.describeInvalidKey(schemas.length, index, tableName, error.getMessage());
+    private void recordRejection(int index, String tableName, RuntimeException error) {
+        if (rejection == null) {
+            isTableMissing = error instanceof ApiException;
+            rejection = switch (error) {
+                case ApiException missingTable -> missingTable.toResponse();
+                case KeySchemaException invalidKey ->
+                    Cancellations.describeInvalidKey(schemas.length, index, tableName, invalidKey.getMessage());
+                default -> ApiError.VALIDATION.toResponse(String.valueOf(error.getMessage()));
+            };
+        }
+    }
+
+    private void sendRejection(Response response) {
+        if (isTableMissing) {
+            call.handleMissingTable(response);
+        } else {
+            call.sendResponse(response);
         }
     }
 
     @Override
     public void run() {
-        if (invalidKeyResponse != null) {
-            call.sendResponse(invalidKeyResponse);
+        if (rejection != null) {
+            if (clientToken == null) {
+                sendRejection(rejection);
+            } else {
+                call.getContext().database().writeTransaction(clientToken, payload, List.of(), this);
+            }
             return;
         }
         call.releaseInput(this::rebindTables);
         RandomGenerator random = call.getContext().loop().random();
         Digest token = clientToken == null ? new Digest(random.nextLong(), random.nextLong()) : clientToken;
-        call.getContext().database().writeTransaction(token, operations, this);
+        call.getContext().database().writeTransaction(token, payload, operations, this);
     }
 
     private List<ItemReference> listItems() {
         List<ItemReference> items = new ArrayList<>(schemas.length);
-        for (int index = 0; index < schemas.length; index++) {
+        for (int index = 0; rejection == null && index < schemas.length; index++) {
             items.add(new ItemReference(schemas[index], operations.get(index).key()));
         }
         return items;
@@ -142,6 +181,8 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
             call.sendResponse(Response.EMPTY_JSON);
         } else if (result instanceof Result.Cancelled cancelled && !Call.isTableDeleted(result)) {
             call.sendResponse(Cancellations.describeTransaction(cancelled, listItems()));
+        } else if (result instanceof Result.Absent && rejection != null) {
+            sendRejection(rejection);
         } else if (result instanceof Result.Revoked) {
             call.sendResponse(Cancellations.describeRevoked(schemas.length));
         } else {

@@ -62,13 +62,10 @@ final class WriteItemRequest implements Runnable {
             case ALL_OLD, UPDATED_OLD -> written.oldItem();
             case ALL_NEW, UPDATED_NEW -> written.newItem();
         };
-        if (item == null) {
+        if (item == null || Items.isEmpty(item)) {
             call.sendResponse(Response.EMPTY_JSON);
             return;
         }
-        call.respondWithObject(json -> {
-            byte[] attributes = call.getContext().compiler().projectReturnValues(write.action(), item);
-            Json.writeItemMember(json, "Attributes", Items.isEmpty(attributes) ? null : attributes);
-        });
+        call.respondWithObject(json -> Json.writeItemMember(json, "Attributes", item));
     }
 }

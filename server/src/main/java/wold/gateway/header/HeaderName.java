@@ -28,6 +28,9 @@ public record HeaderName(AsciiString text, int slot) {
     public static final HeaderName TARGET = assignSlot("x-amz-target");
     public static final HeaderName INVOCATION_ID = assignSlot("amz-sdk-invocation-id");
     public static final HeaderName SDK_REQUEST = assignSlot("amz-sdk-request");
+    // The PHP and Android SDKs send these two instead.
+    public static final HeaderName AWS_INVOCATION_ID = assignSlot("aws-sdk-invocation-id");
+    public static final HeaderName AWS_SDK_RETRY = assignSlot("aws-sdk-retry");
     public static final HeaderName CONNECTION = assignSlot("connection");
     public static final HeaderName TRANSFER_ENCODING = assignSlot("transfer-encoding");
     public static final HeaderName EXPECT = assignSlot("expect");

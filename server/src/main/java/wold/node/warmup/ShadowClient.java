@@ -107,6 +107,11 @@ final class ShadowClient {
         }
 
         @Override
+        public int getFirstAttemptHash() {
+            return 1;
+        }
+
+        @Override
         public void releaseInput() {}
 
         @Override

@@ -20,6 +20,7 @@ import wold.runtime.Invariants;
 import wold.transaction.client.Database;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Result;
+import wold.transaction.protocol.WriteId;
 
 /**
  * Reads and changes the map, which is one item of the metadata group. A change is a strong read followed by a write
@@ -157,7 +158,7 @@ public final class MetadataClient {
     }
 
     private void sendWrite(List<Update> batch, Write write) {
-        database.writeItem(write.requestId(), write.operation(), result -> {
+        database.writeItem(new WriteId(write.requestId(), 0), write.operation(), result -> {
             if (result instanceof Result.Written) {
                 context.cache().offerMap(write.version(), write.encoded());
                 finishBatch(batch, write.statuses());

@@ -7,6 +7,7 @@ import wold.item.Digest;
 import wold.runtime.KeyRange;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Result;
+import wold.transaction.protocol.WriteId;
 
 /**
  * The whole store as one loop of any node sees it. Only that loop calls it. Each request is routed, resent across
@@ -15,17 +16,18 @@ import wold.transaction.protocol.Result;
 public interface Database {
     /**
      * Commits operations on distinct keys atomically, at most once for {@code token}. Answers Committed, Cancelled,
-     * Revoked, Mismatch or InProgress. Two payloads are equal if their keys and programs are.
+     * Revoked, Mismatch or InProgress. Without operations it only looks the token up, and can answer Absent.
+     *
+     * @param payload identifies the client's actions, and must not depend on the ids or schemas of their tables
      */
-    void writeTransaction(Digest token, List<Operation> operations, Consumer<Result> callback);
+    void writeTransaction(Digest token, Digest payload, List<Operation> operations, Consumer<Result> callback);
 
     /**
-     * Writes one item. Answers Written, Cancelled with one reason, Mismatch or Unknown.
+     * Writes one item. Answers Written, Cancelled with one reason, or Unknown.
      *
-     * @param requestId deduplicates the write at the item's shard, and must differ between the items of one call and
-     *     from every token; if null, the write is delivered at most once
+     * @param requestId deduplicates the write at the item's shard; if null, the write is delivered at most once
      */
-    void writeItem(@Nullable Digest requestId, Operation operation, Consumer<Result> callback);
+    void writeItem(@Nullable WriteId requestId, Operation operation, Consumer<Result> callback);
 
     /**
      * Reads distinct keys atomically. Answers Items; or, unless {@code allowSubset}, Cancelled if writers prevented an

@@ -10,6 +10,7 @@ import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
+import wold.transaction.protocol.WriteId;
 
 /** Turns each {@link Database} call into requests to the shards that own its token or keys. */
 public final class RoutedDatabase implements Database {
@@ -24,8 +25,8 @@ public final class RoutedDatabase implements Database {
     }
 
     @Override
-    public void writeTransaction(Digest token, List<Operation> operations, Consumer<Result> callback) {
-        Digest payload = Operation.computeDigest(operations, services.scratch);
+    public void writeTransaction(Digest token, Digest payload, List<Operation> operations, Consumer<Result> callback) {
+
         requests.sendRequest(
                 getTokenShard(token),
                 new Request.Submit(token, payload, operations, requests.getRoundTripMillis()),
@@ -33,7 +34,7 @@ public final class RoutedDatabase implements Database {
     }
 
     @Override
-    public void writeItem(@Nullable Digest requestId, Operation operation, Consumer<Result> callback) {
+    public void writeItem(@Nullable WriteId requestId, Operation operation, Consumer<Result> callback) {
         requests.sendRequest(getKeyShard(operation.key()), new Request.Write(requestId, operation), callback);
     }
 

@@ -2,6 +2,7 @@ package wold.transaction.coordinator;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.ledger.LedgerEntry;
@@ -17,6 +18,13 @@ import wold.transaction.replica.ShardLeader;
 /** The ledgers of a loop's leaders in their tail state: the applied records, under those that are not yet applied. */
 @SuppressWarnings("ReferenceEquality")
 public final class TailTokens {
+    public static final Digest NO_PAYLOAD = new Digest(0, 0);
+
+    /** Bounds the heap that replays of spilled outcomes take. */
+    private static final int MAX_LOADING_BYTES = 2 << 20;
+
+    private static final int LOAD_TIMEOUT_MILLIS = 10_000;
+
     private record UnappliedRecord(ShardLeader leader, long index, LedgerEntry entry) {}
 
     /** A request id is chosen by a client, who could send the same one to two shards. */
@@ -24,6 +32,8 @@ public final class TailTokens {
 
     private final TimerWheel timers;
     private final Map<ShardToken, UnappliedRecord> unappliedByToken = new HashMap<>();
+    private final Map<Caller, Integer> loadingBytesByCaller = new HashMap<>();
+    private int loadingBytes;
 
     public TailTokens(LoopServices services) {
         timers = services.timers;
@@ -40,7 +50,7 @@ public final class TailTokens {
         long index = leader.appendCommand(
                 new Command.RecordOutcome(token, payload, leader.getClockMillis(), outcome, changes), true);
         var key = new ShardToken(leader.shard, token);
-        var unapplied = new UnappliedRecord(leader, index, new LedgerEntry(payload, outcome));
+        var unapplied = new UnappliedRecord(leader, index, new LedgerEntry(payload, outcome, outcome.length));
         unappliedByToken.put(key, unapplied);
         timers.repeatUntil(LeaderLog.CLEANUP_MILLIS, () -> {
             boolean finished = !leader.isServing() || leader.isApplied(index);
@@ -50,6 +60,36 @@ public final class TailTokens {
             return finished;
         });
         return index;
+    }
+
+    /** Sends the outcome of {@code entry}, which must be final. */
+    public void replayEntry(ShardLeader leader, Caller caller, Digest token, LedgerEntry entry) {
+        if (entry.outcome() != null) {
+            replyFromEntry(leader, caller, token, decodeResult(entry.outcome()));
+        } else if (loadingBytes >= MAX_LOADING_BYTES) {
+            leader.sendReply(caller, new Result.Refused(Result.Cause.OVERLOADED));
+        } else if (loadingBytesByCaller.putIfAbsent(caller, entry.outcomeLength()) == null) {
+            loadingBytes += entry.outcomeLength();
+            // A store that installs a snapshot drops its callbacks.
+            timers.scheduleTask(LOAD_TIMEOUT_MILLIS, () -> finishLoad(caller));
+            leader.ledger.readSpilledOutcome(token, outcome -> {
+                finishLoad(caller);
+                leader.sendReply(caller, decodeResult(outcome));
+            });
+        }
+    }
+
+    private void finishLoad(Caller caller) {
+        loadingBytes -= Objects.requireNonNullElse(loadingBytesByCaller.remove(caller), 0);
+    }
+
+    private static Result decodeResult(byte[] outcome) {
+        return ((Outcome.Final) Outcome.decode(outcome)).result();
+    }
+
+    /** Returns whether an outcome may include {@code item}. Tokens spread evenly, so this loop's ledgers are typical. */
+    public static boolean canRecordItem(LoopServices services, byte @Nullable [] item) {
+        return item == null || services.ledgerPages.hasRoomForOutcome(item.length, services.settings.maxLedgerBytes());
     }
 
     /** Sends a result that rests on the token's ledger entry. */

@@ -7,6 +7,7 @@ import wold.ledger.LedgerEntry;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.ItemChange;
+import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.OperationList;
 import wold.transaction.protocol.Outcome;
 import wold.transaction.protocol.Position;
@@ -17,7 +18,6 @@ import wold.transaction.replica.ShardLeader;
 /** Answers the requests that name a token from the ledger or its running attempt, and starts an attempt otherwise. */
 public final class TokenRequests {
     private static final int LEADERLESS_POLL_MILLIS = 15;
-    private static final Digest NO_PAYLOAD = new Digest(0, 0);
 
     private final LoopServices services;
     private final TailTokens tokens;
@@ -32,7 +32,7 @@ public final class TokenRequests {
     public void handleSubmit(ShardLeader leader, Caller caller, Request.Submit submit) {
         Attempt attempt = coordinator.findAttempt(leader, submit.token());
         if (attempt != null) {
-            if (!attempt.payload.equals(submit.payload())) {
+            if (!hasPayload(submit, attempt.payload)) {
                 leader.replyAfterCommit(caller, new Result.Mismatch());
             } else if (attempt.isVoid()) {
                 startAttempt(leader, caller, submit, attempt.getId());
@@ -46,14 +46,15 @@ public final class TokenRequests {
             startAttempt(leader, caller, submit, null);
             return;
         }
-        Outcome outcome = Outcome.decode(entry.outcome());
-        if (!entry.payload().equals(submit.payload()) && !(outcome instanceof Outcome.Final(Result.Revoked _))) {
+        Outcome outcome = decodeInlineOutcome(entry);
+        if (!hasPayload(submit, entry.payload()) && !(outcome instanceof Outcome.Final(Result.Revoked _))) {
             tokens.replyFromEntry(leader, caller, submit.token(), new Result.Mismatch());
             return;
         }
-        switch (outcome) {
-            case Outcome.Final(Result result) -> tokens.replyFromEntry(leader, caller, submit.token(), result);
-            case Outcome.Voided(Position voidAttempt) -> startAttempt(leader, caller, submit, voidAttempt);
+        if (outcome instanceof Outcome.Voided(Position voidAttempt)) {
+            startAttempt(leader, caller, submit, voidAttempt);
+        } else {
+            tokens.replayEntry(leader, caller, submit.token(), entry);
         }
     }
 
@@ -69,10 +70,21 @@ public final class TokenRequests {
             if (result == null) {
                 result = new Result.Revoked();
                 coordinator.forgetVoidAttempt(leader, token);
-                tokens.appendResult(leader, token, NO_PAYLOAD, result, ItemChange.NO_CHANGES);
+                tokens.appendResult(leader, token, TailTokens.NO_PAYLOAD, result, ItemChange.NO_CHANGES);
             }
             tokens.replyFromEntry(leader, caller, token, result);
         }
+    }
+
+    /** An entry that version 0.1.0 stored has the digest of the encoded operations. */
+    private boolean hasPayload(Request.Submit submit, Digest payload) {
+        return payload.equals(submit.payload())
+                || payload.equals(Operation.computeDigest(submit.operations(), services.scratch));
+    }
+
+    /** Returns null for a spilled outcome, which is final and no revocation. */
+    private static @Nullable Outcome decodeInlineOutcome(LedgerEntry entry) {
+        return entry.outcome() == null ? null : Outcome.decode(entry.outcome());
     }
 
     /** Returns false if the token has neither an outcome nor a running attempt. */
@@ -83,8 +95,8 @@ public final class TokenRequests {
             return true;
         }
         LedgerEntry entry = tokens.findEntry(leader, token);
-        if (entry != null && Outcome.decode(entry.outcome()) instanceof Outcome.Final(Result result)) {
-            tokens.replyFromEntry(leader, caller, token, result);
+        if (entry != null && !(decodeInlineOutcome(entry) instanceof Outcome.Voided)) {
+            tokens.replayEntry(leader, caller, token, entry);
             return true;
         }
         return false;
@@ -92,6 +104,10 @@ public final class TokenRequests {
 
     private void startAttempt(
             ShardLeader leader, Caller caller, Request.Submit submit, @Nullable Position voidAttempt) {
+        if (submit.operations().isEmpty()) {
+            leader.replyAfterConfirmation(caller, new Result.Absent());
+            return;
+        }
         if (!leader.isAcceptingWork()) {
             leader.requestRetry(caller, false);
             return;

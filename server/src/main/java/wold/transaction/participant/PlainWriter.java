@@ -2,6 +2,7 @@ package wold.transaction.participant;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wold.expression.WriteEvaluator;
 import wold.expression.WritePrograms;
 import wold.item.Digest;
 import wold.ledger.LedgerEntry;
@@ -12,16 +13,22 @@ import wold.transaction.protocol.Command;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Outcome;
+import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
+import wold.transaction.protocol.WriteId;
 import wold.transaction.replica.ShardLeader;
 
 /** Writes one item in one log entry, without a mark. */
 public final class PlainWriter {
 
+    /** It is not recorded, so that a retry with the same request id can succeed. */
+    private static final Result THROTTLED = new Result.Cancelled(List.of(Reason.THROTTLED), -1);
+
     private final LoopServices services;
     private final TailItems items;
     private final TailTokens tokens;
+    private final WriteEvaluator evaluator = new WriteEvaluator();
 
     public PlainWriter(LoopServices services, TailItems items, TailTokens tokens) {
         this.services = services;
@@ -32,18 +39,24 @@ public final class PlainWriter {
 
     public void handleWrite(ShardLeader leader, Caller caller, Request.Write write) {
         Operation operation = write.operation();
-        Digest requestId = write.requestId();
-        LedgerEntry entry = requestId == null ? null : tokens.findEntry(leader, requestId);
-        if (requestId != null && entry != null) {
-            tokens.replyFromEntry(
-                    leader,
-                    caller,
-                    requestId,
-                    entry.payload().equals(computePayload(operation))
-                                    && Outcome.decode(entry.outcome()) instanceof Outcome.Final(Result result)
-                            ? result
-                            : new Result.Mismatch());
-            return;
+        WriteId id = write.requestId();
+        Digest payload = id == null ? TailTokens.NO_PAYLOAD : computePayload(operation);
+        Digest freeKey = null;
+        if (id != null) {
+            for (Digest key : id.listLedgerKeys(payload).reversed()) {
+                LedgerEntry entry = tokens.findEntry(leader, key);
+                if (entry == null) {
+                    freeKey = key;
+                } else if (id.matchesEntry(payload, entry.payload())) {
+                    tokens.replayEntry(leader, caller, key, entry);
+                    return;
+                }
+            }
+            if (freeKey == null) {
+                leader.replyAfterCommit(caller, new Result.Mismatch());
+                return;
+            }
+            payload = id.addAttemptHash(payload);
         }
         if (!leader.isAcceptingWork()) {
             leader.requestRetry(caller, false);
@@ -58,7 +71,7 @@ public final class PlainWriter {
         if (effect == null) {
             items.loadItems(leader, List.of(operation.key()), () -> handleWrite(leader, caller, write));
         } else {
-            appendWrite(leader, caller, write, effect);
+            appendWrite(leader, caller, operation.program(), freeKey, payload, effect);
         }
     }
 
@@ -88,19 +101,32 @@ public final class PlainWriter {
     }
 
     /** A rejected write is appended too: the commit confirms this leader, and a delayed duplicate stays rejected. */
-    private void appendWrite(ShardLeader leader, Caller caller, Request.Write write, TailItems.Effect effect) {
-        byte[] program = write.operation().program();
+    private void appendWrite(
+            ShardLeader leader,
+            Caller caller,
+            byte[] program,
+            @Nullable Digest ledgerKey,
+            Digest payload,
+            TailItems.Effect effect) {
+        if (effect.reason().code() == Reason.Code.THROTTLED) {
+            leader.sendReply(caller, THROTTLED);
+            return;
+        }
         ItemChange change = effect.change();
         Result result = change == null
                 ? new Result.Cancelled(List.of(effect.reason()), -1)
-                : new Result.Written(
-                        WritePrograms.returnsOldItem(program) ? effect.oldItem() : null,
-                        WritePrograms.returnsNewItem(program) ? change.value() : null);
+                : createResult(program, effect.oldItem(), change.value());
+        if (ledgerKey != null
+                && result instanceof Result.Written(byte[] oldItem, byte[] newItem)
+                && !TailTokens.canRecordItem(services, oldItem != null ? oldItem : newItem)) {
+            leader.sendReply(caller, THROTTLED);
+            return;
+        }
         byte[] changes =
                 change == null ? ItemChange.NO_CHANGES : ItemChange.encodeAll(List.of(change), services.scratch);
-        long index = write.requestId() == null
+        long index = ledgerKey == null
                 ? leader.appendCommand(new Command.Write(changes), true)
-                : tokens.appendResult(leader, write.requestId(), computePayload(write.operation()), result, changes);
+                : tokens.appendResult(leader, ledgerKey, payload, result, changes);
         if (change != null && change.isWrite()) {
             items.addWrite(leader, change, index);
         }
@@ -111,7 +137,16 @@ public final class PlainWriter {
         services.reachFaultPoint("writer.afterWriteAppended");
     }
 
+    private Result createResult(byte[] program, byte @Nullable [] oldItem, byte @Nullable [] newItem) {
+        byte[] attributes = evaluator.selectReturnValues(program, oldItem, newItem);
+        return WritePrograms.returnsOldItem(program)
+                ? new Result.Written(attributes, null)
+                : new Result.Written(null, attributes);
+    }
+
+    /** The entries that version 0.1.0 stored digest programs without the flag for UPDATED_OLD and UPDATED_NEW. */
     private Digest computePayload(Operation operation) {
-        return Operation.computeDigest(List.of(operation), services.scratch);
+        var digested = new Operation(operation.key(), WritePrograms.clearTargetsOnlyFlag(operation.program()));
+        return Operation.computeDigest(List.of(digested), services.scratch);
     }
 }

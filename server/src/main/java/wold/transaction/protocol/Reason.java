@@ -12,6 +12,7 @@ public record Reason(Code code, byte @Nullable [] detail) {
     public static final Reason NONE = new Reason(Code.NONE, null);
     public static final Reason CONFLICT = new Reason(Code.CONFLICT, null);
     public static final Reason TABLE_DELETED = new Reason(Code.TABLE_DELETED, null);
+    public static final Reason THROTTLED = new Reason(Code.THROTTLED, null);
 
     public static Reason createInvalid(String message) {
         return new Reason(Code.INVALID, message.getBytes(StandardCharsets.UTF_8));
@@ -23,6 +24,8 @@ public record Reason(Code code, byte @Nullable [] detail) {
         CONDITION_FAILED,
         CONFLICT,
         INVALID,
-        TABLE_DELETED
+        TABLE_DELETED,
+        /** The condition failed, and the ledger has no room for the requested old item. */
+        THROTTLED
     }
 }

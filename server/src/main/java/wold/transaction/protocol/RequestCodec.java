@@ -42,7 +42,8 @@ final class RequestCodec {
             case Request.Write write -> {
                 writeType(writer, Type.WRITE).writeBoolean(write.requestId() != null);
                 if (write.requestId() != null) {
-                    writeDigest(writer, write.requestId());
+                    writeDigest(writer, write.requestId().digest());
+                    writer.writeInt(write.requestId().firstAttemptHash());
                 }
                 FieldCodec.writeOperation(writer, write.operation());
             }
@@ -78,7 +79,9 @@ final class RequestCodec {
             case DESCRIBE -> new Request.Describe(readDigest(reader));
             case REVOKE -> new Request.Revoke(readDigest(reader));
             case WRITE ->
-                new Request.Write(reader.readBoolean() ? readDigest(reader) : null, FieldCodec.readOperation(reader));
+                new Request.Write(
+                        reader.readBoolean() ? new WriteId(readDigest(reader), reader.readInt()) : null,
+                        FieldCodec.readOperation(reader));
             case DROP_TABLE -> new Request.DropTable(reader.readVarint());
             case READ -> new Request.Read(readSelection(reader));
             case COLLECT -> new Request.Collect(reader.readLong(), readSelection(reader), reader.readBoolean());

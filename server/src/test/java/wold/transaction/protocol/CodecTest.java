@@ -32,7 +32,7 @@ class CodecTest {
             createCall(new Request.Submit(TOKEN, PAYLOAD, List.of(OPERATION, OPERATION), 43)),
             createCall(new Request.Describe(TOKEN)),
             createCall(new Request.Revoke(TOKEN)),
-            createCall(new Request.Write(TOKEN, OPERATION)),
+            createCall(new Request.Write(new WriteId(TOKEN, -7), OPERATION)),
             createCall(new Request.Write(null, OPERATION)),
             createCall(new Request.DropTable(4)),
             createCall(new Request.Read(KEYS)),

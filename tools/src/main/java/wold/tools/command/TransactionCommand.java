@@ -17,12 +17,18 @@ public final class TransactionCommand {
         @Parameters(paramLabel = "ID", description = "A client request token, or a key of the Java client.")
         String id = "";
 
-        @Option(names = "--idempotency-table", paramLabel = "TABLE", description = "Treat ID as a key of this table only. Default: search every idempotency table.")
-        @Nullable String idempotencyTable;
+        @Option(
+                names = "--idempotency-table",
+                paramLabel = "TABLE",
+                description = "Treat ID as a key of this table only. Default: search every idempotency table.")
+        @Nullable
+        String idempotencyTable;
 
         void printStatus(boolean cancels) {
             try (var client = new AdminClient(cluster.readFile())) {
-                System.out.println(new TransactionResolver(client::callCluster, id).resolveTransaction(idempotencyTable, cancels).toPrettyString());
+                System.out.println(new TransactionResolver(client::callCluster, id)
+                        .resolveTransaction(idempotencyTable, cancels)
+                        .toPrettyString());
             }
         }
     }
@@ -32,7 +38,10 @@ public final class TransactionCommand {
         selector.printStatus(false);
     }
 
-    @Command(name = "cancel", description = "Print the recorded outcome. Without one, keep the transaction from applying and print UNKNOWN.")
+    @Command(
+            name = "cancel",
+            description =
+                    "Print the recorded outcome. Without one, keep the transaction from applying and print UNKNOWN.")
     void cancelTransaction(@Mixin Selector selector) {
         selector.printStatus(true);
     }

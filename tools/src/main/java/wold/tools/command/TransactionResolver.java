@@ -1,15 +1,15 @@
 package wold.tools.command;
 
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import wold.gateway.api.RequestDigests;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 import wold.client.WoldClient;
+import wold.gateway.api.RequestDigests;
 import wold.tools.cluster.CommandException;
 
 /** Describes or cancels the transaction of a client request token, or of an idempotency key of {@link WoldClient}. */
@@ -27,13 +27,16 @@ final class TransactionResolver {
     JsonNode resolveTransaction(@Nullable String idempotencyTable, boolean cancels) {
         if (idempotencyTable != null) {
             JsonNode status = resolveKey(idempotencyTable, cancels);
-return hasTransaction(status) ? status : describeAbsence(isRevoked(status));
+            return hasTransaction(status) ? status : describeAbsence(isRevoked(status));
         }
         List<String> tables = listIdempotencyTables();
-        List<String> matchingTables = tables.stream().filter(table -> hasTransaction(resolveKey(table, false))).toList();
+        List<String> matchingTables = tables.stream()
+                .filter(table -> hasTransaction(resolveKey(table, false)))
+                .toList();
         boolean isValidToken = id.codePointCount(0, id.length()) <= RequestDigests.MAX_TOKEN_CHARS;
         if (matchingTables.size() > 1) {
-            throw new CommandException("key=%s is in the tables %s; select one with --idempotency-table".formatted(id, matchingTables));
+            throw new CommandException(
+                    "key=%s is in the tables %s; select one with --idempotency-table".formatted(id, matchingTables));
         }
         if (matchingTables.size() == 1) {
             return resolveKey(matchingTables.getFirst(), cancels);
@@ -52,13 +55,15 @@ return hasTransaction(status) ? status : describeAbsence(isRevoked(status));
             isRevoked |= isRevoked(keyStatus);
         }
         return describeAbsence(isRevoked);
-}
+    }
 
-/** Tokens expire, and idempotency items can, so an absence does not prove that nothing applied. */
-private static JsonNode describeAbsence(boolean isRevoked) {
-String history = "Nothing was recorded for it in the last ten minutes. It may have committed before that.";
+    /** Tokens expire, and idempotency items can, so an absence does not prove that nothing applied. */
+    private static JsonNode describeAbsence(boolean isRevoked) {
+        String history = "Nothing was recorded for it in the last ten minutes. It may have committed before that.";
         return isRevoked
-                ? createStatus("UNKNOWN").put("Revoked", true).put("Message", history + " It cannot apply for ten minutes after its revocation.")
+                ? createStatus("UNKNOWN")
+                        .put("Revoked", true)
+                        .put("Message", history + " It cannot apply for ten minutes after its revocation.")
                 : createStatus("NOT_FOUND").put("Message", history);
     }
 
@@ -68,7 +73,9 @@ String history = "Nothing was recorded for it in the last ten minutes. It may ha
         ObjectNode status;
         do {
             // A revocation would make the client library report a paid key as declined, so the item is read first.
-            status = hasIdempotencyItem(table) ? createStatus("COMMITTED") : resolveToken(WoldClient.deriveToken(table, id, tokenIndex++), cancels);
+            status = hasIdempotencyItem(table)
+                    ? createStatus("COMMITTED")
+                    : resolveToken(WoldClient.deriveToken(table, id, tokenIndex++), cancels);
         } while (hasConflict(status));
         if (!status.path("Status").asString().equals("COMMITTED") && hasIdempotencyItem(table)) {
             status = createStatus("COMMITTED");
@@ -77,11 +84,14 @@ String history = "Nothing was recorded for it in the last ten minutes. It may ha
     }
 
     private ObjectNode resolveToken(String token, boolean cancels) {
-        return (ObjectNode) api.apply(cancels ? "CancelTransaction" : "DescribeTransaction", Map.of("ClientRequestToken", token));
+        return (ObjectNode)
+                api.apply(cancels ? "CancelTransaction" : "DescribeTransaction", Map.of("ClientRequestToken", token));
     }
 
     private boolean hasIdempotencyItem(String table) {
-        return api.apply("GetItem", Map.of("TableName", table, "Key", Map.of(WoldClient.KEY_ATTRIBUTE, Map.of("S", id)))).has("Item");
+        return api.apply(
+                        "GetItem", Map.of("TableName", table, "Key", Map.of(WoldClient.KEY_ATTRIBUTE, Map.of("S", id))))
+                .has("Item");
     }
 
     private List<String> listIdempotencyTables() {
@@ -89,11 +99,17 @@ String history = "Nothing was recorded for it in the last ten minutes. It may ha
         Map<String, ?> request = Map.of();
         while (true) {
             JsonNode page = api.apply("ListTables", request);
-            page.path("TableNames").valueStream().map(JsonNode::asString).filter(this::isIdempotencyTable).forEach(tables::add);
+            page.path("TableNames")
+                    .valueStream()
+                    .map(JsonNode::asString)
+                    .filter(this::isIdempotencyTable)
+                    .forEach(tables::add);
             if (!page.has("LastEvaluatedTableName")) {
                 return tables;
             }
-            request = Map.of("ExclusiveStartTableName", page.path("LastEvaluatedTableName").asString());
+            request = Map.of(
+                    "ExclusiveStartTableName",
+                    page.path("LastEvaluatedTableName").asString());
         }
     }
 
@@ -113,7 +129,9 @@ String history = "Nothing was recorded for it in the last ten minutes. It may ha
     }
 
     private static boolean hasConflict(JsonNode status) {
-        return status.path("CancellationReasons").valueStream().anyMatch(reason -> reason.path("Code").asString().equals("TransactionConflict"));
+        return status.path("CancellationReasons")
+                .valueStream()
+                .anyMatch(reason -> reason.path("Code").asString().matches("TransactionConflict|ThrottlingError"));
     }
 
     private static ObjectNode createStatus(String status) {

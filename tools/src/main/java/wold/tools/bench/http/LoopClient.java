@@ -94,6 +94,8 @@ public final class LoopClient implements AutoCloseable {
     void sendInvocation(int site, AsciiString target, byte[] body, AsciiString invocationId, Consumer<Reply> callback) {
         Exchange exchange = addExchange(selectNode(site), target, body, true, callback);
         exchange.invocationId = invocationId;
+        // A second first attempt would be another call.
+        exchange.attemptNumber = 2;
         exchange.node.send(exchange);
     }
 

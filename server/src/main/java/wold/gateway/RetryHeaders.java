@@ -1,0 +1,50 @@
+package wold.gateway;
+
+import io.netty.util.AsciiString;
+import org.jspecify.annotations.Nullable;
+import wold.gateway.header.HeaderName;
+import wold.gateway.http.Exchange;
+
+/** Reads the headers by which AWS SDKs identify a call and number its attempts. */
+final class RetryHeaders {
+    private static final String ATTEMPT_PREFIX = "attempt=";
+    private static final int MAX_ATTEMPT_NUMBER = 1_000;
+
+    private RetryHeaders() {}
+
+    static @Nullable AsciiString getInvocationId(Exchange exchange) {
+        AsciiString invocationId = exchange.getHeader(HeaderName.INVOCATION_ID);
+        return invocationId != null ? invocationId : exchange.getHeader(HeaderName.AWS_INVOCATION_ID);
+    }
+
+    static boolean isRetry(Exchange exchange) {
+        return getAttemptNumber(exchange) > 1;
+    }
+
+    /** A proxy or HTTP library that replays a first attempt keeps its signature, and so its hash. */
+    static int getFirstAttemptHash(Exchange exchange) {
+        return getAttemptNumber(exchange) == 1
+                ? String.valueOf(exchange.getHeader(HeaderName.AUTHORIZATION)).hashCode() | 1
+                : 0;
+    }
+
+    /** Returns 1 for a first attempt, and at most 0 if the request has no number. */
+    private static int getAttemptNumber(Exchange exchange) {
+        AsciiString members = exchange.getHeader(HeaderName.SDK_REQUEST);
+        if (members != null) {
+            int offset = members.indexOf(ATTEMPT_PREFIX);
+            return offset < 0 ? 0 : parseNumber(members, offset + ATTEMPT_PREFIX.length());
+        }
+        AsciiString retryCountAndDelay = exchange.getHeader(HeaderName.AWS_SDK_RETRY);
+        return retryCountAndDelay == null ? 0 : parseNumber(retryCountAndDelay, 0) + 1;
+    }
+
+    /** Returns the decimal number at {@code offset}, or -1 if there is none. */
+    private static int parseNumber(AsciiString text, int offset) {
+        int number = -1;
+        for (int index = offset; index < text.length() && Character.isDigit(text.charAt(index)); index++) {
+            number = Math.min(Math.max(number, 0) * 10 + text.charAt(index) - '0', MAX_ATTEMPT_NUMBER);
+        }
+        return number;
+    }
+}

@@ -1,0 +1,193 @@
+package wold.tools.command;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import wold.api.SmallCluster;
+import wold.client.WoldClient;
+import wold.gateway.signature.RequestSigner;
+import wold.gateway.signature.SignatureHeaders;
+import wold.tools.cluster.AdminClient;
+import wold.tools.cluster.ClusterFile;
+import wold.tools.cluster.LocalCluster;
+
+/** What three real nodes and the transaction command answer for repeated tokens and invocation ids. */
+@Timeout(120)
+class ReplayClusterTest {
+    private static final HttpClient HTTP = HttpClient.newHttpClient();
+    private static final String ADD = "{'TableName':'counters','Key':{'id':{'S':'%s'}},'UpdateExpression':'ADD n :n',"
+            + "'ExpressionAttributeValues':{':n':{'N':'%d'}},'ReturnValues':'UPDATED_NEW'}";
+
+    private static LocalCluster cluster;
+    private long signingMillis = System.currentTimeMillis();
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) {
+        cluster = LocalCluster.start(directory, SmallCluster.createOptions());
+        new ReplayClusterTest().createTable("counters", "id");
+        new ReplayClusterTest().createTable("payments", WoldClient.KEY_ATTRIBUTE);
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+        HTTP.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "amz-sdk-invocation-id, amz-sdk-request, attempt=1; max=4, ttl=20270101T000000Z; attempt=10",
+        "aws-sdk-invocation-id, aws-sdk-retry, 0/0, 1/25"
+    })
+    void appliesCallsWithOneInvocationIdOnceEach(String idHeader, String attemptHeader, String first, String retry) {
+        BiFunction<Integer, String, Integer> add = (amount, attempt) -> sendRequest(
+                        "UpdateItem", ADD.formatted(idHeader, amount), idHeader, "id-1", attemptHeader, attempt)
+                .at("/Attributes/n/N")
+                .asInt();
+        assertThat(add.apply(1, first)).isEqualTo(1);
+        assertThat(add.apply(1, first)).as("a proxy's replay").isEqualTo(1);
+        signingMillis += 1_000;
+        assertThat(add.apply(1, retry)).as("an SDK's retry").isEqualTo(1);
+        assertThat(add.apply(1, first)).as("another call").isEqualTo(2);
+        assertThat(add.apply(1, first)).as("its replay").isEqualTo(2);
+        assertThat(add.apply(10, retry)).as("another payload").isEqualTo(12);
+        assertThat(add.apply(10, first)).as("its delayed first attempt").isEqualTo(12);
+    }
+
+    @Test
+    void replaysCommitAfterItsTableIsDeletedAndCreatedAgain() {
+        String actions =
+                "{'Put':{'TableName':'orders','Item':{'id':{'S':'1'}}}},{'Delete':{'TableName':'orders','Key':{'id':{'S':'2'}}}}";
+        createTable("orders", "id");
+        assertThat(sendTransaction("dropped", actions)).isEqualTo("{}");
+        for (String keyName : List.of("other_id", "id")) {
+            sendRequest("DeleteTable", "{'TableName':'orders'}");
+            assertThat(sendTransaction("dropped", actions)).isEqualTo("{}");
+            assertThat(sendTransaction("dropped", actions.replace("'2'", "'3'")))
+                    .contains("ParameterMismatch");
+            assertThat(sendTransaction("unused", actions)).contains("ResourceNotFoundException");
+            createTable("orders", keyName);
+            assertThat(sendTransaction("dropped", actions)).isEqualTo("{}");
+            assertThat(sendRequest("Scan", "{'TableName':'orders'}")
+                            .get("Count")
+                            .asInt())
+                    .isZero();
+        }
+    }
+
+    @Test
+    void createsNoItemForUpdateThatOnlyRemoves() {
+        String request = "{'TableName':'counters','Key':{'id':{'S':'absent'}}";
+        assertThat(
+                        sendRequest(
+                                "UpdateItem",
+                                request
+                                        + ",'UpdateExpression':'REMOVE a, b.c[1] DELETE s :s','ExpressionAttributeValues':{':s':{'SS':['x']}},'ReturnValues':'ALL_NEW'}"))
+                .hasToString("{}");
+        assertThat(sendTransaction("remove", "{'Update':" + request + ",'UpdateExpression':'REMOVE a'}}"))
+                .isEqualTo("{}");
+        assertThat(sendRequest("GetItem", request + "}")).hasToString("{}");
+    }
+
+    @Test
+    void replaysLargeReturnedItemsAfterTheItemHasChanged() {
+        String text = "x".repeat(100_000);
+        sendRequest("PutItem", "{'TableName':'counters','Item':{'id':{'S':'large'},'text':{'S':'" + text + "'}}}");
+        assertThat(sendRequest("UpdateItem", ADD.formatted("large", 1))
+                        .get("Attributes")
+                        .propertyNames())
+                .containsExactly("n");
+        String item = "{'TableName':'counters','Key':{'id':{'S':'large'}}";
+        String check = "{'ConditionCheck':" + item
+                + ",'ConditionExpression':'attribute_not_exists(id)','ReturnValuesOnConditionCheckFailure':'ALL_OLD'}}";
+        for (int sendCount = 0; sendCount < 3; sendCount++) {
+            assertThat(sendTransaction("large", check)).contains(text);
+            assertThat(sendRequest("DeleteItem", item + ",'ReturnValues':'ALL_OLD'}", "amz-sdk-invocation-id", "large")
+                            .at("/Attributes/text/S")
+                            .asString())
+                    .isEqualTo(text);
+            // A leader answers from its tail state until it has applied the entries.
+            LockSupport.parkNanos(500_000_000);
+        }
+    }
+
+    @Test
+    void revokesUnrecordedIdWithoutClaimingThatItNeverApplied() {
+        assertThat(cancelTransaction("unrecorded")).isEqualTo("UNKNOWN");
+        for (String token : List.of("unrecorded", WoldClient.deriveToken("payments", "unrecorded", 0))) {
+            assertThat(sendTransaction(token, "{'Put':{'TableName':'counters','Item':{'id':{'S':'late'}}}}"))
+                    .contains("TransactionCanceledException");
+        }
+    }
+
+    @Test
+    void reportsPaidIdempotencyKeyWhoseTokenIsNotInTheLedger() {
+        sendRequest("PutItem", "{'TableName':'payments','Item':{'idempotency_key':{'S':'paid'}}}");
+        assertThat(cancelTransaction("paid")).isEqualTo("COMMITTED");
+    }
+
+    private static String cancelTransaction(String id) {
+        try (var client = new AdminClient(cluster.getClusterFile())) {
+            return new TransactionResolver(client::callCluster, id)
+                    .resolveTransaction(null, true)
+                    .get("Status")
+                    .asString();
+        }
+    }
+
+    private void createTable(String name, String keyName) {
+        assertThat(sendRequest(
+                                "CreateTable",
+                                "{'TableName':'%1$s','BillingMode':'PAY_PER_REQUEST','KeySchema':[{'AttributeName':'%2$s','KeyType':'HASH'}],'AttributeDefinitions':[{'AttributeName':'%2$s','AttributeType':'S'}]}"
+                                        .formatted(name, keyName))
+                        .toString())
+                .contains("TableDescription");
+    }
+
+    private String sendTransaction(String token, String actions) {
+        return sendRequest(
+                        "TransactWriteItems",
+                        "{'ClientRequestToken':'%s','TransactItems':[%s]}".formatted(token, actions))
+                .toString();
+    }
+
+    /** {@code json} has single quotes in place of double quotes. */
+    private JsonNode sendRequest(String operation, String json, String... headers) {
+        ClusterFile file = cluster.getClusterFile();
+        URI endpoint = URI.create(file.getNode("b0").endpoint() + "/");
+        byte[] body = json.replace('\'', '"').getBytes(UTF_8);
+        String target = SignatureHeaders.TARGET_PREFIX + operation;
+        RequestSigner.Signature signature = new RequestSigner(file.accessKeyId(), file.secretAccessKey(), file.region())
+                .sign(endpoint.getAuthority(), target, body, 0, body.length, signingMillis);
+        HttpRequest.Builder request = HttpRequest.newBuilder(endpoint)
+                .header("content-type", SignatureHeaders.JSON_CONTENT_TYPE)
+                .header("x-amz-target", target)
+                .header("x-amz-date", signature.timestamp().toString())
+                .header("authorization", signature.authorization().toString())
+                .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+        if (headers.length > 0) {
+            request.headers(headers);
+        }
+        return JsonMapper.shared()
+                .readTree(HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+                        .join()
+                        .body());
+    }
+}
