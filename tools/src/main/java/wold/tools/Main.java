@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import wold.node.StartupException;
+import wold.runtime.Versions;
 import wold.tools.bench.BenchCommand;
 import wold.tools.cluster.CommandException;
 import wold.tools.command.ClusterCommand;
@@ -18,6 +19,7 @@ import wold.tools.command.TransactionCommand;
 /** The command line. The {@code wold} script chooses the JVM, and handles the commands that the footer lists. */
 @Command(
         name = "wold",
+        version = Versions.DESCRIPTION,
         description = "A transactional key-value store for three sites, with the DynamoDB API.",
         footer = {
             "  java         Run a Java program with the client library and the AWS SDK.",
@@ -51,6 +53,12 @@ public final class Main {
                 .setExpandAtFiles(false)
                 .setExecutionExceptionHandler(Main::reportFailure);
         addHelpOption(commandLine);
+        commandLine
+                .getCommandSpec()
+                .addOption(CommandLine.Model.OptionSpec.builder("--version")
+                        .versionHelp(true)
+                        .description("Show the release, its data format and its peer protocol.")
+                        .build());
         return commandLine;
     }
 

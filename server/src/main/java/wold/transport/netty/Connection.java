@@ -18,6 +18,7 @@ import wold.runtime.CacheLines;
 import wold.runtime.DecodingException;
 import wold.runtime.Network;
 import wold.runtime.PeerStatus;
+import wold.runtime.Versions;
 
 /** One peer connection: the handshake, then frames in both directions. Any malformed input closes it. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation closes the channel, which is handled.
@@ -138,13 +139,22 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void writeHandshake() {
-        byte[] frame = new Handshake(settings.clusterId(), settings.self(), peerId).encode();
+        byte[] frame = new Handshake(Versions.PEER_PROTOCOL, settings.clusterId(), settings.self(), peerId).encode();
         writeFrame(frame, frame.length);
     }
 
     private void acceptHandshake(Handshake handshake) {
         PeerIdentity sender = handshake.sender();
         int ownId = settings.self().nodeId();
+        if (handshake.protocolVersion() != Versions.PEER_PROTOCOL) {
+            if (!dialed) {
+                // The reply lets the peer report the cause too.
+                writeHandshake();
+            }
+            throw new DecodingException(
+                    "node " + sender.name() + " has peer protocol version=" + handshake.protocolVersion()
+                            + ", but this node runs " + Versions.DESCRIPTION + "; all nodes must run the same release");
+        }
         if (!handshake.clusterId().equals(settings.clusterId())) {
             throw new DecodingException("node " + sender.name() + " has cluster=" + handshake.clusterId()
                     + ", expected " + settings.clusterId());

@@ -6,17 +6,15 @@ import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.DecodingException;
 
-/** The first frame in each direction of a connection. */
-record Handshake(String clusterId, PeerIdentity sender, int receiverId) {
+/** The first frame in each direction of a connection. Every protocol version starts it with these fields. */
+record Handshake(int protocolVersion, String clusterId, PeerIdentity sender, int receiverId) {
     static final int MAX_BYTES = 4096;
     private static final int MAGIC = 0x574F4C44;
-    /** Covers the framing and every peer message of every package. */
-    private static final int PROTOCOL_VERSION = 1;
 
     byte[] encode() {
         return new ByteWriter(128)
                 .writeInt(MAGIC)
-                .writeVarint(PROTOCOL_VERSION)
+                .writeVarint(protocolVersion)
                 .writeBytes(clusterId.getBytes(UTF_8))
                 .writeVarint(sender.nodeId())
                 .writeBytes(sender.name().getBytes(UTF_8))
@@ -31,11 +29,8 @@ record Handshake(String clusterId, PeerIdentity sender, int receiverId) {
         if (reader.readInt() != MAGIC) {
             throw new DecodingException("the first frame is not a handshake");
         }
-        int version = reader.readVarint();
-        if (version != PROTOCOL_VERSION) {
-            throw new DecodingException("peer protocol version=" + version + ", expected " + PROTOCOL_VERSION);
-        }
         return new Handshake(
+                reader.readVarint(),
                 readText(reader),
                 new PeerIdentity(reader.readVarint(), readText(reader), readText(reader), readText(reader)),
                 reader.readVarint());

@@ -23,8 +23,12 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wold.node.config.LoopTiming;
 import wold.runtime.Network;
+import wold.runtime.Versions;
+import wold.transport.netty.HandshakeFrames;
 import wold.transport.netty.InjectedConditions;
 import wold.transport.netty.PeerIdentity;
 import wold.transport.netty.TcpNetwork;
@@ -151,6 +155,20 @@ class TcpNetworkTest {
                 .containsExactlyInAnyOrder(2, 4);
         assertThat(stranger.arrivals).isEmpty();
         assertThat(third.arrivals).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.PEER_PROTOCOL - 1, Versions.PEER_PROTOCOL + 1})
+    void answersAnotherProtocolVersionWithItsOwnAndCloses(int version) throws IOException {
+        Peer second = new Peer(2);
+        try (Socket toSecond = new Socket(InetAddress.getLoopbackAddress(), second.port)) {
+            int laneIndex = 0;
+            toSecond.getOutputStream().write(laneIndex);
+            toSecond.getOutputStream().write(HandshakeFrames.encodeFrame(version, 2));
+            toSecond.setSoTimeout(10_000);
+            assertThat(new String(toSecond.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1))
+                    .contains("WOLD" + (char) Versions.PEER_PROTOCOL);
+        }
     }
 
     @Test

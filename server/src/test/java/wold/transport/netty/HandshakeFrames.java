@@ -1,0 +1,17 @@
+package wold.transport.netty;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.UnpooledByteBufAllocator;
+
+/** Encodes the handshake of a peer that runs another release. */
+public final class HandshakeFrames {
+    private HandshakeFrames() {}
+
+    public static byte[] encodeFrame(int protocolVersion, int receiverId) {
+        byte[] payload = new Handshake(
+                        protocolVersion, "cluster", new PeerIdentity(1, "a0", "a", "127.0.0.1:1"), receiverId)
+                .encode();
+        return ByteBufUtil.getBytes(
+                new FrameCodec().encodeFrame(UnpooledByteBufAllocator.DEFAULT, payload, payload.length, 0, false));
+    }
+}

@@ -1,0 +1,208 @@
+package wold.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static software.amazon.awssdk.services.dynamodb.model.AttributeValue.fromN;
+import static software.amazon.awssdk.services.dynamodb.model.AttributeValue.fromS;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.core.SdkBytes;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.dynamodb.DynamoDbClient;
+import software.amazon.awssdk.services.dynamodb.model.AttributeValue;
+import software.amazon.awssdk.services.dynamodb.model.IdempotentParameterMismatchException;
+import software.amazon.awssdk.services.dynamodb.model.TransactWriteItem;
+import software.amazon.awssdk.services.dynamodb.model.TransactWriteItemsRequest;
+import software.amazon.awssdk.services.dynamodb.model.TransactionCanceledException;
+import software.amazon.awssdk.services.dynamodb.model.TransactionInProgressException;
+import wold.tools.cluster.ClusterFile;
+import wold.tools.cluster.LocalCluster;
+import wold.tools.cluster.LocalClusterOptions;
+
+/**
+ * Starts this build on the configuration and the data of a 0.1.0 cluster that was killed under load. The script
+ * {@code upgrade/create-archive.sh} describes that data.
+ */
+@Timeout(120)
+class UpgradeTest {
+    /** The stored cluster map fixes the ports, so concurrent builds on one machine run this test in turn. */
+    private static final Path LOCK_FILE = Path.of(System.getProperty("java.io.tmpdir"), "wold-upgrade-test.lock");
+
+    private static final int MEMBER_COUNT = 12;
+    private static final int OPENING_BALANCE = 1000;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void keepsItemsTokensAndPendingTransactionsOfFormat1() throws Exception {
+        try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            lock.lock();
+            extractArchive();
+            checkUpgradedCluster();
+        }
+    }
+
+    private void checkUpgradedCluster() throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(directory, LocalClusterOptions.DEFAULT)) {
+            try (DynamoDbClient client = createClient(cluster.getClusterFile())) {
+                assertThat(readEventsAndCheckBalances(client)).containsAll(readLines("committed.txt"));
+                assertItemsAndTokens(client);
+            }
+            cluster.stop();
+            cluster.startNodes(false);
+            try (DynamoDbClient client = createClient(cluster.getClusterFile())) {
+                assertItemsAndTokens(client);
+                List<String> events = readEventsAndCheckBalances(client);
+                for (int i = 0; i < MEMBER_COUNT; i++) {
+                    client.transactWriteItems(createPurchase("member-" + i, "new-" + i, 1));
+                }
+                assertThat(readEventsAndCheckBalances(client)).hasSize(events.size() + MEMBER_COUNT);
+            }
+        }
+    }
+
+    private void assertItemsAndTokens(DynamoDbClient client) throws Exception {
+        assertThat(readAccount(client, "deleted")).isEmpty();
+        assertThat(readAccount(client, "all-types"))
+                .isEqualTo(Map.of(
+                        "id", fromS("all-types"),
+                        "number", fromN("-1.5"),
+                        "binary", AttributeValue.fromB(SdkBytes.fromByteArray(new byte[] {0, 1})),
+                        "list",
+                                AttributeValue.fromL(
+                                        List.of(AttributeValue.fromBool(true), AttributeValue.fromNul(true))),
+                        "map", AttributeValue.fromM(Map.of("set", AttributeValue.fromSs(List.of("x"))))));
+        assertThat(client.describeTimeToLive(request -> request.tableName("events"))
+                        .timeToLiveDescription()
+                        .attributeName())
+                .isEqualTo("expires_at");
+        // The account was opened after this token was declined, so only the ledger can decline it again.
+        assertThatThrownBy(() -> client.transactWriteItems(createPurchase("late-member", "declined", 1)))
+                .isInstanceOf(TransactionCanceledException.class);
+        assertThatThrownBy(() -> client.transactWriteItems(createPurchase("member-0", "member-0-0", 2)))
+                .isInstanceOf(IdempotentParameterMismatchException.class);
+
+        List<String> committedLines = Collections.synchronizedList(new ArrayList<>());
+        try (ExecutorService executor = Executors.newFixedThreadPool(32)) {
+            List<Future<Boolean>> results = new ArrayList<>();
+            for (String line : readLines("sent.txt")) {
+                results.add(executor.submit(() -> resendPurchase(client, line) && committedLines.add(line)));
+            }
+            for (Future<Boolean> result : results) {
+                result.get();
+            }
+        }
+        assertThat(committedLines).containsAll(readLines("committed.txt"));
+        assertThat(readEventsAndCheckBalances(client)).containsExactlyInAnyOrderElementsOf(committedLines);
+    }
+
+    /** Returns whether the purchase of a "member token" line committed. */
+    private static boolean resendPurchase(DynamoDbClient client, String line) {
+        String[] fields = line.split(" ", 2);
+        while (true) {
+            try {
+                client.transactWriteItems(createPurchase(fields[0], fields[1], 1));
+                return true;
+            } catch (TransactionCanceledException _) {
+                return false;
+            } catch (TransactionInProgressException _) {
+                // Recovery has yet to decide the token.
+            }
+        }
+    }
+
+    /** Returns a "member token" line for each event row, each of which must have moved exactly one point. */
+    private static List<String> readEventsAndCheckBalances(DynamoDbClient client) {
+        List<String> events =
+                client.scanPaginator(scan -> scan.tableName("events").consistentRead(true)).items().stream()
+                        .map(item ->
+                                item.get("id").s() + " " + item.get("event").s())
+                        .toList();
+        Map<String, AttributeValue> balances = new HashMap<>();
+        client.scanPaginator(scan -> scan.tableName("accounts").consistentRead(true))
+                .items()
+                .forEach(item -> balances.put(item.get("id").s(), item.get("balance")));
+        for (int i = 0; i < MEMBER_COUNT; i++) {
+            String member = "member-" + i;
+            long eventCount = events.stream()
+                    .filter(line -> line.startsWith(member + " "))
+                    .count();
+            assertThat(balances)
+                    .containsEntry(member, fromN(Long.toString(OPENING_BALANCE - eventCount)))
+                    .containsEntry("merchant-of-" + member, fromN(Long.toString(eventCount)));
+        }
+        return events;
+    }
+
+    private static Map<String, AttributeValue> readAccount(DynamoDbClient client, String id) {
+        return client.getItem(get ->
+                        get.tableName("accounts").key(Map.of("id", fromS(id))).consistentRead(true))
+                .item();
+    }
+
+    private static TransactWriteItemsRequest createPurchase(String member, String token, int amount) {
+        Map<String, AttributeValue> values = Map.of(":amount", fromN(Integer.toString(amount)));
+        return TransactWriteItemsRequest.builder()
+                .clientRequestToken(token)
+                .transactItems(
+                        TransactWriteItem.builder()
+                                .update(update -> update.tableName("accounts")
+                                        .key(Map.of("id", fromS(member)))
+                                        .updateExpression("SET balance = balance - :amount")
+                                        .conditionExpression("balance >= :amount")
+                                        .expressionAttributeValues(values))
+                                .build(),
+                        TransactWriteItem.builder()
+                                .update(update -> update.tableName("accounts")
+                                        .key(Map.of("id", fromS("merchant-of-" + member)))
+                                        .updateExpression("ADD balance :amount")
+                                        .expressionAttributeValues(values))
+                                .build(),
+                        TransactWriteItem.builder()
+                                .put(put -> put.tableName("events")
+                                        .item(Map.of("id", fromS(member), "event", fromS(token))))
+                                .build())
+                .build();
+    }
+
+    private static DynamoDbClient createClient(ClusterFile file) {
+        return DynamoDbClient.builder()
+                .endpointOverride(URI.create(file.getNode("a0").endpoint()))
+                .region(Region.of(file.region()))
+                .credentialsProvider(StaticCredentialsProvider.create(
+                        AwsBasicCredentials.create(file.accessKeyId(), file.secretAccessKey())))
+                .build();
+    }
+
+    private List<String> readLines(String name) throws IOException {
+        return Files.readAllLines(directory.resolve(name));
+    }
+
+    private void extractArchive() throws IOException, InterruptedException {
+        Process tar = new ProcessBuilder(
+                        "tar", "-xzf", "src/test/resources/upgrade/format-1.tar.gz", "-C", directory.toString())
+                .start();
+        assertThat(tar.waitFor()).isZero();
+        // This deletes the markers of an earlier run.
+        LocalCluster.open(directory).close();
+    }
+}

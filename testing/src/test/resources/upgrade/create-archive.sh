@@ -1,0 +1,70 @@
+#!/usr/bin/env bash
+# Creates the archive that UpgradeTest opens: a cluster that was killed under load, shortly after a checkpoint.
+# Usage: create-archive.sh WOLD_SCRIPT_OF_THE_RELEASE ARCHIVE. format-1.tar.gz comes from commit 7f39cdd.
+set -euo pipefail
+wold=$1 archive=$(readlink -f "$2") directory=$(mktemp -d)/cluster
+readonly base_port=18640 worker_count=12
+
+send_request() {
+  curl --silent --fail --max-time 5 --output /dev/null --aws-sigv4 "aws:amz:$region:dynamodb" --user "$credentials" \
+    --header "X-Amz-Target: DynamoDB_20120810.$1" --header 'Content-Type: application/x-amz-json-1.0' \
+    --data "$2" "http://127.0.0.1:$base_port/"
+}
+
+# Arguments: member, token, amount. UpgradeTest.createPurchase builds the same request.
+send_purchase() {
+  send_request TransactWriteItems '{"ClientRequestToken":"'"$2"'","TransactItems":[
+    {"Update":{"TableName":"accounts","Key":{"id":{"S":"'"$1"'"}},"UpdateExpression":"SET balance = balance - :amount",
+      "ConditionExpression":"balance >= :amount","ExpressionAttributeValues":{":amount":{"N":"'"$3"'"}}}},
+    {"Update":{"TableName":"accounts","Key":{"id":{"S":"merchant-of-'"$1"'"}},"UpdateExpression":"ADD balance :amount",
+      "ExpressionAttributeValues":{":amount":{"N":"'"$3"'"}}}},
+    {"Put":{"TableName":"events","Item":{"id":{"S":"'"$1"'"},"event":{"S":"'"$2"'"}}}}]}'
+}
+
+# Sends purchases until one fails. sent.txt and committed.txt receive one "member token" line for each.
+run_worker() {
+  for ((sequence = 0; ; sequence++)); do
+    echo "$1 $1-$sequence" >>"$directory/sent.txt"
+    send_purchase "$1" "$1-$sequence" 1 || return 0
+    echo "$1 $1-$sequence" >>"$directory/committed.txt"
+  done
+}
+
+read_setting() {
+  sed -n "s/^$1 = \"\(.*\)\"/\1/p" "$directory/cluster.toml"
+}
+
+trap '"$wold" cluster stop --dir "$directory"; rm -r "${directory%/*}"' EXIT
+"$wold" build
+SECONDS=0
+"$wold" cluster start --dir "$directory" --base-port $base_port --nodes-per-site 1 --shards 8 --loops 1 --memory 1024 --profile far
+region=$(read_setting region) credentials=$(read_setting access_key_id):$(read_setting secret_access_key)
+send_request CreateTable '{"TableName":"accounts","BillingMode":"PAY_PER_REQUEST","KeySchema":[{"AttributeName":"id","KeyType":"HASH"}],
+  "AttributeDefinitions":[{"AttributeName":"id","AttributeType":"S"}]}'
+send_request CreateTable '{"TableName":"events","BillingMode":"PAY_PER_REQUEST",
+  "KeySchema":[{"AttributeName":"id","KeyType":"HASH"},{"AttributeName":"event","KeyType":"RANGE"}],
+  "AttributeDefinitions":[{"AttributeName":"id","AttributeType":"S"},{"AttributeName":"event","AttributeType":"S"}]}'
+send_request UpdateTimeToLive '{"TableName":"events","TimeToLiveSpecification":{"Enabled":true,"AttributeName":"expires_at"}}'
+for ((index = 0; index < worker_count; index++)); do
+  send_request PutItem '{"TableName":"accounts","Item":{"id":{"S":"member-'$index'"},"balance":{"N":"1000"}}}'
+done
+send_request PutItem '{"TableName":"accounts","Item":{"id":{"S":"all-types"},"number":{"N":"-1.5"},"binary":{"B":"AAE="},
+  "list":{"L":[{"BOOL":true},{"NULL":true}]},"map":{"M":{"set":{"SS":["x"]}}}}}'
+send_request PutItem '{"TableName":"accounts","Item":{"id":{"S":"deleted"}}}'
+send_purchase late-member declined 1 && exit 1
+send_request PutItem '{"TableName":"accounts","Item":{"id":{"S":"late-member"},"balance":{"N":"1000"}}}'
+
+# The first checkpoint comes 60 s after the start. The load spans it, so that both the store and the log hold pending votes.
+sleep $((58 - SECONDS))
+touch "$directory/load-started"
+for ((index = 0; index < worker_count; index++)); do
+  run_worker member-$index &
+done
+for node in a0 b0 c0; do
+  until [[ $(find "$directory/$node" -path '*/store/*.sst' -newer "$directory/load-started") ]]; do sleep 0.2; done
+done
+send_request DeleteItem '{"TableName":"accounts","Key":{"id":{"S":"deleted"}}}'
+"$wold" cluster stop --dir "$directory"
+wait
+tar --create --gzip --file "$archive" --directory "$directory" --owner=0 --group=0 \
+  --exclude=load-started --exclude=node.log --exclude='*.pid' --exclude='LOG*' --exclude='OPTIONS-*' .
