@@ -4,12 +4,15 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
 import wold.placement.map.ClusterMap;
 import wold.placement.map.MapCache;
 import wold.placement.map.MapFiles;
 import wold.raft.ReplicaStatus;
+import wold.raft.ResetOrder;
+import wold.raft.RollbackDetector;
 import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
 import wold.storage.NodeStorage;
@@ -39,9 +42,21 @@ public final class Node implements AutoCloseable {
         cache = new MapCache(foundingMap, identity.seeds(), files, environment.network());
         AtomicIntegerArray leaderIdByShard = new AtomicIntegerArray(identity.shardCount() + 1);
         var watermarks = new Watermarks(identity.shardCount() + 1);
+        LoopContext firstLoop = environment.loops().getFirst();
+        var rollbackDetector =
+                new RollbackDetector(firstLoop.clock(), firstLoop.random().nextLong());
         for (LoopContext context : environment.loops()) {
-            loops.add(
-                    new NodeLoop(identity, settings, context, transport, storage, cache, leaderIdByShard, watermarks));
+            loops.add(new NodeLoop(
+                    identity,
+                    settings,
+                    context,
+                    transport,
+                    storage,
+                    environment.witness(),
+                    rollbackDetector,
+                    cache,
+                    leaderIdByShard,
+                    watermarks));
         }
     }
 
@@ -62,6 +77,33 @@ public final class Node implements AutoCloseable {
     /** Visits each loop in turn. Any thread may call it; {@code callback} runs on the last loop. */
     public void collectStatus(Consumer<NodeStatus> callback) {
         collectStatus(new ArrayList<>(), new ArrayList<>(), callback);
+    }
+
+    /**
+     * Passes each order to its shard's loop; see {@code RaftHost#resetShard}. Any thread may call it. The result is the
+     * number of orders that must be repeated.
+     *
+     * @throws IllegalArgumentException if an order names a shard that does not exist
+     */
+    public CompletableFuture<Long> resetShards(List<ResetOrder> orders) {
+        for (ResetOrder order : orders) {
+            if (order.shard() > identity.shardCount()) {
+                throw new IllegalArgumentException(
+                        "shard=" + order.shard() + " exceeds shardCount=" + identity.shardCount());
+            }
+        }
+        CompletableFuture<Long> pendingCount = CompletableFuture.completedFuture(0L);
+        for (NodeLoop loop : loops) {
+            var loopPendingCount = new CompletableFuture<Long>();
+            loop.getContext()
+                    .executor()
+                    .execute(() -> loopPendingCount.complete(orders.stream()
+                            .filter(order -> loop.ownsShard(order.shard())
+                                    && !loop.getRaft().resetShard(order))
+                            .count()));
+            pendingCount = pendingCount.thenCombine(loopPendingCount, Long::sum);
+        }
+        return pendingCount;
     }
 
     /** Closes the storage, after the loops have stopped. */

@@ -1,6 +1,7 @@
 package wold.node;
 
 import java.util.List;
+import wold.runtime.CommitWitness;
 import wold.runtime.LoopContext;
 import wold.runtime.Network;
 import wold.storage.environment.StorageEnvironment;
@@ -10,4 +11,5 @@ import wold.storage.environment.StorageEnvironment;
  *
  * @param loops in index order
  */
-public record NodeEnvironment(List<LoopContext> loops, Network network, StorageEnvironment storage) {}
+public record NodeEnvironment(
+        List<LoopContext> loops, Network network, StorageEnvironment storage, CommitWitness witness) {}

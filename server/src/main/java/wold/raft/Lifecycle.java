@@ -2,13 +2,16 @@ package wold.raft;
 
 import static wold.runtime.PeerStatus.NO_NODE;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import wold.raft.election.Recovery;
 import wold.raft.log.GroupStorage;
 import wold.raft.log.GroupStorage.AppliedState;
 import wold.raft.log.HardState;
 import wold.raft.log.RaftLog;
 import wold.raft.membership.Configuration;
+import wold.runtime.CommitWitness;
+import wold.runtime.DiskTrust;
+import wold.runtime.Generations;
 import wold.runtime.ShardStore;
 
 /**
@@ -33,8 +36,9 @@ public final class Lifecycle {
     void start() {
         HardState hardState = group.storage.getHardState();
         group.term = hardState.term();
-        if (loop.isDiskTrusted && hardState.diskIdentity() != 0) {
-            group.storage.writeHardState(hardState.withDiskIdentity(loop.storage.getDiskIdentity()));
+        if (loop.diskTrust != DiskTrust.BY_IDENTITY && !hardState.isIncomplete()) {
+            group.storage.writeDiskIdentity(
+                    loop.diskTrust == DiskTrust.TRUSTED ? loop.storage.getDiskIdentity() : HardState.INCOMPLETE);
         }
         if (!isRemoved()) {
             loadState(() -> {});
@@ -65,13 +69,60 @@ public final class Lifecycle {
         if (group.configuration.isAfter(removal.term(), removal.commitIndex())) {
             return;
         }
+        Configuration previous = group.storage.getHardState().removalConfiguration();
+        removeReplica(previous.isNewerThan(removal.configuration()) ? previous : removal.configuration());
+    }
+
+    /** Makes the replica recover as after a reboot, because the process may have been rolled back with its disk. */
+    void distrustState() {
+        if (!group.storage.getHardState().isIncomplete()) {
+            group.storage.writeDiskIdentity(HardState.UNPROVEN);
+        }
+        if (!isRemoved()) {
+            group.startRecovery();
+        }
+    }
+
+    /** See {@link RaftHost#resetShard}. */
+    boolean resetReplica(ResetOrder order) {
+        long firstTerm = Generations.getFirstTerm(order.generation());
+        boolean isSource = order.sourceId() == loop.nodeId;
+        if (isRemoved()) {
+            if (isSource) {
+                recreateReplica();
+            }
+            return !isSource && group.storage.isSynced();
+        }
+        if (!group.isReady && !group.isObsolete()) {
+            return false;
+        }
+        if (group.term < firstTerm && (isSource || group.log.getLastIndex() > 0)) {
+            group.enterGeneration(firstTerm);
+            // Only the source has an entry of firstTerm, so index 1 excludes every other candidate.
+            long index = isSource ? group.log.getLastIndex() + 1 : 1;
+            var configuration = new Configuration(
+                    firstTerm, index, order.voters(), List.of(), List.of(), loop.placement.getVersion());
+            if (isSource) {
+                // A crash must not leave the new configuration on a replica that counts as current.
+                distrustState();
+                configuration.writeTo(loop.beginEntry());
+                group.log.appendEntry(firstTerm, RaftLog.CONFIGURATION, loop.entryWriter);
+                group.storage.writeEntries(index - 1, index);
+                group.refreshConfiguration();
+            } else {
+                removeReplica(configuration);
+            }
+        }
+        return group.storage.isSynced() && (!isSource || group.log.getLastTerm() >= firstTerm);
+    }
+
+    private void removeReplica(Configuration removalConfiguration) {
         group.stopLeading();
         closeState();
         group.setLeaderId(NO_NODE);
         group.follower.resetTermState();
         group.recovery = null;
-        Configuration previous = group.storage.getHardState().removalConfiguration();
-        group.configuration = previous.isNewerThan(removal.configuration()) ? previous : removal.configuration();
+        group.configuration = removalConfiguration;
         group.log.reset(0, 0);
         group.storage.writeHardState(group.storage.getHardState().withRemoval(true, group.configuration));
         loop.syncQueue.runAfterSync(this::eraseStore);
@@ -122,6 +173,11 @@ public final class Lifecycle {
                 }
                 group.requestTicks();
                 onReady.run();
+                // An empty replica whose term is above 0 prevents the other members from founding the shard again.
+                long witnessedTerm = loop.witness.getPosition(group.shard).term();
+                if (witnessedTerm > group.term) {
+                    group.adoptTerm(witnessedTerm);
+                }
             });
         });
     }
@@ -131,9 +187,13 @@ public final class Lifecycle {
         AppliedState state = row != null ? row : new AppliedState(0, 0, loop.getInitialConfiguration(group.shard));
         RaftLog log = group.log;
         GroupStorage storage = group.storage;
-        if (log.getBaseIndex() > state.index()) {
-            // The entries between the store and the log are lost, whatever the disk identity says.
-            storage.writeHardState(storage.getHardState().withDiskIdentity(0));
+        CommitWitness.Position witnessed = loop.witness.getPosition(group.shard);
+        boolean endsBeforeWitness = log.hasPosition(state.term(), state.index())
+                ? log.compareEnd(witnessed.term(), witnessed.index()) < 0
+                : state.term() < witnessed.term() || state.index() < witnessed.index();
+        if (log.getBaseIndex() > state.index() || endsBeforeWitness) {
+            // Synced entries are lost, whatever the disk identity says.
+            storage.writeDiskIdentity(HardState.INCOMPLETE);
         }
         if (!log.hasPosition(state.term(), state.index())) {
             log.reset(state.term(), state.index());
@@ -145,7 +205,7 @@ public final class Lifecycle {
             group.enterTerm(log.getLastTerm(), HardState.UNKNOWN_VOTE);
         }
         if (group.recovery == null && storage.getHardState().diskIdentity() != loop.storage.getDiskIdentity()) {
-            group.recovery = new Recovery(group);
+            group.startRecovery();
         }
     }
 }

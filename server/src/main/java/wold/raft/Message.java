@@ -24,7 +24,7 @@ public sealed interface Message {
     int TERM_NOTICE = 27;
     int SYNC_REPORT = 28;
     int LOG_TAIL = 29;
-    int KEEP_ALIVE = 30;
+    int CLOCK_STAMP = 30;
 
     /** Flag of an acknowledgement: it counts in no quorum. */
     int RECOVERING_FLAG = 1;
@@ -140,8 +140,15 @@ public sealed interface Message {
      *
      * @param leaderLastIndex 0 unless the sender leads
      * @param isConclusive a majority confirmed the sender as leader after the query, and the receiver is a learner
+     * @param isIncomplete the sender has no replica, or one that is new or has lost entries
      */
-    record TermReply(long nonce, long term, Configuration configuration, long leaderLastIndex, boolean isConclusive)
+    record TermReply(
+            long nonce,
+            long term,
+            Configuration configuration,
+            long leaderLastIndex,
+            boolean isConclusive,
+            boolean isIncomplete)
             implements Message {
         @Override
         public int getType() {
@@ -151,7 +158,7 @@ public sealed interface Message {
         @Override
         public void writeTo(ByteWriter writer) {
             configuration.writeTo(writer.writeLong(nonce).writeVarint(term));
-            writer.writeVarint(leaderLastIndex).writeBoolean(isConclusive);
+            writer.writeVarint(leaderLastIndex).writeBoolean(isConclusive).writeBoolean(isIncomplete);
         }
     }
 
@@ -231,6 +238,7 @@ public sealed interface Message {
                         body.readVarlong(),
                         Configuration.readFrom(body),
                         body.readVarlong(),
+                        body.readBoolean(),
                         body.readBoolean());
             case REMOVAL -> new Removal(body.readVarlong(), body.readVarlong(), Configuration.readFrom(body));
             case SNAPSHOT_CHUNK ->

@@ -57,7 +57,13 @@ final class MessageDispatcher {
         Configuration newest = removal.isNewerThan(group.configuration) ? removal : group.configuration;
         group.sendMessage(
                 senderId,
-                new Message.TermReply(nonce, group.term, newest, leader != null ? group.getLastIndex() : 0, false));
+                new Message.TermReply(
+                        nonce,
+                        group.term,
+                        newest,
+                        leader != null ? group.getLastIndex() : 0,
+                        false,
+                        group.storage.getHardState().isIncomplete()));
         if (leader != null) {
             leader.handleTermQuery(senderId, nonce);
             group.notifyIfRemoved(senderId);

@@ -16,6 +16,7 @@ import wold.raft.replication.Follower;
 import wold.raft.replication.Leader;
 import wold.raft.replication.Peer;
 import wold.runtime.ByteWriter;
+import wold.runtime.Generations;
 import wold.runtime.Invariants;
 
 /** This node's member of one Raft group: the state that its roles share, and the transitions between them. */
@@ -36,7 +37,7 @@ public final class RaftGroup implements Replica {
     public long term;
     /** The leader of {@code term}, unless it is unknown or presumed lost. */
     public int leaderId = NO_NODE;
-    /** Whether the state is loaded, and the replica is neither removed nor installing a snapshot. */
+    /** Whether the state is loaded, and the replica is not removed, obsolete or installing a snapshot. */
     public boolean isReady;
     /** The newest configuration in the log. */
     public Configuration configuration;
@@ -44,6 +45,9 @@ public final class RaftGroup implements Replica {
     public long configurationIndex;
     /** Only {@link Applier} changes it. */
     public long commitIndex;
+
+    /** A term of a later generation than this replica's log, or 0 unless the replica is obsolete. */
+    private long supersedingTerm;
 
     private boolean isOneOfThreeWithLeader;
     private boolean isTicking;
@@ -180,9 +184,49 @@ public final class RaftGroup implements Replica {
     /** Moves to {@code observedTerm} if it is higher, and returns whether it is the current term. */
     public boolean observeTerm(long observedTerm) {
         if (observedTerm > term) {
-            enterTerm(observedTerm, HardState.NO_VOTE);
+            enterTermUnlessObsolete(observedTerm, HardState.NO_VOTE);
         }
         return observedTerm == term;
+    }
+
+    /** Gives up the vote of {@code adoptedTerm}, in which this replica may have voted before it lost state. */
+    public void adoptTerm(long adoptedTerm) {
+        if (adoptedTerm > term) {
+            enterTermUnlessObsolete(adoptedTerm, HardState.UNKNOWN_VOTE);
+        } else if (adoptedTerm == term) {
+            storage.writeHardState(storage.getHardState().withVote(term, HardState.UNKNOWN_VOTE));
+        }
+    }
+
+    /** Returns whether the log precedes a reset of the shard. Such a replica keeps its data and drops every message. */
+    public boolean isObsolete() {
+        return supersedingTerm != 0;
+    }
+
+    void enterGeneration(long firstTerm) {
+        supersedingTerm = 0;
+        isReady = true;
+        enterTerm(firstTerm, HardState.UNKNOWN_VOTE);
+    }
+
+    void startRecovery() {
+        stopLeading();
+        election.cancelCampaign();
+        recovery = new Recovery(this);
+        requestTicks();
+    }
+
+    private void enterTermUnlessObsolete(long newTerm, int votedFor) {
+        if (log.getLastIndex() == 0 || !Generations.isLaterGeneration(newTerm, term)) {
+            enterTerm(newTerm, votedFor);
+            return;
+        }
+        supersedingTerm = newTerm;
+        isReady = false;
+        stopLeading();
+        setLeaderId(NO_NODE);
+        follower.resetTermState();
+        election.cancelCampaign();
     }
 
     public void enterTerm(long newTerm, int votedFor) {
@@ -262,6 +306,9 @@ public final class RaftGroup implements Replica {
                 follower.sweep();
             }
             compactLog(logShareBytes);
+            if (recovery == null) {
+                storage.updateWitness(commitIndex);
+            }
         }
         int logBytes = log.getByteCount(log.getBaseIndex(), log.getLastIndex());
         loop.logBytes += logBytes - countedLogBytes;
@@ -275,12 +322,14 @@ public final class RaftGroup implements Replica {
         return new ReplicaStatus(
                 shard,
                 role,
-                term,
+                Math.max(term, supersedingTerm),
                 leaderId,
                 leader != null && leader.isServing(),
                 storage.getHardState().diskIdentity() != loop.storage.getDiskIdentity() || recovery != null,
+                storage.getHardState().isIncomplete(),
                 configuration,
                 isConfigurationCommitted(),
+                log.getLastTerm(),
                 log.getLastIndex(),
                 getAppliedIndex(),
                 leader == null ? 0 : leader.getMaxLagEntries(),
@@ -292,9 +341,11 @@ public final class RaftGroup implements Replica {
 
     private WaitReason getWaitReason() {
         if (!isReady) {
-            return WaitReason.LOADING_STATE;
+            return isObsolete() ? WaitReason.OBSOLETE_DISK : WaitReason.LOADING_STATE;
         } else if (leader != null) {
             return leader.isServing() ? WaitReason.NONE : WaitReason.FIRST_COMMIT;
+        } else if (recovery != null && recovery.isQuorumLost()) {
+            return WaitReason.LOST_DISKS;
         } else if (follower.isReceivingSnapshot()) {
             return WaitReason.SNAPSHOT;
         } else if (recovery != null && !recovery.hasAdoptedTerm()) {

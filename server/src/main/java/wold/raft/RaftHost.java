@@ -5,7 +5,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.raft.replication.Peer;
 import wold.runtime.ByteReader;
+import wold.runtime.CommitWitness;
 import wold.runtime.DecodingException;
+import wold.runtime.DiskTrust;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.MessageHandler;
@@ -38,6 +40,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     private final GroupRotation applyRotation;
 
     private long tickClockNanos;
+    private int handledRollbackCount;
     private boolean isBacklogScheduled;
 
     /** Learns each value of {@link #getLeaderId}, which starts as {@code PeerStatus.NO_NODE}. Must not call the host. */
@@ -51,11 +54,23 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
             Outbox outbox,
             PeerStatus peers,
             LoopStorage storage,
+            CommitWitness witness,
+            RollbackDetector rollbackDetector,
             ShardPlacement placement,
             StateMachine.Factory stateMachines,
             int groupCount,
             RaftSettings settings) {
-        this.loop = new RaftLoop(context, outbox, peers, storage, placement, stateMachines, groupCount, settings);
+        this.loop = new RaftLoop(
+                context,
+                outbox,
+                peers,
+                storage,
+                witness,
+                rollbackDetector,
+                placement,
+                stateMachines,
+                groupCount,
+                settings);
         this.groupsByShard = loop.groupsByShard;
         this.sweepRotation = new GroupRotation(
                 groups, RETRIES_PER_SWEEP * settings.retryNanos(), group -> group.sweep(getLogShareBytes()));
@@ -63,20 +78,13 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
                 new GroupRotation(groups, settings.applyIntervalNanos(), group -> group.applier.queuePeriodicBatch());
     }
 
-    /**
-     * Takes the operator's word that the disk has lost nothing: replicas that were current under an earlier disk identity
-     * start as current. Replicas that never were, as on an empty disk, still recover. Call it before {@link #start}.
-     */
-    public void trustDisk() {
-        loop.isDiskTrusted = true;
-    }
-
     public void setLeaderListener(LeaderListener listener) {
         loop.leaderListener = listener;
     }
 
     /** Calls {@link LoopStorage#start}, and starts to load the replicas. */
-    public void start() {
+    public void start(DiskTrust diskTrust) {
+        loop.diskTrust = diskTrust;
         loop.storage.start(this);
         for (int shard = loop.context.loopIndex(); shard < groupsByShard.length; shard += loop.context.loopCount()) {
             if (loop.getInitialConfiguration(shard).isVoter(loop.nodeId)) {
@@ -95,6 +103,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         loop.tickMeter.recordInterval(clockNanos - tickClockNanos);
         tickClockNanos = clockNanos;
         loop.isDiskStalled = loop.syncQueue.getStallNanos(loop.nowNanos) > 2 * loop.settings.heartbeatNanos();
+        pollRollback();
         pollPeers();
         for (int remaining = loop.tickingGroups.size(); remaining > 0; remaining--) {
             loop.tickingGroups.remove().tick();
@@ -103,7 +112,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         applyRotation.visitDueGroups(loop.nowNanos);
         loop.lazyLeaders.expireEntries(loop.nowNanos);
         loop.peers.forEach(Peer::sendBacklog);
-        loop.peers.forEach(Peer::sendKeepAlive);
+        loop.peers.forEach(Peer::sendPeriodicStamp);
         loop.syncReports.expireSources();
     }
 
@@ -176,6 +185,21 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         loop.isShuttingDown = true;
     }
 
+    /**
+     * Applies an operator's order, and returns whether its effect is durable. Repeat the call until then. Every other node
+     * must get the order only after the source has returned true.
+     */
+    public boolean resetShard(ResetOrder order) {
+        RaftGroup group = findGroup(order.shard());
+        if (group != null) {
+            return group.lifecycle.resetReplica(order);
+        }
+        if (order.sourceId() == loop.nodeId) {
+            getOrCreateGroup(order.shard()).lifecycle.start();
+        }
+        return order.sourceId() != loop.nodeId;
+    }
+
     public int getLeaderCount() {
         return (int) groups.stream().filter(group -> group.leader != null).count();
     }
@@ -183,11 +207,14 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     @Override
     public void handleMessage(int senderId, int address, int type, ByteReader body) {
         loop.prefetcher.prefetchAnnounced();
+        pollRollback();
         if (type == Message.SYNC_REPORT) {
             loop.syncReports.handleReport(body);
             return;
         }
-        if (type == Message.KEEP_ALIVE) {
+        if (type == Message.CLOCK_STAMP) {
+            loop.rollbackDetector.handleStamp(senderId, body);
+            pollRollback();
             return;
         }
         RaftGroup group = findGroup(address);
@@ -255,6 +282,14 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
             loop.groupCount++;
         }
         return group;
+    }
+
+    private void pollRollback() {
+        int rollbackCount = loop.rollbackDetector.getRollbackCount();
+        if (rollbackCount != handledRollbackCount) {
+            handledRollbackCount = rollbackCount;
+            groups.forEach(group -> group.lifecycle.distrustState());
+        }
     }
 
     private void pollPeers() {

@@ -12,6 +12,8 @@ import wold.raft.replication.Leader;
 import wold.raft.replication.Peer;
 import wold.raft.replication.SyncReports;
 import wold.runtime.ByteWriter;
+import wold.runtime.CommitWitness;
+import wold.runtime.DiskTrust;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.Outbox;
@@ -29,6 +31,8 @@ public final class RaftLoop {
     public final Outbox outbox;
     public final PeerStatus peerStatus;
     public final LoopStorage storage;
+    public final CommitWitness witness;
+    final RollbackDetector rollbackDetector;
     public final ShardPlacement placement;
     final StateMachine.Factory stateMachines;
     public final RaftSettings settings;
@@ -61,7 +65,7 @@ public final class RaftLoop {
     long laggingUntilNanos;
     public int groupCount;
     long remainingApplyCount;
-    boolean isDiskTrusted;
+    DiskTrust diskTrust = DiskTrust.BY_IDENTITY;
     public boolean isShuttingDown;
     public boolean isWarmingUp;
     public boolean isDiskStalled;
@@ -76,6 +80,8 @@ public final class RaftLoop {
             Outbox outbox,
             PeerStatus peerStatus,
             LoopStorage storage,
+            CommitWitness witness,
+            RollbackDetector rollbackDetector,
             ShardPlacement placement,
             StateMachine.Factory stateMachines,
             int groupCount,
@@ -87,6 +93,8 @@ public final class RaftLoop {
         this.outbox = outbox;
         this.peerStatus = peerStatus;
         this.storage = storage;
+        this.witness = witness;
+        this.rollbackDetector = rollbackDetector;
         this.placement = placement;
         this.stateMachines = stateMachines;
         this.settings = settings;
@@ -119,7 +127,19 @@ public final class RaftLoop {
     }
 
     void sendMessage(int targetId, int shard, Message message) {
+        if (message instanceof Message.VoteRequest || message instanceof Message.VoteReply) {
+            sendClockStamp(targetId, shard);
+        }
         message.writeTo(outbox.beginMessage(targetId, shard, message.getType()));
+        outbox.endMessage();
+    }
+
+    /**
+     * Precedes each message that lets {@code targetId} join a quorum after a silence, so that a restored process detects
+     * its rollback first.
+     */
+    public void sendClockStamp(int targetId, int address) {
+        rollbackDetector.writeStamp(targetId, outbox.beginMessage(targetId, address, Message.CLOCK_STAMP));
         outbox.endMessage();
     }
 

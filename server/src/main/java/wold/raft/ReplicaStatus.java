@@ -7,6 +7,7 @@ import wold.raft.membership.Configuration;
  * One replica's state, for routing, placement and operators.
  *
  * @param leaderId the leader of {@code term}, or {@code PeerStatus.NO_NODE}
+ * @param isIncomplete whether the replica is new or has lost entries, and has not caught up since
  * @param configuration the newest configuration in the log, which may be uncommitted
  * @param maxLagEntries on a leader, the most entries that a member has not acknowledged; elsewhere 0
  * @param caughtUpIds on a leader, the other voters that follow its live log; elsewhere empty
@@ -20,8 +21,10 @@ public record ReplicaStatus(
         int leaderId,
         boolean isServing,
         boolean isRecovering,
+        boolean isIncomplete,
         Configuration configuration,
         boolean isConfigurationCommitted,
+        long lastTerm,
         long lastIndex,
         long appliedIndex,
         long maxLagEntries,
@@ -43,6 +46,10 @@ public record ReplicaStatus(
         LOADING_STATE,
         /** The disk may be old, and the awaited member has not reported its term. */
         TERM_OF_MEMBER,
+        /** A quorum of the voters has lost entries, so the others cannot prove that they hold every commit. */
+        LOST_DISKS,
+        /** The shard was reset after this replica's log was written. */
+        OBSOLETE_DISK,
         /** The disk may be old, and the log has not reached the leader's. */
         CATCH_UP,
         SNAPSHOT,

@@ -10,12 +10,13 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import wold.runtime.Marker;
 import wold.storage.environment.StorageEnvironment;
 import wold.storage.environment.StorageSettings;
 import wold.storage.file.AnonymousMemory;
 import wold.storage.file.FileDisk;
 import wold.storage.file.Libc;
-import wold.storage.file.MappedMarker;
+import wold.storage.file.MarkerSeal;
 
 /** Builds the production {@link StorageEnvironment}: files, RocksDB and threads. */
 public final class FileStorage {
@@ -31,7 +32,7 @@ public final class FileStorage {
     /**
      * Locks {@code dataDirectory}, creating it if needed.
      *
-     * @param markerFile a file of this node alone, on a file system that a reboot empties
+     * @param markerFile a file of this node alone, on tmpfs
      * @param syncIntervalNanos lengthens the interval between the syncs of a busy log
      * @param onFailure stops the node
      */
@@ -45,9 +46,9 @@ public final class FileStorage {
         Libc.limitFreeMemory();
         FileDisk disk = FileDisk.open(dataDirectory, settings.getEngineBytes());
         Arena arena = Arena.ofShared();
-        MappedMarker marker;
+        Marker marker;
         try {
-            marker = MappedMarker.open(markerFile, arena);
+            marker = MarkerSeal.openSealedMarker(markerFile, arena);
         } catch (RuntimeException e) {
             arena.close();
             disk.close();

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import wold.runtime.DiskTrust;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.storage.buffer.PagePool;
@@ -71,9 +72,8 @@ public final class NodeStorage implements AutoCloseable {
         }
     }
 
-    /** Returns whether the operator vouches for the disk, and this start found nothing that contradicts it. */
-    public boolean isDiskTrusted() {
-        return context.settings().trustDisk() && disk.isIdentityKept();
+    public DiskTrust getDiskTrust() {
+        return disk.trust();
     }
 
     public LoopStorage getLoopStorage(int loopIndex) {

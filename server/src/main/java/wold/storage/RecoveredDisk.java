@@ -7,6 +7,7 @@ import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.runtime.Disk;
+import wold.runtime.DiskTrust;
 import wold.runtime.KeyValueEngine;
 import wold.runtime.LoopContext;
 import wold.runtime.Marker;
@@ -30,7 +31,7 @@ public record RecoveredDisk(
         WriteAheadLog log,
         Map<Integer, Integer> liveGenerations,
         long installCount,
-        boolean isIdentityKept) {
+        DiskTrust trust) {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveredDisk.class);
 
     /** Opens the disk. If it is empty or damaged, quarantines what it holds and formats it first. */
@@ -94,20 +95,14 @@ public record RecoveredDisk(
             Map<Integer, Integer> liveGenerations = EngineLayout.recoverGenerations(engine);
 
             long diskIdentity = chooseIdentity(context, last, random);
+            DiskTrust trust = isFormatted ? DiskTrust.BY_IDENTITY : decideTrust(context, last, diskIdentity);
             FrameWriter.Tail tail = new FrameWriter.Tail(
                     recoveredLog.chain().getLast().file(), recoveredLog.endOffset(), last.sequence());
             FrameWriter frameWriter = new FrameWriter(context, segments, tail, lineage, diskIdentity);
             // This frame makes the identity durable before the marker names it, and overwrites a torn tail.
             long lastSequence = frameWriter.writeFrame(List.of(), installCount).sequence();
             WriteAheadLog log = new WriteAheadLog(context, frameWriter, lastSequence, installCount);
-            return new RecoveredDisk(
-                    engine,
-                    segments,
-                    recoveredLog,
-                    log,
-                    liveGenerations,
-                    installCount,
-                    !isFormatted && diskIdentity == last.diskIdentity());
+            return new RecoveredDisk(engine, segments, recoveredLog, log, liveGenerations, installCount, trust);
         } catch (StorageException | IllegalStateException e) {
             segments.close();
             engine.close();
@@ -147,6 +142,16 @@ public record RecoveredDisk(
                         ? "is missing"
                         : "has diskIdentity=" + marker.getDiskIdentity() + " at sequence=" + marker.getPosition());
         return createRandomId(random);
+    }
+
+    private static DiskTrust decideTrust(StorageContext context, FrameHeader last, long diskIdentity) {
+        if (diskIdentity == last.diskIdentity()) {
+            return context.settings().trustDisk() ? DiskTrust.TRUSTED : DiskTrust.BY_IDENTITY;
+        }
+        // A marker with another identity may stem from a run on an empty directory, after which this disk is complete.
+        return context.environment().marker().getDiskIdentity() == last.diskIdentity()
+                ? DiskTrust.ROLLED_BACK
+                : DiskTrust.BY_IDENTITY;
     }
 
     private static long createRandomId(RandomGenerator random) {

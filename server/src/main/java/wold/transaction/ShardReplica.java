@@ -8,6 +8,7 @@ import wold.raft.Replica;
 import wold.raft.StateMachine;
 import wold.runtime.ByteReader;
 import wold.runtime.DecodingException;
+import wold.runtime.Generations;
 import wold.runtime.PeerStatus;
 import wold.runtime.ShardStore;
 import wold.transaction.loop.CommitWatches;
@@ -30,6 +31,7 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
 
     private final Runnable onClosed;
     private @Nullable ShardLeader leader;
+    private long servingStartIndex;
     private CommitWatches.@Nullable PendingWatch firstWatch;
     /** Messages that wait here for an election to end, so that their senders need not poll. */
     private List<HeldMessage> heldMessages = new ArrayList<>();
@@ -125,12 +127,20 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
         if (leader != null) {
             long appliedIndex = replica.getAppliedIndex();
             services.watermarks.advanceIndexes(
-                    leader.shard, state.advanceDecidedIndex(appliedIndex), state.advanceResolvedIndex(appliedIndex));
+                    leader.shard,
+                    qualifyWatermark(state.advanceDecidedIndex(appliedIndex)),
+                    qualifyWatermark(state.advanceResolvedIndex(appliedIndex)));
         }
+    }
+
+    /** A qualified index covers all earlier generations, so it must follow every entry that this leader inherited. */
+    private long qualifyWatermark(long index) {
+        return index < servingStartIndex ? index : Generations.qualifyIndex(replica.getTerm(), index);
     }
 
     @Override
     public void onServingStarted() {
+        servingStartIndex = replica.getAppliedIndex();
         leader = roles.startServing(replica, state);
         releaseHeldMessages();
     }

@@ -23,6 +23,7 @@ import wold.placement.map.AccessKey;
 import wold.routing.Member;
 import wold.routing.Topologies;
 import wold.runtime.Clock;
+import wold.runtime.CommitWitness;
 import wold.runtime.FaultInjector;
 import wold.runtime.LoopContext;
 import wold.runtime.Network;
@@ -131,7 +132,10 @@ final class InProcessCluster implements Clock, AutoCloseable {
                     SETTINGS.storage(),
                     () -> 0,
                     (_, cause) -> failure.completeExceptionally(cause));
-            node = new Node(identity, SETTINGS, new NodeEnvironment(contexts, this, storage));
+            node = new Node(
+                    identity,
+                    SETTINGS,
+                    new NodeEnvironment(contexts, this, storage, new CommitWitness(identity.shardCount() + 1)));
             for (LoopContext context : contexts) {
                 NodeLoop loop = node.getLoop(context.loopIndex());
                 context.executor().execute(loop::start);

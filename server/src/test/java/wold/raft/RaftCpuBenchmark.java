@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
+import wold.runtime.CommitWitness;
+import wold.runtime.DiskTrust;
 import wold.runtime.FaultInjector;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
@@ -110,6 +112,8 @@ final class RaftCpuBenchmark {
                     this,
                     services,
                     this,
+                    new CommitWitness(SHARD_COUNT),
+                    new RollbackDetector(context.clock(), 1),
                     cluster,
                     (replica, _) -> {
                         replicas[replica.getShard()] = replica;
@@ -117,7 +121,7 @@ final class RaftCpuBenchmark {
                     },
                     SHARD_COUNT,
                     RaftSettings.DEFAULT);
-            host.start();
+            host.start(DiskTrust.BY_IDENTITY);
         }
 
         void runIteration(int transactionCount) {

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import wold.raft.ReplicaStatus.Role;
 import wold.raft.ReplicaStatus.WaitReason;
+import wold.runtime.DiskTrust;
 
 class RecoveryTest {
     private final TestCluster cluster = TestCluster.startCluster(3, 6, 1, RaftSettings.DEFAULT);
@@ -56,7 +57,7 @@ class RecoveryTest {
         cluster.runFor(3_000);
         assertThat(cluster.findLeader(0)).isNull();
 
-        cluster.getNode(2).isDiskTrusted = true;
+        cluster.getNode(2).diskTrust = DiskTrust.TRUSTED;
         restartWithDisk(2, cluster.getNode(2).disk);
         cluster.runUntil(1_000, () -> cluster.isEveryShardServedBy(2, 3));
 

@@ -20,8 +20,17 @@ class ReplicationTest {
         assertThat(countCommittedCommands(cluster, 2)).isEqualTo(3);
         cluster.runFor(200);
         assertThat(countCommittedCommands(cluster, 1)).isEqualTo(3);
+        // The interval also contains one periodic clock stamp for each ordered pair of nodes.
         assertThat(cluster.messageCountByType)
-                .isEqualTo(Map.of(Message.APPEND, 2L, Message.SYNC_REPORT, 2L, Message.ACKNOWLEDGEMENT, 2L));
+                .isEqualTo(Map.of(
+                        Message.APPEND,
+                        2L,
+                        Message.SYNC_REPORT,
+                        2L,
+                        Message.ACKNOWLEDGEMENT,
+                        2L,
+                        Message.CLOCK_STAMP,
+                        6L));
     }
 
     @Test

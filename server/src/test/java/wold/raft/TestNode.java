@@ -7,6 +7,8 @@ import java.util.Map;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.Clock;
+import wold.runtime.CommitWitness;
+import wold.runtime.DiskTrust;
 import wold.runtime.LoopContext;
 import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
@@ -23,7 +25,8 @@ final class TestNode implements Outbox, PeerStatus, Clock {
     /** Null while the process is down. */
     RaftHost host;
 
-    boolean isDiskTrusted;
+    CommitWitness witness;
+    DiskTrust diskTrust = DiskTrust.BY_IDENTITY;
     boolean isDiskStalled;
     long suspicionDelayMillis = 300;
     long falseSuspicionEndNanos;
@@ -31,6 +34,8 @@ final class TestNode implements Outbox, PeerStatus, Clock {
 
     private final Map<Integer, Long> reachableNanosByPeer = new HashMap<>();
     private final ByteWriter messageBody = new ByteWriter(64);
+    private RollbackDetector rollbackDetector;
+    private long clockOffsetNanos;
     private long incarnation;
     private int messageTargetId;
     private int messageShard;
@@ -39,6 +44,7 @@ final class TestNode implements Outbox, PeerStatus, Clock {
     TestNode(TestCluster cluster, int nodeId) {
         this.cluster = cluster;
         this.nodeId = nodeId;
+        this.witness = new CommitWitness(cluster.shardCount);
         replaceDisk(disk);
     }
 
@@ -50,6 +56,32 @@ final class TestNode implements Outbox, PeerStatus, Clock {
     }
 
     void start() {
+        rollbackDetector = new RollbackDetector(this, incarnation << Integer.SIZE);
+        startHost();
+    }
+
+    /**
+     * Returns the action that resumes the node from this moment as a memory snapshot does: with this disk,
+     * disk identity and witness, and with the clock stamps that it knows.
+     */
+    Runnable takeSnapshot() {
+        FakeStorage.Disk copiedDisk = disk.copy();
+        copiedDisk.identity = disk.identity;
+        byte[] copiedWitness = witness.encodeRecords();
+        long snapshotNanos = getNanos();
+        RollbackDetector copiedDetector = rollbackDetector;
+        return () -> {
+            crash();
+            disk = copiedDisk;
+            witness = CommitWitness.decodeRecords(cluster.shardCount, copiedWitness);
+            rollbackDetector = copiedDetector;
+            clockOffsetNanos = snapshotNanos - cluster.nowNanos;
+            reachableNanosByPeer.clear();
+            startHost();
+        };
+    }
+
+    private void startHost() {
         incarnation++;
         storage = new FakeStorage(this, disk);
         var context = new LoopContext(nodeId, 0, 1, this, cluster.random.split(), task -> scheduleTask(0, task), _ -> {
@@ -62,11 +94,18 @@ final class TestNode implements Outbox, PeerStatus, Clock {
             stateMachines.put(replica.getShard(), stateMachine);
             return stateMachine;
         };
-        host = new RaftHost(context, this, this, storage, cluster, factory, cluster.shardCount, cluster.settings);
-        if (isDiskTrusted) {
-            host.trustDisk();
-        }
-        runIteration(host::start);
+        host = new RaftHost(
+                context,
+                this,
+                this,
+                storage,
+                witness,
+                rollbackDetector,
+                cluster,
+                factory,
+                cluster.shardCount,
+                cluster.settings);
+        runIteration(() -> host.start(diskTrust));
         scheduleTask(cluster.random.nextLong(MILLISECONDS.toNanos(5)), this::tick);
     }
 
@@ -153,7 +192,7 @@ final class TestNode implements Outbox, PeerStatus, Clock {
 
     @Override
     public long getNanos() {
-        return cluster.nowNanos;
+        return cluster.nowNanos + clockOffsetNanos;
     }
 
     @Override

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import wold.runtime.DecodingException;
+import wold.runtime.DiskTrust;
 import wold.runtime.KeyRange;
 import wold.runtime.KeyValueEngine;
 import wold.runtime.LoopStorage.Pressure;
@@ -63,16 +64,16 @@ class DiskFaultTest {
         Files.delete(root.resolve("marker"));
         try (TestNode node = new TestNode(root, settings, "cluster", 1, 100)) {
             assertThat(node.getDiskIdentity()).isEqualTo(diskIdentity);
-            assertThat(node.storage.isDiskTrusted()).isTrue();
+            assertThat(node.storage.getDiskTrust()).isEqualTo(DiskTrust.TRUSTED);
         }
         restoreCopy("data");
         try (TestNode node = new TestNode(root, settings, "cluster", 1, 101)) {
             assertThat(node.getDiskIdentity()).isNotEqualTo(diskIdentity);
-            assertThat(node.storage.isDiskTrusted()).isFalse();
+            assertThat(node.storage.getDiskTrust()).isEqualTo(DiskTrust.ROLLED_BACK);
         }
         Files.move(root.resolve("data"), root.resolve("emptied"));
         try (TestNode node = new TestNode(root, settings, "cluster", 1, 102)) {
-            assertThat(node.storage.isDiskTrusted()).isFalse();
+            assertThat(node.storage.getDiskTrust()).isEqualTo(DiskTrust.BY_IDENTITY);
         }
     }
 

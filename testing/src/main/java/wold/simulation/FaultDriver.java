@@ -17,6 +17,7 @@ import wold.simulation.FaultPlan.Fault;
  *
  * <p>The protocol survives any number of crashes and reboots, but the loss of acknowledged data in one site at a time
  * only. So disks are damaged in one site, which changes only while every replica is known to be current.
+ * The disks of several sites are only unmounted, and return unchanged.
  */
 final class FaultDriver {
     private static final long MIN_DURATION_NANOS = 10 * MILLISECOND;
@@ -35,6 +36,7 @@ final class FaultDriver {
     private final List<Runnable> pendingRepairs = new ArrayList<>();
     private int damagedSite;
     private boolean active = true;
+    private boolean hasUnmountedDisks;
     private long firstFaultNanos = Long.MAX_VALUE;
 
     FaultDriver(SimulatedCluster cluster, FaultPlan plan, ClusterInspector inspector, SimulatedOperator operator) {
@@ -117,7 +119,10 @@ final class FaultDriver {
                         .filter(this::mayLoseMarker)
                         .forEach(target -> target.cutPower(drawDowntime(durationNanos)));
             case PAUSE -> drawGroup(machine).forEach(target -> pauseProcess(target, durationNanos));
-            case SUSPEND -> drawGroup(machine).forEach(target -> suspendMachine(target, durationNanos));
+            case SUSPEND ->
+                drawGroup(machine).stream()
+                        .filter(this::mayLoseMarker)
+                        .forEach(target -> suspendMachine(target, durationNanos));
             case STARVED_CPU -> drawGroup(machine).forEach(target -> starveProcessor(target, durationNanos));
             case ISOLATE_SITE -> scheduleRepair(durationNanos, cluster.isolateSite(machine.site));
             case PARTITION -> scheduleRepair(durationNanos, networkFaults.cutOff(drawGroup(machine)));
@@ -137,6 +142,7 @@ final class FaultDriver {
             case OLD_DISK -> copyOrRestoreDisk(machine, durationNanos);
             case EMPTY_DISK -> damageDisk(machine, durationNanos, this::eraseDisk);
             case CORRUPT_DISK -> damageDisk(machine, durationNanos, target -> target.disk.corruptContents());
+            case UNMOUNTED_DISKS -> unmountDisks(machine, durationNanos);
             case CLOCK_JUMP ->
                 machine.wallOffsetMillis += scheduler.random.nextLong(-MAX_CLOCK_JUMP_MILLIS, MAX_CLOCK_JUMP_MILLIS);
             case ADD_NODE -> operator.addNode(machine.site);
@@ -145,7 +151,7 @@ final class FaultDriver {
         }
     }
 
-    /** A power loss deletes the marker, and so does the node after a failed sync. */
+    /** A power loss deletes the marker, and so does the node after a failed sync. A suspension invalidates it. */
     private boolean mayLoseMarker(SimulatedMachine machine) {
         return !plan.losesMachines() || (plan.losesSite() && machine.site == damagedSite);
     }
@@ -230,7 +236,27 @@ final class FaultDriver {
         scheduleRepair(durationNanos, () -> machine.disk.space = SimulatedDisk.Space.AMPLE);
     }
 
+    /** Restarts two or three sites on empty disks, and later on their own disks again. */
+    private void unmountDisks(SimulatedMachine machine, long durationNanos) {
+        if (plan.losesMachines() || hasUnmountedDisks || !inspector.isEveryReplicaCurrent()) {
+            return;
+        }
+        boolean includesEverySite = inspector.isEveryShardWitnessed() && scheduler.random.nextBoolean();
+        hasUnmountedDisks = true;
+        scheduler.recordEvent("disk.unmount", includesEverySite ? "all sites" : "two sites");
+        List<Runnable> mounts = cluster.listMachines(other -> includesEverySite || other.site != machine.site).stream()
+                .map(other -> other.unmountDisk(scheduler.random.nextBoolean(), drawDowntime(durationNanos) / 4))
+                .toList();
+        scheduleRepair(durationNanos, () -> {
+            mounts.forEach(Runnable::run);
+            hasUnmountedDisks = false;
+        });
+    }
+
     private void copyOrRestoreDisk(SimulatedMachine machine, long durationNanos) {
+        if (hasUnmountedDisks) {
+            return;
+        }
         SimulatedDisk.Image image = imageByNodeId.get(machine.getId());
         if (image != null) {
             damageDisk(machine, durationNanos, target -> {
@@ -251,7 +277,7 @@ final class FaultDriver {
     }
 
     private void damageDisk(SimulatedMachine machine, long downtimeNanos, Consumer<SimulatedMachine> damage) {
-        if (plan.losesMachines() && !plan.losesSite()) {
+        if (hasUnmountedDisks || (plan.losesMachines() && !plan.losesSite())) {
             return;
         }
         if (machine.site != damagedSite) {

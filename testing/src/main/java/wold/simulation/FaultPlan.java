@@ -50,6 +50,7 @@ record FaultPlan(
         OLD_DISK,
         EMPTY_DISK,
         CORRUPT_DISK,
+        UNMOUNTED_DISKS,
         CLOCK_JUMP,
         SUSPEND,
         ADD_NODE,

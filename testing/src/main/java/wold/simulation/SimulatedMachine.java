@@ -4,6 +4,7 @@ import static wold.simulation.Scheduler.MICROSECOND;
 
 import org.jspecify.annotations.Nullable;
 import wold.routing.Member;
+import wold.runtime.CommitWitness;
 import wold.runtime.Marker;
 
 /** One machine: a disk, a marker, a wall clock, and at most one process of its node at a time. */
@@ -18,6 +19,7 @@ final class SimulatedMachine {
     final SimulatedDisk disk;
     final Marker marker = new VolatileMarker();
 
+    CommitWitness witness;
     long maxDiskLatencyNanos = NORMAL_DISK_NANOS;
     long wallOffsetMillis;
 
@@ -41,6 +43,7 @@ final class SimulatedMachine {
         String name = siteName + nodeId;
         this.cluster = cluster;
         this.site = site;
+        this.witness = new CommitWitness(cluster.settings.shardCount() + 1);
         this.member = new Member(nodeId, name, siteName, name + ":1", "http://" + name, gatewayOnly);
         this.disk = new SimulatedDisk(cluster.scheduler, this::reachDiskOperation);
     }
@@ -91,6 +94,23 @@ final class SimulatedMachine {
         markerIdentity = 0;
         markerPosition = 0;
         disk.handlePowerLoss();
+    }
+
+    /** Restarts the node on an empty disk, and returns the action that restarts it on the present one. */
+    Runnable unmountDisk(boolean reboots, long downtimeNanos) {
+        Runnable restart = () -> {
+            killProcess(downtimeNanos);
+            if (reboots) {
+                cutPower(downtimeNanos);
+            }
+        };
+        restart.run();
+        SimulatedDisk.Image image = disk.createImage();
+        disk.eraseContents();
+        return () -> {
+            restart.run();
+            disk.restoreImage(image);
+        };
     }
 
     void destroyMachine() {

@@ -81,7 +81,8 @@ final class SimulatedProcess {
                 new SerialExecutor(),
                 task -> scheduleTask(drawDiskLatency(), () -> runInBackground(task)),
                 () -> {});
-        var environment = new NodeEnvironment(contexts, cluster.network.createEndpoint(this, knownPeers), storage);
+        var environment = new NodeEnvironment(
+                contexts, cluster.network.createEndpoint(this, knownPeers), storage, machine.witness);
         NodeSettings settings = cluster.settings.drawNodeSettings(scheduler);
         scheduler.printTrace(() -> machine + " loopCount=" + loopCount + " " + settings.storage() + settings.raft());
         runTask(() -> {

@@ -43,7 +43,7 @@ class ProtocolModelsTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = "MARKER_CHECK")
+    @EnumSource(names = {"MARKER_CHECK", "INCOMPLETE_QUORUM_WAITS"})
     void findsAViolationWithoutARecoveryRule(ReplicaModel.Rule rule) {
         assertThat(ReplicaModel.searchRandomly("without " + rule, EnumSet.complementOf(EnumSet.of(rule)), 500))
                 .isFalse();

@@ -20,6 +20,7 @@ public record NodeConfig(
         InetSocketAddress clientListenAddress,
         Path dataDirectory,
         Path markerDirectory,
+        Path witnessDirectory,
         Resources resources,
         int loopPeriodMicros,
         boolean warmUp,
@@ -31,6 +32,7 @@ public record NodeConfig(
                             "listen_host",
                             "data_directory",
                             "marker_directory",
+                            "witness_directory",
                             "nodes_per_machine",
                             "loops",
                             "memory_mib",
@@ -77,6 +79,9 @@ public record NodeConfig(
                 resolveListenAddress(table, "endpoint", MemberConfig.parseEndpoint(self.endpoint()), loopbackOnly),
                 table.getPath("data_directory"),
                 table.hasKey("marker_directory") ? table.getPath("marker_directory") : Path.of("/dev/shm"),
+                table.hasKey("witness_directory")
+                        ? table.getPath("witness_directory")
+                        : file.toAbsolutePath().resolveSibling(""),
                 resources,
                 table.getInt("loop_period_micros", 0, 5000, DEFAULT_LOOP_PERIOD_MICROS),
                 table.hasKey("warm_up")
@@ -93,8 +98,15 @@ public record NodeConfig(
     }
 
     public Path getMarkerFile() {
-        return markerDirectory.resolve(
-                "wold-" + cluster.clusterId() + "-" + identity.self().id() + ".marker");
+        return markerDirectory.resolve(formatFileName("marker"));
+    }
+
+    public Path getWitnessFile() {
+        return witnessDirectory.resolve(formatFileName("witness"));
+    }
+
+    private String formatFileName(String extension) {
+        return "wold-" + cluster.clusterId() + "-" + identity.self().id() + "." + extension;
     }
 
     private static @Nullable TlsFiles readTlsFiles(ConfigTable table) {

@@ -43,6 +43,12 @@ public record NodeReport(
         byte[] latencyMicros,
         List<ContendedKey> contendedKeys) {
 
+    public static final String LOST_DISKS_ADVICE =
+            "cannot prove that every commit survives, because most replicas have empty or old disks"
+                    + " (bring their disks back, or see `wold cluster recover`)";
+    public static final String OBSOLETE_DISK_ADVICE = "refuses a disk from before `wold cluster recover`"
+            + " (start the node with the data directory that it had since, or an empty one)";
+
     /** {@code awaitedNodeId} is 0 unless the reason refers to a node. */
     public record WaitingReplica(int shard, ReplicaStatus.WaitReason reason, int awaitedNodeId) {}
 

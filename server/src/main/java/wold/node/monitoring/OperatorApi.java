@@ -17,7 +17,9 @@ import tools.jackson.databind.json.JsonMapper;
 import wold.gateway.GatewayExtensions;
 import wold.gateway.api.ApiError;
 import wold.gateway.http.Response;
+import wold.node.Node;
 import wold.node.NodeLoop;
+import wold.node.ReplicaInventory;
 import wold.node.snapshot.SnapshotApi;
 import wold.placement.Membership;
 
@@ -49,7 +51,7 @@ public final class OperatorApi {
         this.collector = collector;
     }
 
-    public GatewayExtensions createExtensions(NodeLoop loop) {
+    public GatewayExtensions createExtensions(Node node, NodeLoop loop) {
         var operations = new HashMap<>(
                 new SnapshotApi(loop.getTransactions().getSnapshots(), loop.getCatalog()).createOperations());
         operations.put("DescribeNode", (_, callback) -> renderJson(NodeReport::createFrom, callback));
@@ -59,6 +61,10 @@ public final class OperatorApi {
                         current ->
                                 ClusterReport.createFrom(current.status().map().topology()),
                         callback));
+        operations.put(
+                "DescribeReplicas",
+                (_, callback) -> renderJson(current -> ReplicaInventory.createFrom(current.status()), callback));
+        operations.put("ResetShards", new ResetShardsOperation(node));
         operations.put("RemoveNode", (body, callback) -> removeNode(loop.getMembership(), body, callback));
         return new GatewayExtensions(
                 Map.of(

@@ -37,6 +37,13 @@ public record ProcessSnapshot(
                 return "refused by the cluster: " + loop.joinRefusal();
             }
         }
+        for (ReplicaStatus replica : status.replicas()) {
+            if (replica.waitReason() == ReplicaStatus.WaitReason.LOST_DISKS) {
+                return "shard " + replica.shard() + " " + NodeReport.LOST_DISKS_ADVICE;
+            } else if (replica.waitReason() == ReplicaStatus.WaitReason.OBSOLETE_DISK) {
+                return "shard " + replica.shard() + " " + NodeReport.OBSOLETE_DISK_ADVICE;
+            }
+        }
         if (status.getState() == null || status.getState() == NodeEntry.State.REMOVED) {
             return "not a member of the cluster";
         }

@@ -10,6 +10,7 @@ import wold.node.Node;
 import wold.node.NodeEnvironment;
 import wold.node.NodeIdentity;
 import wold.node.NodeLoop;
+import wold.runtime.CommitWitness;
 import wold.runtime.LoopContext;
 import wold.runtime.Network;
 import wold.storage.environment.StorageEnvironment;
@@ -54,7 +55,10 @@ final class ShadowNode implements Network, AutoCloseable {
                 storageTasks::add,
                 storageTasks::add,
                 arena::close);
-        node = new Node(identity, ShadowCluster.SETTINGS, new NodeEnvironment(contexts, this, storage));
+        node = new Node(
+                identity,
+                ShadowCluster.SETTINGS,
+                new NodeEnvironment(contexts, this, storage, new CommitWitness(identity.shardCount() + 1)));
         for (int i = 0; i < LOOP_COUNT; i++) {
             NodeLoop loop = node.getLoop(i);
             var api = new Api(loop.getContext(), loop.getDatabase(), loop.getCatalog(), "shadow");

@@ -19,6 +19,7 @@ import wold.routing.Move;
 import wold.routing.NodeEntry;
 import wold.routing.NodeEntry.State;
 import wold.routing.Topology;
+import wold.runtime.Generations;
 
 /**
  * Repairs, rebalances and finishes deletions during one term of the metadata group's leader. It keeps no durable state,
@@ -56,6 +57,7 @@ public final class Controller {
         long heartbeatNanos = context.settings()
                 .getHeartbeatIntervalNanos(context.getTopology().getNodes().size());
         siteSelector = new LeaderSiteSelector(context.settings().leaderSiteDelayNanos() + 2 * heartbeatNanos);
+        metadata.setMinVersion(getMinMapVersion());
         // The last writer may have stopped before it told any node of its map.
         updateTopology();
     }
@@ -77,7 +79,8 @@ public final class Controller {
                         .getMapIntervalNanos(context.getTopology().getNodes().size());
         ClusterMap map = context.getMap();
         finishedMoves.retainAll(new HashSet<>(map.topology().getMoves()));
-        if (!updating && !planTopology(map).equals(map.topology())) {
+        if (!updating
+                && (map.version() < getMinMapVersion() || !planTopology(map).equals(map.topology()))) {
             updateTopology();
         }
         if (!dropping) {
@@ -86,6 +89,10 @@ public final class Controller {
                     .findFirst()
                     .ifPresent(this::resumeDeletion);
         }
+    }
+
+    private long getMinMapVersion() {
+        return Generations.getFirstTerm(Generations.getGeneration(term));
     }
 
     private void updateTopology() {

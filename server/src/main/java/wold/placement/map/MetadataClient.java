@@ -53,6 +53,8 @@ public final class MetadataClient {
     private boolean reading;
     private final List<Update> waitingUpdates = new ArrayList<>();
     private boolean updating;
+    /** The next update raises a lower version to this one, even if it changes nothing else. */
+    private long minVersion;
 
     public MetadataClient(ControlContext context, Database database, ExpressionCompiler compiler) {
         this.context = context;
@@ -64,6 +66,14 @@ public final class MetadataClient {
     public void refreshMap(Consumer<Status> callback) {
         waitingReaders.add(callback);
         startRead();
+    }
+
+    /**
+     * Makes the next update store the cached map with {@code version}, unless it has reached that version. A reset of the
+     * metadata group may have lost versions that caches and older disks still hold, and this one supersedes them all.
+     */
+    public void setMinVersion(long version) {
+        minVersion = version;
     }
 
     public void updateMap(MapChange change, Consumer<Status> callback) {
@@ -136,16 +146,19 @@ public final class MetadataClient {
             changedMap = outcome.map();
             statuses.add(outcome.status());
         }
-        if (changedMap.equals(currentMap)) {
+        if (changedMap.equals(currentMap) && currentMap.version() >= minVersion) {
             finishBatch(batch, statuses);
             return;
         }
-        long version = currentMap.version() + 1;
+        long version = Math.max(currentMap.version() + 1, minVersion);
         byte[] encoded = ClusterMapCodec.encode(changedMap.withVersion(version));
         WriteAction action = WriteAction.createPut(
                         Items.encode(Map.of("id", ITEM_ID, "version", version, "map", encoded)))
                 .setNames(Items.encode(Map.of("#version", "version")));
-        if (currentMap.version() == 0) {
+        if (version == minVersion) {
+            action.setCondition("attribute_not_exists(#version) OR #version < :version")
+                    .setValues(Items.encode(Map.of(":version", version)));
+        } else if (currentMap.version() == 0) {
             action.setCondition("attribute_not_exists(#version)");
         } else {
             action.setCondition("#version = :version")

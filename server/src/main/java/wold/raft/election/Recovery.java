@@ -2,24 +2,30 @@ package wold.raft.election;
 
 import static wold.runtime.PeerStatus.NO_NODE;
 
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.TreeMap;
 import wold.raft.Message;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
 import wold.raft.log.HardState;
 import wold.raft.membership.Configuration;
+import wold.runtime.Generations;
 
 /**
  * Makes a replica trustworthy that may have forgotten votes and acknowledged entries. It first adopts the highest term
  * of all other members as one in which it has voted. It then catches up with a leader of at least that term, through
  * the last index that this leader had after the query, or wins an election with every voter.
+ *
+ * <p>The replies prove nothing if a quorum of the voters is incomplete, because that quorum alone may have elected a
+ * leader and committed entries. The replica then adopts no term, and so neither votes nor counts in a quorum.
  */
 public final class Recovery {
+    private static final int RETRIES_PER_QUERY = 6;
+
     private final RaftLoop loop;
     private final RaftGroup group;
     private final long nonce;
-    private final Set<Integer> answeredNodeIds = new TreeSet<>();
+    private final Map<Integer, Message.TermReply> repliesByNodeId = new TreeMap<>();
     /** The newest configuration known from the log or from any reply. */
     private Configuration configuration;
 
@@ -28,6 +34,7 @@ public final class Recovery {
     private long targetIndex;
     private long queryNanos;
     private boolean hasAdoptedTerm;
+    private boolean isQuorumLost;
     private boolean isFinishing;
 
     public Recovery(RaftGroup group) {
@@ -39,6 +46,10 @@ public final class Recovery {
 
     public boolean hasAdoptedTerm() {
         return hasAdoptedTerm;
+    }
+
+    public boolean isQuorumLost() {
+        return isQuorumLost;
     }
 
     /** Returns a member whose term is still missing, preferably a suspected one, or {@code NO_NODE}. */
@@ -57,10 +68,11 @@ public final class Recovery {
         if (loop.nowNanos < queryNanos) {
             return;
         }
-        queryNanos = loop.nowNanos + 6 * loop.settings.retryNanos();
+        queryNanos = loop.nowNanos
+                + (isQuorumLost ? loop.settings.heartbeatNanos() : RETRIES_PER_QUERY * loop.settings.retryNanos());
         observeConfiguration(group.configuration);
         for (int nodeId : configuration.getMembers()) {
-            if (isAwaited(nodeId) && nodeId != group.leaderId) {
+            if ((isQuorumLost ? nodeId != loop.nodeId : isAwaited(nodeId)) && nodeId != group.leaderId) {
                 sendQuery(nodeId);
             }
         }
@@ -85,10 +97,12 @@ public final class Recovery {
         if (!hasAdoptedTerm) {
             observeConfiguration(group.configuration);
             observeConfiguration(reply.configuration());
-            answeredNodeIds.add(senderId);
+            repliesByNodeId.put(senderId, reply);
             highestTerm = Math.max(highestTerm, reply.term());
-            if (reply.isConclusive() || getAwaitedNodeId() == NO_NODE) {
+            if (reply.isConclusive()) {
                 adoptTerm();
+            } else if (getAwaitedNodeId() == NO_NODE) {
+                evaluateReplies();
             }
         }
         finishIfCaughtUp();
@@ -123,24 +137,51 @@ public final class Recovery {
     }
 
     private boolean isAwaited(int nodeId) {
-        return !hasAdoptedTerm && nodeId != loop.nodeId && !answeredNodeIds.contains(nodeId);
+        return !hasAdoptedTerm && nodeId != loop.nodeId && !repliesByNodeId.containsKey(nodeId);
     }
 
     private void observeConfiguration(Configuration observed) {
         if (!hasAdoptedTerm && observed.isNewerThan(configuration)) {
             configuration = observed;
-            answeredNodeIds.clear();
+            repliesByNodeId.clear();
+            isQuorumLost = false;
             queryNanos = loop.nowNanos;
+        }
+    }
+
+    /** Runs once every other member has replied. */
+    private void evaluateReplies() {
+        long newestTerm = Math.max(highestTerm, group.term);
+        if (Generations.isLaterGeneration(newestTerm, group.term) && !group.observeTerm(newestTerm)) {
+            return;
+        }
+        HardState hardState = group.storage.getHardState();
+        if (newestTerm == Generations.getFirstTerm(Generations.getGeneration(newestTerm))
+                && newestTerm == configuration.term()) {
+            // No member has campaigned in this generation, so this replica has acknowledged nothing that it could lack.
+            // The first election needs every voter, so all of them take this branch before the first commit.
+            group.storage.writeHardState(
+                    hardState.withRemoval(false, configuration).withDiskIdentity(HardState.UNPROVEN));
+            adoptTerm();
+            return;
+        }
+        int incompleteWeight = hardState.isIncomplete() ? configuration.getWeight(loop.nodeId) : 0;
+        for (var entry : repliesByNodeId.entrySet()) {
+            Message.TermReply reply = entry.getValue();
+            if (reply.isIncomplete() || Generations.isLaterGeneration(newestTerm, reply.term())) {
+                incompleteWeight += configuration.getWeight(entry.getKey());
+            }
+        }
+        isQuorumLost = incompleteWeight >= configuration.getQuorumWeight();
+        if (!isQuorumLost) {
+            adoptTerm();
         }
     }
 
     private void adoptTerm() {
         hasAdoptedTerm = true;
-        if (highestTerm > group.term) {
-            group.enterTerm(highestTerm, HardState.UNKNOWN_VOTE);
-        } else if (highestTerm == group.term) {
-            group.storage.writeHardState(group.storage.getHardState().withVote(highestTerm, HardState.UNKNOWN_VOTE));
-        }
+        isQuorumLost = false;
+        group.adoptTerm(highestTerm);
         if (group.leaderId == NO_NODE) {
             group.election.scheduleCampaign(NO_NODE);
         }
@@ -148,6 +189,6 @@ public final class Recovery {
     }
 
     private void writeDiskIdentity() {
-        group.storage.writeHardState(group.storage.getHardState().withDiskIdentity(loop.storage.getDiskIdentity()));
+        group.storage.writeDiskIdentity(loop.storage.getDiskIdentity());
     }
 }

@@ -25,12 +25,18 @@ public final class GroupStorage {
     private final RaftLog log;
     private HardState hardState;
     private long lastBatch;
+    /** A committed position that is durable once {@code witnessBatch} is synced, or index 0. */
+    private long witnessIndex;
+
+    private long witnessTerm;
+    private long witnessBatch;
 
     public GroupStorage(RaftLoop loop, int shard, RaftLog log) {
         this.loop = loop;
         this.shard = shard;
         this.log = log;
-        this.hardState = new HardState(0, HardState.NO_VOTE, 0, false, loop.getInitialConfiguration(shard));
+        this.hardState =
+                new HardState(0, HardState.NO_VOTE, HardState.INCOMPLETE, false, loop.getInitialConfiguration(shard));
     }
 
     public HardState getHardState() {
@@ -53,6 +59,20 @@ public final class GroupStorage {
         hardState = newHardState;
         hardState.writeTo(loop.storage.beginRecord(shard).writeByte(HARD_STATE_RECORD));
         endRecord();
+    }
+
+    public void writeDiskIdentity(long diskIdentity) {
+        writeHardState(hardState.withDiskIdentity(diskIdentity));
+    }
+
+    /** Passes the position of an earlier call to the witness once it is synced, since a commit can precede the local sync. */
+    public void updateWitness(long commitIndex) {
+        if (loop.syncQueue.isSynced(witnessBatch)) {
+            loop.witness.recordPosition(shard, witnessTerm, witnessIndex);
+            witnessTerm = log.getTerm(commitIndex);
+            witnessIndex = commitIndex;
+            witnessBatch = lastBatch;
+        }
     }
 
     public void writeEntries(long previousIndex, long endIndex) {

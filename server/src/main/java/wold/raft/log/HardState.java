@@ -3,11 +3,13 @@ package wold.raft.log;
 import wold.raft.membership.Configuration;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
+import wold.runtime.Generations;
 
 /**
  * What a replica must remember besides its log, even after its removal.
  *
- * @param diskIdentity the disk identity under which the replica is known to be current, or 0
+ * @param diskIdentity the disk identity under which the replica was last current, {@link #INCOMPLETE} or
+ *     {@link #UNPROVEN}
  * @param removalConfiguration the committed configuration with which the replica last discarded its log, or the initial
  *     one. The replica supports no candidate whose log ends before it, as the discarded log would not have.
  */
@@ -16,6 +18,15 @@ public record HardState(
     public static final int NO_VOTE = 0;
     /** The replica may have voted in this term and forgotten for whom. */
     public static final int UNKNOWN_VOTE = -1;
+
+    /** The replica is new, or has lost entries that it may have acknowledged. */
+    public static final long INCOMPLETE = 0;
+    /** Matches no disk, so the replica must recover, but nothing shows that it has lost an entry. */
+    public static final long UNPROVEN = -2;
+
+    public boolean isIncomplete() {
+        return diskIdentity == INCOMPLETE;
+    }
 
     public HardState withVote(long newTerm, int newVotedFor) {
         return new HardState(newTerm, newVotedFor, diskIdentity, isRemoved, removalConfiguration);
@@ -26,11 +37,12 @@ public record HardState(
     }
 
     public HardState withRemoval(boolean newIsRemoved, Configuration configuration) {
-        return new HardState(term, votedFor, 0, newIsRemoved, configuration);
+        return new HardState(term, votedFor, INCOMPLETE, newIsRemoved, configuration);
     }
 
     public boolean isBeforeRemoval(long lastTerm, long lastIndex) {
-        return lastTerm < removalConfiguration.term() || lastIndex < removalConfiguration.index();
+        return !Generations.isLaterGeneration(lastTerm, removalConfiguration.term())
+                && (lastTerm < removalConfiguration.term() || lastIndex < removalConfiguration.index());
     }
 
     void writeTo(ByteWriter writer) {

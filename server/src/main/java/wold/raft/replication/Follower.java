@@ -223,6 +223,7 @@ public final class Follower {
                         group.shard, term, senderId, group.leader != null ? loop.nodeId : sourceId);
             }
             sourceId = senderId;
+            loop.sendClockStamp(senderId, group.shard);
             group.setLeaderId(senderId);
             group.election.onLeaderFound();
             if (group.recovery != null) {

@@ -455,7 +455,7 @@ public final class Leader {
                 group.sendMessage(
                         nodeId,
                         new Message.TermReply(
-                                query.nonce(), group.term, group.configuration, log.getLastIndex(), true));
+                                query.nonce(), group.term, group.configuration, log.getLastIndex(), true, false));
             }
         });
         learnerQueries.values().removeIf(query -> query.round() <= confirmedRound);

@@ -3,7 +3,6 @@ package wold.raft.replication;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import wold.raft.Message;
 import wold.raft.RaftLoop;
 import wold.raft.membership.TransferPacer;
 import wold.runtime.DecodingException;
@@ -32,7 +31,7 @@ public final class Peer {
     private long changeNanos;
     private long incarnationNanos;
     private long useNanos;
-    private long keepAliveNanos;
+    private long stampNanos;
     private long inFlightBytes;
     private long creditBytes;
 
@@ -82,12 +81,11 @@ public final class Peer {
         awaitedBatchByLoop[loopIndex] = Math.max(awaitedBatchByLoop[loopIndex], batch);
     }
 
-    /** Followers exchange no other message, so their first election would wait for a TCP and a TLS handshake. */
-    public void sendKeepAlive() {
-        if (loop.nowNanos - keepAliveNanos >= loop.settings.electionTimeoutNanos() && isInUse() && !isSuspected) {
-            keepAliveNanos = loop.nowNanos;
-            loop.outbox.beginMessage(nodeId, loop.context.loopIndex(), Message.KEEP_ALIVE);
-            loop.outbox.endMessage();
+    /** The stamps also keep followers connected, whose first election would otherwise wait for a TLS handshake. */
+    public void sendPeriodicStamp() {
+        if (loop.nowNanos - stampNanos >= loop.settings.heartbeatNanos() && isInUse() && !isSuspected) {
+            stampNanos = loop.nowNanos;
+            loop.sendClockStamp(nodeId, loop.context.loopIndex());
         }
     }
 

@@ -253,6 +253,7 @@ public final class Progress {
 
     private void probeAt(long index) {
         enterMode(Mode.PROBING, index);
+        loop.sendClockStamp(nodeId, group.shard);
         sendHeartbeat();
     }
 

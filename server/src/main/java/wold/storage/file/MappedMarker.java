@@ -23,7 +23,7 @@ import wold.runtime.Marker;
  */
 public final class MappedMarker implements Marker {
     private static final int VERSION = 1;
-    private static final int BYTES = 2 * Long.BYTES;
+    static final int BYTES = 2 * Long.BYTES;
     private static final int CHECKSUM_BITS = 16;
 
     private final MemorySegment memory;

@@ -2,6 +2,7 @@ package wold.transaction.coordinator;
 
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
+import wold.runtime.Generations;
 import wold.transaction.coordinator.Attempt.Part;
 import wold.transaction.coordinator.Attempt.Phase;
 import wold.transaction.loop.LoopServices;
@@ -79,7 +80,8 @@ final class AttemptFinisher {
             // After any other outcome, a participant that missed the Release asks about its orphan vote.
             if (attempt.isCommitted()
                     && !part.finalizeAcknowledged
-                    && services.watermarks.getResolvedIndex(part.shard) < part.voteIndex) {
+                    && services.watermarks.getResolvedIndex(part.shard)
+                            < Generations.qualifyIndex(part.voteTerm, part.voteIndex)) {
                 isResolved = false;
                 finalizeIfDue(attempt, part);
             }

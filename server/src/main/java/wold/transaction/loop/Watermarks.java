@@ -3,6 +3,7 @@ package wold.transaction.loop;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import wold.runtime.Generations;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Position;
 
@@ -13,6 +14,8 @@ import wold.transaction.protocol.Position;
  */
 public final class Watermarks {
     private static final int INDEX_BITS = 40;
+    private static final int TERM_BITS = 19;
+    private static final int GENERATION_BITS = Long.SIZE - INDEX_BITS - TERM_BITS;
     private static final long INDEX_MASK = (1L << INDEX_BITS) - 1;
 
     /** For each shard, the decided index and then the resolved index. */
@@ -27,12 +30,12 @@ public final class Watermarks {
         commits = new AtomicLongArray(groupCount);
     }
 
-    /** Every Begin in the shard's log through this index has a committed Decision. */
+    /** Every Begin through this {@link Generations#qualifyIndex qualified index} has a committed Decision. */
     public long getDecidedIndex(int shard) {
         return indexes.get(2 * shard);
     }
 
-    /** Every vote in the shard's log through this index has a committed resolution. */
+    /** Every vote through this qualified index has a committed resolution. */
     public long getResolvedIndex(int shard) {
         return indexes.get(2 * shard + 1);
     }
@@ -46,8 +49,9 @@ public final class Watermarks {
 
     /** Only the shard's own loop calls it. A position that does not fit in a word is not recorded. */
     public void recordCommit(int shard, long term, long index) {
-        if (index <= INDEX_MASK && term >>> (Long.SIZE - INDEX_BITS) == 0) {
-            commits.setRelease(shard, term << INDEX_BITS | index);
+        long packedTerm = packTerm(term);
+        if (index <= INDEX_MASK && packedTerm >= 0) {
+            commits.setRelease(shard, packedTerm << INDEX_BITS | index);
         }
     }
 
@@ -56,7 +60,14 @@ public final class Watermarks {
      */
     public boolean isCommitted(Position position) {
         long commit = commits.getAcquire(position.shard());
-        return commit >>> INDEX_BITS == position.term() && (commit & INDEX_MASK) >= position.index();
+        return commit >>> INDEX_BITS == packTerm(position.term()) && (commit & INDEX_MASK) >= position.index();
+    }
+
+    /** Returns the generation above the term's offset in it, or -1 if either is too large. */
+    private static long packTerm(long term) {
+        long generation = Generations.getGeneration(term);
+        long offset = term - Generations.getFirstTerm(generation);
+        return generation >>> GENERATION_BITS == 0 && offset >>> TERM_BITS == 0 ? generation << TERM_BITS | offset : -1;
     }
 
     public void advanceIndexes(int shard, long decidedIndex, long resolvedIndex) {

@@ -1,6 +1,7 @@
 package wold.transaction.participant;
 
 import org.agrona.collections.LongArrayList;
+import wold.runtime.Generations;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Message;
@@ -71,7 +72,9 @@ public final class VoteSweeper {
         if (vote.dropped) {
             return isApplied;
         }
-        if (isApplied && vote.attemptIndex <= services.watermarks.getDecidedIndex(vote.attemptShard)) {
+        if (isApplied
+                && Generations.qualifyIndex(vote.attemptTerm, vote.attemptIndex)
+                        <= services.watermarks.getDecidedIndex(vote.attemptShard)) {
             votes.dropVote(vote);
             droppedIndexes.addLong(vote.index);
             return true;

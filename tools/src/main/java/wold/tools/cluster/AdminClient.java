@@ -85,6 +85,11 @@ public final class AdminClient implements AutoCloseable {
         return OperatorApi.MAPPER.treeToValue(callNode(node, operation, Map.of(), STATUS_TIMEOUT), type);
     }
 
+    <T> T sendOperation(ClusterFile.Node node, String operation, Map<String, ?> request, Class<T> type)
+            throws IOException {
+        return OperatorApi.MAPPER.treeToValue(callNode(node, operation, request, OPERATION_TIMEOUT), type);
+    }
+
     static String describeFailure(Exception exception) {
         return exception instanceof ConnectException ? "connection refused" : String.valueOf(exception.getMessage());
     }

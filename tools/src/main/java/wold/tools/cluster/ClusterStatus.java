@@ -12,9 +12,11 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wold.node.monitoring.ClusterReport;
 import wold.node.monitoring.NodeReport;
+import wold.raft.ReplicaStatus;
 import wold.routing.NodeEntry;
 import wold.runtime.LoopStorage;
 
@@ -174,7 +176,10 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
             case NONE -> "does not wait";
             case LOADING_STATE -> "loads its state from disk";
             case TERM_OF_MEMBER ->
-                "cannot prove that its disk is current, and waits for " + getNodeName(replica.awaitedNodeId());
+                "cannot prove that its disk is current, and waits for "
+                        + getNodeName(nodes.stream().map(NodeView::node), replica.awaitedNodeId());
+            case LOST_DISKS -> NodeReport.LOST_DISKS_ADVICE;
+            case OBSOLETE_DISK -> NodeReport.OBSOLETE_DISK_ADVICE;
             case CATCH_UP -> "catches up with the leader";
             case SNAPSHOT -> "receives a snapshot";
             case ELECTION -> "waits for an election";
@@ -182,10 +187,8 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
         };
     }
 
-    private String getNodeName(int nodeId) {
-        return nodes.stream()
-                .map(NodeView::node)
-                .filter(node -> node.id() == nodeId)
+    static String getNodeName(Stream<ClusterFile.Node> nodes, int nodeId) {
+        return nodes.filter(node -> node.id() == nodeId)
                 .map(ClusterFile.Node::name)
                 .findFirst()
                 .orElse("node " + nodeId);
@@ -194,6 +197,11 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
     private List<Integer> listLeaderlessShards(ClusterReport cluster) {
         Set<Integer> ledShards = new HashSet<>();
         listReports().forEach(report -> ledShards.addAll(report.ledShards()));
+        // A leader whose followers have lost their disks keeps its role, but commits nothing.
+        listReports().stream()
+                .flatMap(report -> report.waitingReplicas().stream())
+                .filter(replica -> replica.reason() == ReplicaStatus.WaitReason.LOST_DISKS)
+                .forEach(replica -> ledShards.remove(replica.shard()));
         return IntStream.range(0, cluster.preferredLeaderIds().size())
                 .boxed()
                 .filter(shard -> !ledShards.contains(shard))
@@ -207,7 +215,7 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
                 .count();
     }
 
-    private static String formatShards(List<Integer> shards) {
+    static String formatShards(List<Integer> shards) {
         String listed =
                 shards.stream().limit(MAX_LISTED_SHARDS).map(String::valueOf).collect(Collectors.joining(", "));
         int omittedCount = shards.size() - MAX_LISTED_SHARDS;

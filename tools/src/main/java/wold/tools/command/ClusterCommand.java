@@ -6,15 +6,18 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import wold.node.ResetPlan;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterDirectory;
 import wold.tools.cluster.ClusterStatus;
+import wold.tools.cluster.DisasterRecovery;
 import wold.tools.cluster.LocalCluster;
 import wold.tools.cluster.MembershipCommands;
 
 @Command(
         name = "cluster",
-        description = "Run a three-site cluster on this machine; status and remove-node also serve a deployed one.",
+        description =
+                "Run a three-site cluster on this machine; status, remove-node and recover also serve a deployed one.",
         subcommands = ClusterStartCommand.class)
 public final class ClusterCommand {
     static final class DirectoryOption {
@@ -72,6 +75,33 @@ public final class ClusterCommand {
     void healNetwork(@Mixin DirectoryOption directory) {
         directory.openCluster().endIsolation();
         System.out.println("Healed.");
+    }
+
+    @Command(
+            name = "recover",
+            description = "Restart the shards that have lost most of their disks, from the data that survives.")
+    int recoverShards(
+            @Mixin DirectoryOption directory,
+            @Option(
+                            names = "--accept-data-loss",
+                            description = "Without it, only print what may be lost, and exit with 1.")
+                    boolean acceptsDataLoss) {
+        try (AdminClient client = new AdminClient(new ClusterDirectory(directory.path).readClusterFile())) {
+            var recovery = new DisasterRecovery(client);
+            ResetPlan plan = recovery.createPlan();
+            if (plan.orders().isEmpty()) {
+                System.out.println("No shard needs a recovery. Nothing was changed.");
+                return 0;
+            }
+            System.out.println(recovery.describePlan(plan));
+            if (!acceptsDataLoss) {
+                System.out.println("Nothing was changed. To proceed, add --accept-data-loss.");
+                return 1;
+            }
+            recovery.executePlan(plan);
+            System.out.println("Recovered " + plan.orders().size() + " shards. Every shard serves.");
+            return 0;
+        }
     }
 
     @Command(name = "add-node", description = "Start a new node. Replicas then move to it.")

@@ -129,7 +129,7 @@ class LocalClusterTest {
         }
     }
 
-    private static void waitForStatus(LocalCluster cluster, Predicate<ClusterStatus> isExpected) {
+    static void waitForStatus(LocalCluster cluster, Predicate<ClusterStatus> isExpected) {
         try (AdminClient client = new AdminClient(cluster.getClusterFile())) {
             assertThat(Polling.waitUntil(
                             Duration.ofMinutes(1),

@@ -1,0 +1,49 @@
+package wold.node;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import wold.raft.ReplicaStatus.WaitReason;
+import wold.routing.Topology;
+
+/**
+ * What one node contributes to a {@link ResetPlan}; the response of {@code DescribeReplicas}.
+ *
+ * @param votersByShard the desired voters in the node's cluster map
+ */
+public record ReplicaInventory(int nodeId, long mapVersion, List<List<Integer>> votersByShard, List<Replica> replicas) {
+    /** The components are those of {@code ReplicaStatus}. */
+    public record Replica(
+            int nodeId,
+            int shard,
+            long term,
+            long lastTerm,
+            long lastIndex,
+            boolean serving,
+            boolean incomplete,
+            WaitReason waitReason) {}
+
+    public static ReplicaInventory createFrom(NodeStatus status) {
+        int nodeId = status.self().id();
+        Topology topology = status.map().topology();
+        return new ReplicaInventory(
+                nodeId,
+                status.map().version(),
+                IntStream.rangeClosed(0, topology.getShardCount())
+                        .mapToObj(shard -> Arrays.stream(topology.getReplicas(shard))
+                                .boxed()
+                                .toList())
+                        .toList(),
+                status.replicas().stream()
+                        .map(replica -> new Replica(
+                                nodeId,
+                                replica.shard(),
+                                replica.term(),
+                                replica.lastTerm(),
+                                replica.lastIndex(),
+                                replica.isServing(),
+                                replica.isIncomplete(),
+                                replica.waitReason()))
+                        .toList());
+    }
+}

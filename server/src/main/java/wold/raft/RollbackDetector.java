@@ -1,0 +1,135 @@
+package wold.raft;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.Clock;
+
+/**
+ * Detects that this process may have been restored from a memory snapshot, which also restores its marker. Voters
+ * exchange stamps of their monotonic clocks, and each stamp echoes the receiver's latest one. There are two signs:
+ *
+ * <ul>
+ *   <li>A peer echoes a time at which this process has not run.
+ *   <li>A peer's clock has advanced further than the local one. A suspended machine shows this sign too.
+ * </ul>
+ *
+ * <p>Delayed messages and paused processes cause neither. The loops of a node share one instance.
+ */
+public final class RollbackDetector {
+    private static final Logger LOG = LoggerFactory.getLogger(RollbackDetector.class);
+    /** The rates of two monotonic clocks differ by less than one part in this many. */
+    private static final int DRIFT_DIVISOR = 50;
+    /** Exceeds the time for which a live migration stops a machine's clock. */
+    private static final long TOLERANCE_NANOS = SECONDS.toNanos(1);
+    /** Exceeds the interval of the periodic stamps. */
+    private static final long MIN_GAP_NANOS = SECONDS.toNanos(2);
+
+    /** The clock of one process of a peer. */
+    private static final class PeerClock {
+        final long processId;
+        long latestNanos;
+        /** The stamp before the peer's last silence. A restored peer would otherwise overwrite the evidence. */
+        long beforeSilenceNanos;
+        /** Whether the peer's clock is known to have been at most {@code boundNanos} at {@code boundLocalNanos}. */
+        boolean hasBound;
+
+        long boundNanos;
+        long boundLocalNanos;
+
+        PeerClock(long processId, long firstNanos) {
+            latestNanos = firstNanos;
+            beforeSilenceNanos = firstNanos;
+            this.processId = processId;
+        }
+
+        long computeUpperBound(long localNanos) {
+            long elapsedNanos = localNanos - boundLocalNanos;
+            return hasBound ? boundNanos + elapsedNanos + elapsedNanos / DRIFT_DIVISOR : Long.MAX_VALUE;
+        }
+    }
+
+    private final Clock clock;
+    private final Map<Integer, PeerClock> clocksByNodeId = new HashMap<>();
+    private final AtomicInteger rollbackCount = new AtomicInteger();
+    private long processId;
+    private long lastStampNanos;
+    /** This process wrote no stamp strictly between this time and {@code gapEndNanos}. */
+    private long gapStartNanos;
+
+    private long gapEndNanos;
+
+    /** {@code processId} is a random number. */
+    public RollbackDetector(Clock clock, long processId) {
+        this.clock = clock;
+        this.processId = processId;
+        this.lastStampNanos = clock.getNanos();
+    }
+
+    int getRollbackCount() {
+        return rollbackCount.get();
+    }
+
+    synchronized void writeStamp(int targetId, ByteWriter writer) {
+        writer.writeLong(processId).writeLong(readClock());
+        PeerClock peer = clocksByNodeId.get(targetId);
+        if (peer != null) {
+            writer.writeLong(peer.processId).writeLong(peer.latestNanos).writeLong(peer.beforeSilenceNanos);
+        }
+    }
+
+    synchronized void handleStamp(int senderId, ByteReader body) {
+        long peerProcessId = body.readLong();
+        long peerNanos = body.readLong();
+        boolean hasEcho = body.hasRemaining() && body.readLong() == processId;
+        long echoNanos = hasEcho ? body.readLong() : 0;
+        long earlierEchoNanos = hasEcho ? body.readLong() : 0;
+        long nowNanos = readClock();
+        PeerClock peer = clocksByNodeId.get(senderId);
+        if (peer == null || peer.processId != peerProcessId) {
+            peer = new PeerClock(peerProcessId, peerNanos);
+            clocksByNodeId.put(senderId, peer);
+        }
+        if (peerNanos - peer.latestNanos > MIN_GAP_NANOS) {
+            peer.beforeSilenceNanos = peer.latestNanos;
+        }
+        peer.latestNanos = Math.max(peer.latestNanos, peerNanos);
+        if (hasEcho && (echoNanos > nowNanos || isInGap(echoNanos) || isInGap(earlierEchoNanos))) {
+            recordRollback("node=" + senderId + " has a message that this process has not sent");
+        } else if (peerNanos - TOLERANCE_NANOS > peer.computeUpperBound(nowNanos)) {
+            recordRollback("its monotonic clock has stopped relative to that of node=" + senderId);
+        } else if (hasEcho && peerNanos < peer.computeUpperBound(echoNanos)) {
+            peer.hasBound = true;
+            peer.boundNanos = peerNanos;
+            peer.boundLocalNanos = echoNanos;
+        }
+    }
+
+    private boolean isInGap(long nanos) {
+        return nanos > gapStartNanos && nanos < gapEndNanos;
+    }
+
+    private long readClock() {
+        long nowNanos = clock.getNanos();
+        if (nowNanos - lastStampNanos > MIN_GAP_NANOS) {
+            gapStartNanos = lastStampNanos;
+            gapEndNanos = nowNanos;
+        }
+        lastStampNanos = nowNanos;
+        return nowNanos;
+    }
+
+    private void recordRollback(String evidence) {
+        LOG.warn("This machine was suspended or restored from a snapshot, so its replicas recover: {}", evidence);
+        // The new id invalidates the echoes that are still in flight.
+        processId++;
+        clocksByNodeId.clear();
+        rollbackCount.incrementAndGet();
+    }
+}

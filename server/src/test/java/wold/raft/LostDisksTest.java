@@ -1,0 +1,252 @@
+package wold.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wold.raft.ReplicaStatus.WaitReason;
+import wold.runtime.CommitWitness;
+import wold.runtime.DiskTrust;
+
+/** A quorum of the voters loses state at the same time. */
+class LostDisksTest {
+    private static final int COMMAND_COUNT = 30;
+
+    private final Map<Integer, FakeStorage.Disk> originalDisksByNodeId = new HashMap<>();
+    private TestCluster cluster = TestCluster.startCluster(3, 6, 1, RaftSettings.DEFAULT);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoEmptyDisksWaitForOneOriginalDisk(boolean survivorReboots) {
+        commitWithout(3);
+        deleteWitnesses(1, 2);
+        restartWithEmptyDisks(1, 2);
+        if (survivorReboots) {
+            cluster.getNode(3).replaceDisk(cluster.getNode(3).disk);
+        }
+        cluster.getNode(3).start();
+        assertNoLeader(1, WaitReason.LOST_DISKS);
+
+        restartWithDisk(1, cluster.getNode(1).disk);
+        assertNoLeader(1, WaitReason.LOST_DISKS);
+
+        restartWithOriginalDisks(2);
+        assertConvergesWith(COMMAND_COUNT);
+    }
+
+    @Test
+    void threeEmptyDisksDoNotFoundTheShardAgainWhileOneWitnessSurvives() {
+        commitWithout();
+        deleteWitnesses(1, 2);
+        restartWithEmptyDisks(1, 2, 3);
+        assertNoLeader(1, WaitReason.LOST_DISKS);
+
+        restartWithOriginalDisks(1, 3);
+        assertConvergesWith(COMMAND_COUNT);
+    }
+
+    @Test
+    void threeEmptyDisksOfFiveWait() {
+        cluster = TestCluster.startCluster(5, 6, 1, RaftSettings.DEFAULT);
+        commitWithout(4, 5);
+        restartWithEmptyDisks(1, 2, 3);
+        cluster.getNode(4).start();
+        cluster.getNode(5).start();
+        assertNoLeader(1, WaitReason.LOST_DISKS);
+
+        restartWithOriginalDisks(3);
+        assertConvergesWith(COMMAND_COUNT);
+    }
+
+    @Test
+    void lossOfOneSiteHealsAfterEveryMachineRebooted() {
+        cluster = TestCluster.startCluster(5, 6, 1, RaftSettings.DEFAULT);
+        commitWithout(3, 5);
+        restartWithEmptyDisks(1, 4);
+        cluster.nodes.forEach(node -> restartWithDisk(node.nodeId, node.disk));
+
+        assertConvergesWith(COMMAND_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoOldDisksWaitIfTheMarkerOrTheWitnessSurvives(boolean markerSurvives) {
+        List<FakeStorage.Disk> oldDisks =
+                List.of(cluster.getNode(1).disk.copy(), cluster.getNode(2).disk.copy());
+        commitWithout(3);
+        for (int nodeId : new int[] {1, 2}) {
+            TestNode node = cluster.getNode(nodeId);
+            originalDisksByNodeId.put(nodeId, node.disk);
+            if (markerSurvives) {
+                deleteWitnesses(nodeId);
+                node.diskTrust = DiskTrust.ROLLED_BACK;
+            }
+            restartWithDisk(nodeId, oldDisks.get(nodeId - 1));
+            node.diskTrust = DiskTrust.BY_IDENTITY;
+        }
+        cluster.getNode(3).start();
+        assertNoLeader(1, WaitReason.LOST_DISKS);
+
+        restartWithOriginalDisks(1, 2);
+        assertConvergesWith(COMMAND_COUNT);
+    }
+
+    @Test
+    void emptyDisksDoNotCatchUpWithADeposedLeader() {
+        TestNode deposedLeader = cluster.getNode(1);
+        cluster.isolatedNodeIds.add(1);
+        cluster.runUntil(1_000, () -> cluster.isEveryShardServedBy(2, 3));
+        cluster.appendCommands(COMMAND_COUNT);
+        cluster.runFor(100);
+        deleteWitnesses(2, 3);
+        restartWithEmptyDisks(2, 3);
+        cluster.isolatedNodeIds.clear();
+        deposedLeader.runIteration(deposedLeader.stateMachines.get(0)::startRead);
+        cluster.runFor(10_000);
+
+        assertThat(cluster.getHistory(0).confirmedReadCount).isZero();
+        assertThat(cluster.getNode(2).getStatus(0).waitReason()).isEqualTo(WaitReason.LOST_DISKS);
+        restartWithOriginalDisks(2, 3);
+        assertConvergesWith(COMMAND_COUNT);
+    }
+
+    @Test
+    void restoredMemorySnapshotDoesNotVote() {
+        cluster.runFor(3_000);
+        cluster.isolatedNodeIds.add(3);
+        Runnable restoreSnapshot = cluster.getNode(2).takeSnapshot();
+        commitWithout();
+        cluster.getNode(1).crash();
+        cluster.getNode(2).crash();
+        cluster.runFor(3_000);
+        restoreSnapshot.run();
+        cluster.isolatedNodeIds.clear();
+        assertNoLeader(2, WaitReason.TERM_OF_MEMBER);
+
+        cluster.getNode(1).start();
+        assertConvergesWith(COMMAND_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resetServesTheSurvivingLogAndRefusesOlderDisks(boolean witnessSurvives) {
+        commitWithout();
+        commitWithout(3);
+        restartWithEmptyDisks(1, 2);
+        cluster.getNode(3).start();
+        resetShard(1, 3);
+        assertConvergesWith(COMMAND_COUNT);
+        cluster.appendCommands(1);
+        assertConvergesWith(COMMAND_COUNT + 1);
+
+        FakeStorage.Disk currentDisk = cluster.getNode(1).disk;
+        if (!witnessSurvives) {
+            deleteWitnesses(1, 2);
+        }
+        restartWithOriginalDisks(1, 2);
+        assertNoLeader(1, WaitReason.OBSOLETE_DISK);
+        assertNoLeader(2, WaitReason.OBSOLETE_DISK);
+
+        restartWithDisk(1, currentDisk);
+        restartWithEmptyDisks(2);
+        assertConvergesWith(COMMAND_COUNT + 1);
+    }
+
+    @Test
+    void resetReplacesVotersThatTheSourceRemembersButAreGone() {
+        commitWithout();
+        cluster.getNode(3).crash();
+        cluster.desiredVoters = new int[] {3, 4, 5};
+        cluster.leaderPreference = List.of(4, 5, 3, 1, 2, 6);
+        assertConvergesWith(COMMAND_COUNT);
+        commitWithout(1, 2);
+        restartWithEmptyDisks(4, 5);
+        cluster.getNode(3).start();
+        assertNoLeader(3, WaitReason.ELECTION);
+
+        resetShard(1, 3);
+        assertConvergesWith(COMMAND_COUNT);
+    }
+
+    @Test
+    void resetErasesOtherSurvivorsAndCanBeRepeatedWithoutAny() {
+        cluster = TestCluster.startCluster(5, 6, 1, TestCluster.SMALL_SETTINGS);
+        commitWithout(5);
+        commitWithout(4);
+        restartWithEmptyDisks(1, 2, 3);
+        cluster.getNode(4).start();
+        cluster.getNode(5).start();
+        resetShard(1, 4);
+        assertConvergesWith(COMMAND_COUNT);
+
+        cluster.runFor(500);
+        restartWithEmptyDisks(1, 2, 3, 4, 5);
+        assertNoLeader(1, WaitReason.LOST_DISKS);
+        resetShard(2, 2);
+        assertConvergesWith(0);
+    }
+
+    private void resetShard(int generation, int sourceId) {
+        cluster.runFor(1_000);
+        cluster.getHistory(0).hashByIndex.clear();
+        cluster.getHistory(0).maxCommittedIndex = 0;
+        var order = new ResetOrder(
+                0,
+                generation,
+                sourceId,
+                Arrays.stream(cluster.desiredVoters).boxed().toList());
+        applyOrder(cluster.getNode(sourceId), order);
+        cluster.runFor(500);
+        cluster.nodes.stream().filter(node -> node.host != null).forEach(node -> applyOrder(node, order));
+    }
+
+    private void applyOrder(TestNode node, ResetOrder order) {
+        cluster.runUntil(1_000, () -> node.host.resetShard(order));
+    }
+
+    private void commitWithout(int... stoppedNodeIds) {
+        Arrays.stream(stoppedNodeIds).mapToObj(cluster::getNode).forEach(TestNode::crash);
+        cluster.appendCommands(COMMAND_COUNT);
+        cluster.runFor(1_000);
+    }
+
+    private void deleteWitnesses(int... nodeIds) {
+        for (int nodeId : nodeIds) {
+            cluster.getNode(nodeId).witness = new CommitWitness(1);
+        }
+    }
+
+    private void restartWithEmptyDisks(int... nodeIds) {
+        for (int nodeId : nodeIds) {
+            originalDisksByNodeId.put(nodeId, cluster.getNode(nodeId).disk);
+            restartWithDisk(nodeId, new FakeStorage.Disk());
+        }
+    }
+
+    private void restartWithOriginalDisks(int... nodeIds) {
+        for (int nodeId : nodeIds) {
+            restartWithDisk(nodeId, originalDisksByNodeId.get(nodeId));
+        }
+    }
+
+    private void restartWithDisk(int nodeId, FakeStorage.Disk disk) {
+        cluster.getNode(nodeId).replaceDisk(disk);
+        cluster.getNode(nodeId).start();
+    }
+
+    private void assertNoLeader(int nodeId, WaitReason expectedReason) {
+        cluster.runFor(20_000);
+        assertThat(cluster.findLeader(0)).isNull();
+        assertThat(cluster.getNode(nodeId).getStatus(0).waitReason()).isEqualTo(expectedReason);
+    }
+
+    private void assertConvergesWith(int expectedCommandCount) {
+        cluster.runUntil(10_000, cluster::hasConverged);
+        assertThat(cluster.findLeader(0).stateMachines.get(0).commandCount).isEqualTo(expectedCommandCount);
+    }
+}

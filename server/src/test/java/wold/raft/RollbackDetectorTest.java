@@ -1,0 +1,83 @@
+package wold.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.Clock;
+
+class RollbackDetectorTest {
+    private final TestProcess local = new TestProcess(1);
+    private final TestProcess peer = new TestProcess(2);
+
+    @BeforeEach
+    void exchangeStamps() {
+        local.sendStamp(peer);
+        peer.sendStamp(local);
+    }
+
+    @Test
+    void detectsAClockThatStopped() {
+        peer.nowMillis += 3_000;
+        peer.sendStamp(local);
+        peer.sendStamp(local);
+        local.sendStamp(peer);
+
+        assertThat(local.detector.getRollbackCount()).isOne();
+        assertThat(peer.detector.getRollbackCount()).isZero();
+    }
+
+    @Test
+    void detectsAStampOfALostExecutionAlthoughTheClockWasAdvanced() {
+        var lostExecution = new TestProcess(local.nodeId);
+        lostExecution.nowMillis = 5_000;
+        peer.nowMillis = 5_000;
+        lostExecution.sendStamp(peer);
+        local.nowMillis = 60_000;
+        peer.nowMillis = 60_000;
+        exchangeStamps();
+
+        assertThat(local.detector.getRollbackCount()).isOne();
+    }
+
+    @Test
+    void ignoresAPauseAndClockDrift() {
+        local.nowMillis += 992_000;
+        peer.nowMillis += 1_008_000;
+        peer.sendStamp(local);
+        exchangeStamps();
+
+        assertThat(local.detector.getRollbackCount()).isZero();
+        assertThat(peer.detector.getRollbackCount()).isZero();
+    }
+
+    private static final class TestProcess implements Clock {
+        final int nodeId;
+        final RollbackDetector detector;
+        long nowMillis;
+
+        TestProcess(int nodeId) {
+            this.nodeId = nodeId;
+            this.detector = new RollbackDetector(this, nodeId);
+        }
+
+        void sendStamp(TestProcess target) {
+            var writer = new ByteWriter(0);
+            detector.writeStamp(target.nodeId, writer);
+            target.detector.handleStamp(nodeId, new ByteReader(writer.toByteArray()));
+        }
+
+        @Override
+        public long getNanos() {
+            return MILLISECONDS.toNanos(nowMillis);
+        }
+
+        @Override
+        public long getWallMillis() {
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package wold.storage.file;
+
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import wold.runtime.Marker;
+
+class MarkerSealTest {
+    private static final long DISK_IDENTITY = 7;
+    /** Exceeds the resolution of file timestamps. */
+    private static final int RUN_MILLIS = 20;
+
+    @TempDir
+    Path directory;
+
+    private Path markerFile;
+    private Path bootIdFile;
+
+    @BeforeEach
+    void createMarker() throws Exception {
+        markerFile = Files.createTempFile(Path.of("/dev/shm"), "seal-test", ".marker");
+        bootIdFile = Files.writeString(directory.resolve("boot_id"), "first boot");
+        runNode();
+    }
+
+    @AfterEach
+    void deleteMarker() throws IOException {
+        Files.delete(markerFile);
+    }
+
+    @Test
+    void keepsTheMarkerAcrossRestarts() throws Exception {
+        Files.copy(markerFile, directory.resolve("copy"));
+
+        assertThat(runNode()).isEqualTo(DISK_IDENTITY);
+        assertThat(runNode()).isEqualTo(DISK_IDENTITY);
+    }
+
+    @Test
+    void clearsAMarkerThatWasOverwrittenInPlace() throws Exception {
+        byte[] oldContent = Files.readAllBytes(markerFile);
+        runNode();
+        Files.write(markerFile, oldContent);
+
+        assertThat(runNode()).isZero();
+        assertThat(runNode()).isEqualTo(DISK_IDENTITY);
+    }
+
+    @Test
+    void clearsAMarkerThatWasReplacedWithItsAttributes() throws Exception {
+        Path copy = Files.copy(markerFile, directory.resolve("copy"), COPY_ATTRIBUTES);
+        runNode();
+        Files.copy(copy, markerFile, COPY_ATTRIBUTES, REPLACE_EXISTING);
+
+        assertThat(runNode()).isZero();
+    }
+
+    @Test
+    void clearsAMarkerOfAnEarlierBoot() throws Exception {
+        Files.writeString(bootIdFile, "second boot");
+
+        assertThat(runNode()).isZero();
+    }
+
+    @Test
+    void clearsAMarkerOutsideTmpfs() throws Exception {
+        Files.delete(markerFile);
+        markerFile = Files.createTempFile(Path.of("/var/tmp"), "seal-test", ".marker");
+        runNode();
+
+        assertThat(runNode()).isZero();
+    }
+
+    /** Returns the disk identity that the marker held at the start. */
+    private long runNode() throws InterruptedException {
+        try (Arena arena = Arena.ofConfined()) {
+            Marker marker = MarkerSeal.openSealedMarker(markerFile, arena, bootIdFile);
+            long diskIdentity = marker.getDiskIdentity();
+            Thread.sleep(RUN_MILLIS);
+            marker.write(DISK_IDENTITY, marker.getPosition() + 1);
+            return diskIdentity;
+        }
+    }
+}

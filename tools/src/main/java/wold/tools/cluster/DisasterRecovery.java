@@ -1,0 +1,149 @@
+package wold.tools.cluster;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import wold.node.ReplicaInventory;
+import wold.node.ResetPlan;
+import wold.node.monitoring.ResetShardsOperation;
+import wold.raft.ResetOrder;
+
+/** Restarts the shards of a local or deployed cluster that have lost most of their disks, through the API. */
+public final class DisasterRecovery {
+    private static final int MAX_CONCURRENT_REQUESTS = 64;
+    /** Exceeds an election, and the interval at which a waiting replica queries the other members. */
+    private static final Duration CONFIRMATION_DELAY = Duration.ofSeconds(3);
+
+    private static final Duration RESET_TIMEOUT = Duration.ofMinutes(2);
+    /** A shard serves once its source has sent a snapshot to another voter. */
+    private static final Duration SERVING_TIMEOUT = Duration.ofHours(24);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+    private final AdminClient client;
+
+    public DisasterRecovery(AdminClient client) {
+        this.client = client;
+    }
+
+    /** Changes nothing. Omits shards whose wait ends by itself, and throws if a node that the plan needs is missing. */
+    public ResetPlan createPlan() {
+        ResetPlan first = fetchPlan();
+        if (first.orders().isEmpty()) {
+            return first;
+        }
+        LockSupport.parkNanos(CONFIRMATION_DELAY.toNanos());
+        Set<Integer> shards = first.orders().stream().map(ResetOrder::shard).collect(Collectors.toSet());
+        ResetPlan second = fetchPlan();
+        return new ResetPlan(
+                second.orders().stream()
+                        .filter(order -> shards.contains(order.shard()))
+                        .toList(),
+                second.emptyShards().stream().filter(shards::contains).toList(),
+                Set.of());
+    }
+
+    public String describePlan(ResetPlan plan) {
+        var text = new StringBuilder(plan.orders().size() + " shards cannot prove that every commit survives.\n");
+        Set<Integer> emptyShards = Set.copyOf(plan.emptyShards());
+        plan.orders().stream()
+                .filter(order -> !emptyShards.contains(order.shard()))
+                .collect(Collectors.groupingBy(
+                        ResetOrder::sourceId, Collectors.mapping(ResetOrder::shard, Collectors.toList())))
+                .forEach((sourceId, shards) -> text.append("  Restart from the data of %s: %s\n"
+                        .formatted(getNodeName(sourceId), ClusterStatus.formatShards(shards))));
+        if (!emptyShards.isEmpty()) {
+            text.append("  Restart EMPTY, because no data survives: %s\n"
+                    .formatted(ClusterStatus.formatShards(plan.emptyShards())));
+        }
+        return text + """
+                A recovery has these consequences:
+                  Commits that only the missing disks hold are lost, although clients were told that they had committed.
+                  A transaction over several shards can remain partly applied, such as a debit without its event row.
+                  The token of a lost commit is forgotten, so a resend applies again; a surviving token can report lost writes as committed.
+                  Changes of tables, keys and nodes that no running node has seen are undone, so check `wold key list`.
+                  The missing disks are refused if they return. To lose nothing, bring them back instead.""";
+    }
+
+    /** Returns once every shard serves. After an interruption, create and execute a new plan. */
+    public void executePlan(ResetPlan plan) {
+        // No other replica is erased before the source has synced its new generation.
+        waitUntil(
+                RESET_TIMEOUT,
+                "the sources have not applied the orders",
+                () -> sendOrders(node -> plan.orders().stream()
+                        .filter(order -> order.sourceId() == node.id())
+                        .toList()));
+        waitUntil(RESET_TIMEOUT, "the voters have not applied the orders", () -> sendOrders(_ -> plan.orders()));
+        waitUntil(
+                SERVING_TIMEOUT,
+                "the cluster does not serve every shard",
+                () -> ClusterStatus.fetchStatus(client).isServing());
+    }
+
+    private ResetPlan fetchPlan() {
+        List<ReplicaInventory> inventories =
+                callEachNode(node -> callNode(node, "DescribeReplicas", Map.of(), ReplicaInventory.class)).stream()
+                        .flatMap(Optional::stream)
+                        .toList();
+        if (inventories.isEmpty()) {
+            throw new CommandException("no node answers");
+        }
+        ResetPlan plan = ResetPlan.createPlan(inventories);
+        if (!plan.missingNodeIds().isEmpty()) {
+            throw new CommandException("nodes "
+                    + plan.missingNodeIds().stream().map(this::getNodeName).toList()
+                    + " do not answer or are still loading, and may hold commits. Start each of them; if its machine"
+                    + " is permanently lost, with the same configuration and an empty data directory");
+        }
+        return plan;
+    }
+
+    /** Returns whether no order is pending. A node that is neither a source nor a voter need not answer. */
+    private boolean sendOrders(Function<ClusterFile.Node, List<ResetOrder>> selectOrders) {
+        return !callEachNode(node -> {
+                    List<ResetOrder> orders = selectOrders.apply(node);
+                    return orders.isEmpty()
+                            || callNode(node, "ResetShards", Map.of("Orders", orders), ResetShardsOperation.Reply.class)
+                                    .map(reply -> reply.pendingCount() == 0)
+                                    .orElseGet(() -> orders.stream()
+                                            .noneMatch(order -> order.sourceId() == node.id()
+                                                    || order.voters().contains(node.id())));
+                })
+                .contains(false);
+    }
+
+    private <T> List<T> callEachNode(Function<ClusterFile.Node, T> call) {
+        return client.getClusterFile().nodes().stream()
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_REQUESTS, call))
+                .toList();
+    }
+
+    /** Returns nothing if the node does not answer. */
+    private <T> Optional<T> callNode(ClusterFile.Node node, String operation, Map<String, ?> request, Class<T> type) {
+        try {
+            return Optional.of(client.sendOperation(node, operation, request, type));
+        } catch (IOException _) {
+            return Optional.empty();
+        }
+    }
+
+    private void waitUntil(Duration timeout, String failure, BooleanSupplier condition) {
+        if (!Polling.waitUntil(timeout, POLL_INTERVAL, condition)) {
+            throw new CommandException(failure + " after " + timeout.toSeconds() + " s; run the command again:\n"
+                    + ClusterStatus.fetchStatus(client).formatText());
+        }
+    }
+
+    private String getNodeName(int nodeId) {
+        return ClusterStatus.getNodeName(client.getClusterFile().nodes().stream(), nodeId);
+    }
+}

@@ -1,0 +1,201 @@
+package wold.tools.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import wold.node.ResetPlan;
+import wold.node.config.NodeConfig;
+
+/** Real node processes whose data directories are replaced. */
+class DisasterRecoveryTest {
+    private static final int SHARD_COUNT = 8;
+    private static final int COMMIT_COUNT = 30;
+
+    @TempDir
+    Path directory;
+
+    private LocalCluster cluster;
+    private AdminClient client;
+
+    @BeforeEach
+    void startCluster() {
+        cluster = LocalCluster.start(
+                directory,
+                LocalClusterOptions.DEFAULT
+                        .withNodesPerSite(1)
+                        .withLoopCount(2)
+                        .withMemoryMib(512)
+                        .withShardCount(SHARD_COUNT)
+                        .withProfile(NetworkProfile.NONE)
+                        .withBasePort(FreePorts.findRange(6)));
+        client = new AdminClient(cluster.getClusterFile());
+        createTable("orders");
+    }
+
+    @AfterEach
+    void stopCluster() {
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void waitsForUnmountedDisksAndLosesNothing() throws IOException {
+        cluster.killNode("c0");
+        commitTransactions("orders", "order");
+        swapDisks("original", null, "a0", "b0");
+        cluster.startNode("c0");
+        waitForOutage("a0 cannot prove that every commit survives");
+
+        swapDisks("original", null, "c0");
+        waitForOutage("c0 cannot prove that every commit survives");
+
+        swapDisks("empty", "original", "a0", "b0", "c0");
+        cluster.waitUntilServing();
+        assertThat(countItems("orders")).isEqualTo(2 * COMMIT_COUNT);
+        assertThat(new DisasterRecovery(client).createPlan().orders()).isEmpty();
+    }
+
+    @Test
+    void distrustsADiskThatWasRestoredWithItsMarker() throws IOException {
+        cluster.isolateNodes("c");
+        cluster.killNode("b0");
+        copyTree(directory.resolve("b0/data"), directory.resolve("b0/copy"));
+        byte[] marker = Files.readAllBytes(cluster.getMarkerFile("b0"));
+        cluster.startNode("b0");
+        waitUntil(ClusterStatus::isServing);
+        commitTransactions("orders", "order");
+        cluster.killNode("a0");
+        cluster.killNode("b0");
+        Files.write(cluster.getMarkerFile("b0"), marker);
+        Files.delete(NodeConfig.readFile(cluster.getConfigFile("b0")).getWitnessFile());
+        swapDisks("original", "copy", "b0");
+        cluster.endIsolation();
+        waitForOutage("b0 cannot prove that its disk is current, and waits for a0");
+
+        cluster.startNodes(false);
+        assertThat(countItems("orders")).isEqualTo(2 * COMMIT_COUNT);
+    }
+
+    @Test
+    void servesTheSurvivingDataAfterARecoveryAndRefusesOlderDisks() throws IOException {
+        commitTransactions("orders", "kept");
+        waitUntil(status ->
+                status.isSettled() && status.listReports().stream().allMatch(report -> report.maxLagEntries() == 0));
+        cluster.stopNode("c0");
+        createTable("refunds");
+        commitTransactions("orders", "lost");
+        swapDisks("original", null, "a0", "b0");
+        var recovery = new DisasterRecovery(client);
+        assertThatThrownBy(recovery::createPlan).hasMessageContaining("c0");
+
+        cluster.startNode("c0");
+        waitForOutage("a0 cannot prove that every commit survives");
+        ResetPlan plan = recovery.createPlan();
+        assertThat(plan.orders()).hasSize(SHARD_COUNT + 1);
+        assertThat(recovery.describePlan(plan)).contains("Restart from the data of c0");
+        recovery.executePlan(plan);
+        cluster.waitUntilServing();
+        createTable("invoices");
+        commitTransactions("invoices", "new");
+        assertThat(countItems("orders")).isEqualTo(2 * COMMIT_COUNT);
+
+        swapDisks("recovered", "original", "a0", "b0");
+        waitForOutage("a0 refuses a disk from before");
+        swapDisks("original", "recovered", "a0", "b0");
+        cluster.waitUntilServing();
+        assertThat(countItems("orders")).isEqualTo(2 * COMMIT_COUNT);
+        assertThatThrownBy(() -> countItems("refunds")).hasMessageContaining("ResourceNotFoundException");
+        assertThat(countItems("invoices")).isEqualTo(2 * COMMIT_COUNT);
+    }
+
+    /** Kills the nodes, and starts them on the directory {@code sourceName}, or on none if that is null. */
+    private void swapDisks(String backupName, String sourceName, String... names) throws IOException {
+        Stream.of(names).forEach(cluster::killNode);
+        for (String name : names) {
+            Path dataDirectory = directory.resolve(name).resolve("data");
+            Files.move(dataDirectory, dataDirectory.resolveSibling(backupName));
+            if (sourceName != null) {
+                Files.move(dataDirectory.resolveSibling(sourceName), dataDirectory);
+            }
+            cluster.launchNode(name, false);
+        }
+        Stream.of(names).forEach(cluster::startNode);
+    }
+
+    private void createTable(String table) {
+        client.callCluster(
+                "CreateTable",
+                Map.of(
+                        "TableName",
+                        table,
+                        "BillingMode",
+                        "PAY_PER_REQUEST",
+                        "KeySchema",
+                        List.of(Map.of("AttributeName", "id", "KeyType", "HASH")),
+                        "AttributeDefinitions",
+                        List.of(Map.of("AttributeName", "id", "AttributeType", "S"))));
+    }
+
+    private void commitTransactions(String table, String prefix) {
+        for (int index = 0; index < COMMIT_COUNT; index++) {
+            String token = prefix + index;
+            client.callCluster(
+                    "TransactWriteItems",
+                    Map.of(
+                            "ClientRequestToken",
+                            token,
+                            "TransactItems",
+                            Stream.of("debit", "event")
+                                    .map(kind -> Map.of(
+                                            "Put",
+                                            Map.of(
+                                                    "TableName",
+                                                    table,
+                                                    "Item",
+                                                    Map.of("id", Map.of("S", token + kind)))))
+                                    .toList()));
+        }
+    }
+
+    private int countItems(String table) {
+        int itemCount = 0;
+        var request = new HashMap<String, Object>(Map.of("TableName", table));
+        while (true) {
+            JsonNode page = client.callCluster("Scan", request);
+            itemCount += page.path("Count").intValue();
+            if (!page.has("LastEvaluatedKey")) {
+                return itemCount;
+            }
+            request.put("ExclusiveStartKey", page.get("LastEvaluatedKey"));
+        }
+    }
+
+    private void waitForOutage(String expectedText) {
+        waitUntil(status -> !status.isServing() && status.formatText().contains(expectedText));
+    }
+
+    private void waitUntil(Predicate<ClusterStatus> isExpected) {
+        LocalClusterTest.waitForStatus(cluster, isExpected);
+    }
+
+    private static void copyTree(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
+    }
+}
