@@ -34,3 +34,8 @@ comparison. The CPU cost was not measured.
 A request that waits outside the cluster, in a client or a proxy, has not arrived. Only its signature's five minutes bound it,
 on the gateway's wall clock. The same holds for an unread request of a node that is suspended before its first
 synchronization, when it is not ready yet.
+
+## Evidence
+
+1,500 seeds with 2,241 suspensions passed. Without the leader's check, random schedules needed 1,282 seeds to show a wrong
+answer, so `SuspensionTest` scripts the cases. No real machine was suspended.

@@ -15,6 +15,7 @@ import wold.runtime.Invariants;
 import wold.runtime.KeyRange;
 import wold.runtime.ShardStore;
 import wold.transaction.contention.ContentionTracker.Contention;
+import wold.transaction.coordinator.TailTokens;
 import wold.transaction.loop.Admission;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Command.Resolution;
@@ -172,7 +173,12 @@ public final class TailItems {
             }
             case Evaluation.Unchanged _ -> new Effect(new ItemChange(key, false, null), Reason.NONE, value);
             case Evaluation.ConditionFailed failed ->
-                new Effect(null, new Reason(Reason.Code.CONDITION_FAILED, failed.oldItem()), value);
+                new Effect(
+                        null,
+                        TailTokens.canRecordItem(services, failed.oldItem())
+                                ? new Reason(Reason.Code.CONDITION_FAILED, failed.oldItem())
+                                : Reason.THROTTLED,
+                        value);
             case Evaluation.Invalid invalid -> new Effect(null, Reason.createInvalid(invalid.message()), value);
         };
     }
