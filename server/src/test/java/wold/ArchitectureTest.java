@@ -21,13 +21,14 @@ class ArchitectureTest {
             List.of("placement"),
             List.of("transaction"),
             List.of("ledger"),
-            List.of("expression", "routing", "raft", "storage", "transport"),
+            List.of("expression", "load", "routing", "raft", "storage", "transport"),
             List.of("item"),
             List.of("runtime"));
 
     /** The classes that the simulator runs: these packages, and these classes of {@code wold.node}. */
-    private static final String SANS_IO_NAMES = "wold\\.(placement|transaction|ledger|expression|routing|raft|storage"
-            + "|transport|item|runtime)\\..*|wold\\.node\\.Node(Loop|Identity|Settings|Environment|Status)?(\\$.*)?";
+    private static final String SANS_IO_NAMES =
+            "wold\\.(placement|transaction|ledger|expression|load|routing|raft|storage"
+                    + "|transport|item|runtime)\\..*|wold\\.node\\.Node(Loop|Identity|Settings|Environment|Status)?(\\$.*)?";
 
     /** The production implementations of the interfaces in {@code wold.runtime}. */
     private static final String ADAPTER_NAMES =

@@ -7,13 +7,14 @@ import org.jspecify.annotations.Nullable;
 import wold.gateway.api.Api;
 import wold.gateway.http.HttpMemory;
 import wold.gateway.http.HttpServer;
+import wold.load.LoadShedder;
 import wold.placement.catalog.Catalog;
 import wold.runtime.LoopContext;
 import wold.transaction.client.Database;
 
 /** The DynamoDB API on one event loop. Only that loop calls it, and its connections are registered with that loop. */
 public final class Gateway {
-    private final Admission admission;
+    private final GatewayAdmission admission;
     private final RequestDispatcher dispatcher;
     private final HttpServer server;
 
@@ -22,13 +23,14 @@ public final class Gateway {
             LoopContext context,
             Database database,
             Catalog catalog,
+            LoadShedder shedder,
             String region,
             GatewayExtensions extensions,
             GatewaySettings settings,
             HttpMemory nodeMemory) {
         var api = new Api(context, database, catalog, region);
         extensions.adminOperations().forEach((name, operation) -> api.addAdminOperation(name, operation::execute));
-        admission = new Admission(settings);
+        admission = new GatewayAdmission(shedder, settings);
         dispatcher = new RequestDispatcher(context, catalog, api, region, admission, extensions.pages());
         server = new HttpServer(context.clock(), context.random().nextLong(), settings.http(), nodeMemory, dispatcher);
     }
@@ -46,15 +48,6 @@ public final class Gateway {
     /** Sends the finished responses. Call it at the end of every loop iteration. */
     public void flush() {
         server.flush();
-    }
-
-    public void setNodeCount(int nodeCount) {
-        admission.setNodeCount(nodeCount);
-    }
-
-    /** Reports how late the loop's latest tick ran. */
-    public void recordLoopLag(long nanos) {
-        admission.recordLoopLag(nanos);
     }
 
     /** While {@code isStarting}, API requests are refused with a status that sends clients to another node. */

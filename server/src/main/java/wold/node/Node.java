@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
+import wold.load.AdmissionLevel;
 import wold.placement.map.ClusterMap;
 import wold.placement.map.MapCache;
 import wold.placement.map.MapFiles;
@@ -45,6 +46,7 @@ public final class Node implements AutoCloseable {
         LoopContext firstLoop = environment.loops().getFirst();
         var rollbackDetector =
                 new RollbackDetector(firstLoop.clock(), firstLoop.random().nextLong());
+        var admissionLevel = new AdmissionLevel(environment.loops().size());
         for (LoopContext context : environment.loops()) {
             loops.add(new NodeLoop(
                     identity,
@@ -56,6 +58,7 @@ public final class Node implements AutoCloseable {
                     rollbackDetector,
                     cache,
                     leaderIdByShard,
+                    admissionLevel,
                     watermarks));
         }
     }

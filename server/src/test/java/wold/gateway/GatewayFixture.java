@@ -18,6 +18,7 @@ import wold.gateway.http.Response;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.item.TableDefinition.KeyType;
+import wold.load.LoadShedder;
 import wold.placement.map.AccessKey;
 import wold.runtime.Clock;
 import wold.runtime.LoopContext;
@@ -36,6 +37,7 @@ final class GatewayFixture implements Clock {
     int maxResponseBytes = Integer.MAX_VALUE;
     long httpBytes = DEFAULT_HTTP_BYTES;
 
+    final LoadShedder shedder = new LoadShedder(createContext(Runnable::run), 1, _ -> 1);
     private final Api api;
 
     record Reply(Response response) {
@@ -100,7 +102,14 @@ final class GatewayFixture implements Clock {
 
     Gateway createGateway(Executor executor, GatewayExtensions extensions, GatewaySettings settings) {
         return new Gateway(
-                createContext(executor), database, catalog, REGION, extensions, settings, new HttpMemory(httpBytes, 1));
+                createContext(executor),
+                database,
+                catalog,
+                shedder,
+                REGION,
+                extensions,
+                settings,
+                new HttpMemory(httpBytes, 1));
     }
 
     Reply call(String operation, String singleQuotedBody) {

@@ -13,7 +13,6 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,12 +22,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wold.gateway.http.HttpSettings;
 import wold.gateway.signature.RequestSigner;
+import wold.load.LoadShedder;
 import wold.placement.map.AccessKey;
-import wold.runtime.ConcurrencyLimit;
 
 @Timeout(30)
 class Http1Test {
-    private static final int MAX_IN_FLIGHT = ConcurrencyLimit.MIN_LIMIT + 50;
+    private static final int MAX_IN_FLIGHT = 300;
     private static final byte[] SCAN = encodeJson("{'TableName':'events'}");
     private static final String SCAN_RESULT = "\"ScannedCount\":0}";
 
@@ -177,11 +176,12 @@ class Http1Test {
     }
 
     @Test
-    void throttlesUnderSustainedLagButNotAfterOnePause() throws IOException {
-        server.runOnLoop(() -> server.gateway.recordLoopLag(1_000_000_000));
-        assertThrottledAfter(MAX_IN_FLIGHT);
-        server.runOnLoop(() -> IntStream.range(0, 6).forEach(_ -> server.gateway.recordLoopLag(50_000_000)));
-        assertThrottledAfter(ConcurrencyLimit.MIN_LIMIT);
+    void throttlesWhileEveryLeaderReportsLevelZero() throws IOException {
+        server.runOnLoop(() -> {
+            server.fixture.shedder.recordLevel(1, 0);
+            server.fixture.shedder.finishInterval(LoadShedder.MAX_RANK, 0);
+        });
+        assertThrottledAfter(LoadShedder.MIN_IN_FLIGHT_COUNT);
     }
 
     private void assertThrottledAfter(int admittedCount) throws IOException {
@@ -193,7 +193,7 @@ class Http1Test {
         for (int index = 0; index < admittedCount; index++) {
             assertThat(readResponse()).endsWith(SCAN_RESULT);
         }
-        assertThat(readResponse()).contains("ThrottlingException");
+        assertThat(readResponse()).contains("ThrottlingException", "x-amz-retry-after");
     }
 
     @Test

@@ -142,7 +142,7 @@ final class InProcessCluster implements Clock, AutoCloseable {
             }
             for (LoopContext context : contexts) {
                 NodeLoop loop = node.getLoop(context.loopIndex());
-                Runnable postTick = () -> context.executor().execute(loop::tick);
+                Runnable postTick = () -> context.executor().execute(() -> loop.tick(0));
                 threads.get(context.loopIndex())
                         .scheduleWithFixedDelay(postTick, 0, NodeLoop.TICK_INTERVAL_NANOS, NANOSECONDS);
             }

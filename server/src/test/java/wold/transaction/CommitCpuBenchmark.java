@@ -9,6 +9,9 @@ import java.util.function.Consumer;
 import wold.item.Digest;
 import wold.item.KeyLayout;
 import wold.item.Value;
+import wold.load.AdmissionLevel;
+import wold.load.LoadControl;
+import wold.load.LoadShedder;
 import wold.node.process.Listener;
 import wold.raft.Replica;
 import wold.raft.StateMachine;
@@ -145,6 +148,7 @@ final class CommitCpuBenchmark {
         final ByteWriter[] frames = {null, new ByteWriter(1), new ByteWriter(1), new ByteWriter(1)};
         final ByteWriter entry = new ByteWriter(1);
         final Consumer<Result> countResult = result -> committedCount += result instanceof Result.Committed ? 1 : 0;
+        final LoadControl loadControl;
         int openTargetId;
         int openOffset;
         long busyNanos;
@@ -153,11 +157,17 @@ final class CommitCpuBenchmark {
             this.nodeId = nodeId;
             var context = new LoopContext(nodeId, 0, 1, clock, random.split(), Runnable::run, FaultInjector.NONE);
             var storage = new EmptyStorage();
+            loadControl = new LoadControl(
+                    context,
+                    new AdmissionLevel(1),
+                    new LoadShedder(context, SHARD_COUNT, this::getTarget),
+                    TransactionSettings.DEFAULT.getMaxQueueNanos());
             host = new TransactionHost(
                     context,
                     this,
                     this,
                     storage,
+                    loadControl,
                     new Watermarks(SHARD_COUNT + 1),
                     new ClusterClock(clock),
                     TransactionSettings.DEFAULT);
@@ -188,7 +198,9 @@ final class CommitCpuBenchmark {
                     shard++) {
                 replicas.get((int) (shard % SHARD_COUNT)).applyEntries();
             }
+            loadControl.getQueue().finishIteration();
             if (nowMillis % 5 == 0) {
+                loadControl.recordTick(0, 0);
                 host.tick();
             }
             while (host.handleQueuedMessages() || frames[nodeId].getLength() > 0) {

@@ -6,7 +6,10 @@ import java.util.function.Consumer;
 import wold.node.NodeLoop;
 import wold.transaction.client.Database;
 
-/** Drives one {@link NodeLoop} as its thread does in production: tasks, a tick when one is due, then the flush. */
+/**
+ * Drives one {@link NodeLoop} as its thread does in production: tasks, a tick when one is due, then the flush. The CPU time
+ * that an iteration is charged delays the next iteration, and the tick reports that lag.
+ */
 final class SimulatedLoop implements Executor {
     final SimulatedProcess process;
 
@@ -15,6 +18,9 @@ final class SimulatedLoop implements Executor {
     private final int loopIndex;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private boolean iterationScheduled;
+    private long tickDueNanos;
+    private long chargedNanos;
+    private long busyUntilNanos;
     private int startedTaskCount = Integer.MAX_VALUE;
 
     SimulatedLoop(SimulatedProcess process, int loopIndex) {
@@ -38,7 +44,20 @@ final class SimulatedLoop implements Executor {
 
     void startLoop() {
         getNodeLoop().start();
-        process.scheduleTask(scheduler.random.nextLong(settings.tickNanos()), this::runTick);
+        scheduleTick(scheduler.random.nextLong(settings.tickNanos()));
+    }
+
+    void chargeCpu(long nanos) {
+        chargedNanos += nanos;
+    }
+
+    /** The fault points of coordinators and participants mark the steps of the commit protocol. */
+    void reachFaultPoint(String faultPoint) {
+        if (process.machine.stepCostNanos > 0
+                && (faultPoint.startsWith("coordinator.") || faultPoint.startsWith("participant."))) {
+            chargeCpu(process.machine.stepCostNanos);
+        }
+        process.reachFaultPoint(faultPoint);
     }
 
     @Override
@@ -72,23 +91,49 @@ final class SimulatedLoop implements Executor {
     private void scheduleIteration() {
         if (!iterationScheduled && process.machine.maxIterationNanos == 0) {
             iterationScheduled = true;
-            process.scheduleTask(scheduler.random.nextLong(settings.maxLoopDelayNanos()), () -> {
+            process.scheduleTask(getBusyNanos() + scheduler.random.nextLong(settings.maxLoopDelayNanos()), () -> {
                 iterationScheduled = false;
-                runTasks(tasks.size());
-                getNodeLoop().flush();
+                if (getBusyNanos() > 0) {
+                    scheduleIteration();
+                } else {
+                    runTasks(tasks.size());
+                    finishIteration();
+                }
             });
         }
     }
 
+    private void finishIteration() {
+        getNodeLoop().flush();
+        busyUntilNanos = scheduler.getNanos() + chargedNanos;
+        chargedNanos = 0;
+        if (getNodeLoop().getLoadControl().getQueue().hasRunnableWrites()) {
+            scheduleIteration();
+        }
+    }
+
+    private long getBusyNanos() {
+        return Math.max(0, busyUntilNanos - scheduler.getNanos());
+    }
+
+    private void scheduleTick(long delayNanos) {
+        tickDueNanos = scheduler.getNanos() + delayNanos;
+        process.scheduleTask(delayNanos, this::runTick);
+    }
+
     /** A starved loop finishes only the tasks that were queued when its iteration began. */
     private void runTick() {
+        if (getBusyNanos() > 0) {
+            process.scheduleTask(getBusyNanos(), this::runTick);
+            return;
+        }
         runTasks(Math.min(startedTaskCount, tasks.size()));
-        getNodeLoop().tick();
-        getNodeLoop().flush();
+        getNodeLoop().tick(scheduler.getNanos() - tickDueNanos);
+        finishIteration();
         long maxIterationNanos = process.machine.maxIterationNanos;
         startedTaskCount = maxIterationNanos == 0 ? Integer.MAX_VALUE : tasks.size();
         long delayNanos = maxIterationNanos == 0 ? 0 : scheduler.random.nextLong(maxIterationNanos);
-        process.scheduleTask(settings.tickNanos() + delayNanos, this::runTick);
+        scheduleTick(settings.tickNanos() + delayNanos);
     }
 
     private void runTasks(int taskCount) {

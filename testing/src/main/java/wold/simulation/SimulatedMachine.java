@@ -2,7 +2,9 @@ package wold.simulation;
 
 import static wold.simulation.Scheduler.MICROSECOND;
 
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import wold.node.NodeSettings;
 import wold.routing.Member;
 import wold.runtime.CommitWitness;
 import wold.runtime.Marker;
@@ -25,6 +27,12 @@ final class SimulatedMachine {
 
     /** While positive, the CPU is starved: each iteration of a loop takes up to this long. */
     long maxIterationNanos;
+
+    /** The CPU time of a step of the commit protocol, such as a vote or a decision. At 0, work takes no time. */
+    long stepCostNanos;
+
+    /** Changes the settings of the processes that start from now on. */
+    UnaryOperator<NodeSettings> adjustSettings = UnaryOperator.identity();
 
     /** The process whose code is on the stack. After a crash it may be dead, and still unwinding. */
     @Nullable

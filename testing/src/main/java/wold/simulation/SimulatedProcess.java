@@ -70,7 +70,7 @@ final class SimulatedProcess {
                     clock,
                     scheduler.random.split(),
                     loop,
-                    this::reachFaultPoint));
+                    loop::reachFaultPoint));
         }
         var storage = new StorageEnvironment(
                 machine.disk,
@@ -83,7 +83,7 @@ final class SimulatedProcess {
                 () -> {});
         var environment = new NodeEnvironment(
                 contexts, cluster.network.createEndpoint(this, knownPeers), storage, machine.witness);
-        NodeSettings settings = cluster.settings.drawNodeSettings(scheduler);
+        NodeSettings settings = machine.adjustSettings.apply(cluster.settings.drawNodeSettings(scheduler));
         scheduler.printTrace(() -> machine + " loopCount=" + loopCount + " " + settings.storage() + settings.raft());
         runTask(() -> {
             node = new Node(cluster.createIdentity(machine), settings, environment);

@@ -51,13 +51,17 @@ record SimulationSettings(
     }
 
     static SimulationSettings createStandard(int nodesPerSite, int shardCount, int siteDelayFactor) {
+        return createStandard(nodesPerSite, shardCount, siteDelayFactor, 2);
+    }
+
+    static SimulationSettings createStandard(int nodesPerSite, int shardCount, int siteDelayFactor, int maxLoopCount) {
         long unitNanos = siteDelayFactor * MILLISECOND;
         return new SimulationSettings(
                 List.of(nodesPerSite, nodesPerSite, nodesPerSite),
                 0,
                 shardCount,
                 3,
-                2,
+                maxLoopCount,
                 List.of(20 * unitNanos, 30 * unitNanos, 40 * unitNanos),
                 NodeLoop.TICK_INTERVAL_NANOS,
                 200 * MICROSECOND,
@@ -172,6 +176,7 @@ record SimulationSettings(
         boolean expiring = scheduler.drawChance(0.15);
         return new TransactionSettings(
                 expiring ? SHORT_RETENTION_MILLIS : standard.tokenRetentionMillis(),
+                standard.clientTimeoutMillis(),
                 expiring || scheduler.drawChance(0.5) ? 1_000 : standard.requestTimeoutMillis(),
                 scheduler.drawElement(List.of(60, 200, standard.resendMillis())),
                 scheduler.drawElement(List.of(300, standard.voteTimeoutMillis(), 5_000)),

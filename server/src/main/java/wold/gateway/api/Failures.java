@@ -9,7 +9,7 @@ import wold.transaction.protocol.Result;
 public final class Failures {
     public static final String NOT_STARTED = "This request was not started: ";
 
-    static final Response OVERLOADED = ApiError.THROTTLING.toResponse(NOT_STARTED + "the cluster is overloaded");
+    public static final Response OVERLOADED = ApiError.THROTTLING.toResponse(NOT_STARTED + "the cluster is overloaded");
     public static final Response OUT_OF_MEMORY = ApiError.THROTTLING.toResponse(
             "This request had no effect: the node's request and response buffers are full");
     public static final Response CATALOG_UNREADABLE = ApiError.UNAVAILABLE.toResponse(

@@ -16,6 +16,10 @@ public record Response(int status, String contentType, byte[] body, int retryAft
         return new Response(status, SignatureHeaders.JSON_CONTENT_TYPE, body, NO_RETRY_HINT);
     }
 
+    public Response withRetryHint(int newRetryAfterMillis) {
+        return new Response(status, contentType, body, newRetryAfterMillis);
+    }
+
     public static Response createText(int status, String contentType, String text) {
         return new Response(status, contentType, text.getBytes(StandardCharsets.UTF_8), NO_RETRY_HINT);
     }

@@ -50,10 +50,8 @@ final class Startup {
         loops.forEach(
                 loop -> loop.thread.execute(() -> loop.components.getRaft().setWarmingUp(true)));
         WarmUp.startWarmUp(replicaCount, () -> isInLastWarmUpPhase = true, () -> {
-            loops.forEach(loop -> loop.thread.execute(() -> {
-                loop.components.getRaft().setWarmingUp(false);
-                loop.components.getTransactions().recordWarmUp();
-            }));
+            loops.forEach(
+                    loop -> loop.thread.execute(() -> loop.components.getRaft().setWarmingUp(false)));
             isWarmingUp = false;
         });
     }

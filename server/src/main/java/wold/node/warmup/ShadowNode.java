@@ -63,7 +63,6 @@ final class ShadowNode implements Network, AutoCloseable {
             NodeLoop loop = node.getLoop(i);
             var api = new Api(loop.getContext(), loop.getDatabase(), loop.getCatalog(), "shadow");
             loops.add(new Loop(loop, queues.get(i), api));
-            loop.getTransactions().recordWarmUp();
             loop.start();
         }
     }
@@ -97,9 +96,10 @@ final class ShadowNode implements Network, AutoCloseable {
         for (Loop loop : loops) {
             runTasks(loop.tasks);
             if (isTickDue) {
-                loop.components.getTransactions().recordLoopLag(lagNanos);
-                loop.components.getRaft().recordMeanLoopLag(lagNanos);
-                loop.components.tick();
+                loop.components.tick(lagNanos);
+                if (lagNanos > 0) {
+                    loop.components.getLoadControl().getQueue().exhaustBudget();
+                }
             }
             loop.components.flush();
         }

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wold.gateway.AdmissionWarmUp;
 import wold.storage.file.Libc;
 
 /**
@@ -98,7 +97,6 @@ public final class WarmUp {
             for (int pass = 0; pass < PASS_COUNT; pass++) {
                 for (ShadowScenario.Fault fault : ShadowScenario.Fault.values()) {
                     scenario.runRound(fault);
-                    AdmissionWarmUp.runPhases();
                 }
             }
             onLastPhase.run();

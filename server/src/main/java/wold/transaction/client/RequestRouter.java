@@ -6,10 +6,13 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import wold.item.KeyLayout;
+import wold.load.LoadShedder;
 import wold.routing.Router;
 import wold.runtime.PeerStatus;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Message;
+import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Request;
@@ -105,10 +108,10 @@ public final class RequestRouter {
 
     /** Like {@link #sendRequest}; the reply to a first pass also has the position at which it was evaluated. */
     public void startRequest(int shard, Request request, BiConsumer<Result, @Nullable Position> callback) {
-        if (!router.canReachMajority()) {
-            services.context
-                    .executor()
-                    .execute(() -> callback.accept(new Result.Refused(Result.Cause.NO_MAJORITY), null));
+        if (!router.canReachMajority() || !isAdmitted(shard, request)) {
+            var refusal =
+                    new Result.Refused(router.canReachMajority() ? Result.Cause.OVERLOADED : Result.Cause.NO_MAJORITY);
+            services.context.executor().execute(() -> callback.accept(refusal, null));
             return;
         }
         var pending = new PendingRequest(
@@ -131,7 +134,8 @@ public final class RequestRouter {
         boolean unsettled = result instanceof Result.InProgress || result instanceof Result.Refused;
         if (unsettled && pending.mayHaveStarted && isWrite(pending.request)) {
             // An earlier transmission of this request is running or may yet arrive, so this is not its answer.
-            pending.outstanding = false;
+            // A leader that has refused the request gets it again only after the resend interval.
+            pending.outstanding &= result instanceof Result.Refused;
         } else {
             completeRequest(pending, result, position);
         }
@@ -210,6 +214,22 @@ public final class RequestRouter {
                 && pending.uncommittedPositions.isEmpty()) {
             completeRequest(pending, pending.noticeResult, null);
         }
+    }
+
+    /** Returns false if {@code shard} or a participant is on a node that sheds this request. */
+    private boolean isAdmitted(int shard, Request request) {
+        LoadShedder shedder = services.loadControl.getShedder();
+        if (shedder.admitsAllShards()) {
+            return true;
+        }
+        if (request instanceof Request.Submit submit) {
+            for (Operation operation : submit.operations()) {
+                if (!shedder.admitsShard(KeyLayout.getShard(operation.key(), router.getShardCount()))) {
+                    return false;
+                }
+            }
+        }
+        return shedder.admitsShard(shard);
     }
 
     /** Counts a notice, and returns the count of the tick just before this one. */

@@ -51,6 +51,7 @@ public final class ContentionTracker {
 
     private final TimerWheel timers;
     private final RandomGenerator random;
+    private final int clientTimeoutMillis;
     private final Map<ItemKey, Contention> contentionByKey = new HashMap<>();
     private final Long2LongHashMap conflictMillisByPrefix = new Long2LongHashMap(-1);
     /** A superset of that map's keys and of the hot items' prefixes, small enough to stay in the CPU cache. */
@@ -61,7 +62,8 @@ public final class ContentionTracker {
     private double meanDeferralMillis;
     private long nextProbeMillis = Long.MIN_VALUE;
 
-    public ContentionTracker(TimerWheel timers, Clock clock, RandomGenerator random) {
+    public ContentionTracker(TimerWheel timers, Clock clock, RandomGenerator random, int clientTimeoutMillis) {
+        this.clientTimeoutMillis = clientTimeoutMillis;
         this.clock = clock;
         this.timers = timers;
         this.random = random;
@@ -132,7 +134,9 @@ public final class ContentionTracker {
         double travelMillis = retryTravelMillis + plannedMillis;
         Hold hold = computeHold(hotItem == null ? contention : hotItem);
         double slotMillis = contention.schedule.assignSlot(
-                new RetrySchedule.Conflict(writerId, nowMillis, markNanos / 1e6, travelMillis), hold, plannedMillis);
+                new RetrySchedule.Conflict(writerId, nowMillis, markNanos / 1e6, travelMillis, clientTimeoutMillis),
+                hold,
+                plannedMillis);
         return Double.isNaN(slotMillis)
                 ? OVERFLOW_MILLIS + random.nextInt(OVERFLOW_MILLIS)
                 : (int) Math.max(1, Math.round(slotMillis - plannedMillis - (nowMillis - deferralMillis)));

@@ -10,8 +10,6 @@ import java.util.List;
  */
 final class RetrySchedule {
     static final int MAX_SLOT_COUNT = 48;
-    /** A writer that cannot finish within this time of its first request yields to those that can. */
-    private static final double CLIENT_TIMEOUT_MILLIS = 1_000;
     /** A retry that is early loses a whole hold, and one that is late only its delay. */
     private static final double MARGIN_PER_JITTER = 2.5;
 
@@ -26,8 +24,9 @@ final class RetrySchedule {
         }
     }
 
-    /** A rejected writer. Its retry is back no sooner than {@code travelMillis} after {@code nowMillis}. */
-    record Conflict(int writerId, double nowMillis, double markMillis, double travelMillis) {}
+    /** A rejected writer. Its retry is back no sooner than {@code travelMillis} after {@code nowMillis}. If it cannot
+     * finish within {@code timeoutMillis} of its first request, it yields to the writers that can. */
+    record Conflict(int writerId, double nowMillis, double markMillis, double travelMillis, int timeoutMillis) {}
 
     /** In time order. */
     private final List<Slot> slots = new ArrayList<>();
@@ -86,7 +85,7 @@ final class RetrySchedule {
             }
         }
         // The first request took part of a round trip to arrive, and the last reply takes the rest.
-        return conflict.nowMillis + CLIENT_TIMEOUT_MILLIS - conflict.travelMillis;
+        return conflict.nowMillis + conflict.timeoutMillis - conflict.travelMillis;
     }
 
     private void addSlot(Slot slot) {

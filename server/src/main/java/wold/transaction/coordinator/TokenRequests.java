@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.item.KeyLayout;
 import wold.ledger.LedgerEntry;
+import wold.load.AdmissionQueue;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.ItemChange;
@@ -128,7 +129,12 @@ public final class TokenRequests {
                 return;
             }
         }
-        coordinator.startAttempt(leader, caller, submit, operations, operationShards, voidAttempt);
+        long costNanos = AdmissionQueue.estimateCostNanos(operations.size(), operations.getEncodedLength());
+        switch (services.admission.admitWrite(caller, costNanos)) {
+            case START -> coordinator.startAttempt(leader, caller, submit, operations, operationShards, voidAttempt);
+            case WAIT -> services.admission.queueWrite(costNanos, () -> resumeSubmit(leader, caller, submit));
+            case REFUSE -> {}
+        }
     }
 
     private @Nullable Result findRefusal(Caller caller) {
@@ -136,14 +142,18 @@ public final class TokenRequests {
     }
 
     private void postponeSubmit(ShardLeader leader, Caller caller, Request.Submit submit) {
-        services.admission.addUndecided(1);
+        services.admission.addPostponed(1);
         services.timers.scheduleTask(LEADERLESS_POLL_MILLIS, () -> {
-            services.admission.addUndecided(-1);
-            if (!leader.isServing()) {
-                leader.requestRetry(caller, false);
-            } else if (services.timers.getNowMillis() < caller.deadlineMillis()) {
-                handleSubmit(leader, caller, submit);
-            }
+            services.admission.addPostponed(-1);
+            resumeSubmit(leader, caller, submit);
         });
+    }
+
+    private void resumeSubmit(ShardLeader leader, Caller caller, Request.Submit submit) {
+        if (!leader.isServing()) {
+            leader.requestRetry(caller, false);
+        } else if (services.timers.getNowMillis() < caller.deadlineMillis()) {
+            handleSubmit(leader, caller, submit);
+        }
     }
 }

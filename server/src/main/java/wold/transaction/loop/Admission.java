@@ -1,34 +1,62 @@
 package wold.transaction.loop;
 
 import org.jspecify.annotations.Nullable;
-import wold.ledger.PagePool;
-import wold.runtime.ConcurrencyLimit;
+import wold.load.AdmissionQueue;
 import wold.runtime.LoopStorage;
+import wold.transaction.protocol.Caller;
+import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Result;
-import wold.transaction.support.TransactionSettings;
 
-/** Decides whether one loop's leaders start a new write. Work that has started is never refused. */
+/**
+ * Applies {@link wold.load.LoadControl} and the limits of storage and memory to the new writes of one loop's leaders. Work
+ * that has started is never refused.
+ */
 public final class Admission {
-    private static final int COLD_FINISHED_COUNT = 500;
-    /** A longer wait for cold items means that the disk or the read threads are saturated, even if the loop is not. */
-    private static final long CONGESTED_LOAD_NANOS = 50_000_000;
-
+    private final LoopServices services;
     private final LoopStorage storage;
-    private final PagePool ledgerPages;
-    private final TransactionSettings settings;
-    private final ConcurrencyLimit limit;
+    private final AdmissionQueue queue;
+    private int postponedCount;
     private long refusedCount;
-    private long finishedCount;
+    private long reportedConflictCount;
 
-    Admission(LoopStorage storage, PagePool ledgerPages, TransactionSettings settings) {
+    Admission(LoopServices services, LoopStorage storage) {
+        this.services = services;
         this.storage = storage;
-        this.ledgerPages = ledgerPages;
-        this.settings = settings;
-        limit = new ConcurrencyLimit(settings.maxAttempts());
+        queue = services.loadControl.getQueue();
     }
 
-    public void recordLoopLag(long nanos) {
-        limit.recordTick(nanos, storage.getLoadDelayNanos() > CONGESTED_LOAD_NANOS);
+    /** Decides on a new write. With REFUSE, it has answered {@code caller}. With WAIT, call {@link #queueWrite}. */
+    public AdmissionQueue.Decision admitWrite(Caller caller, long costNanos) {
+        AdmissionQueue.Decision decision = queue.admitWrite(costNanos);
+        if (decision == AdmissionQueue.Decision.START
+                || (decision == AdmissionQueue.Decision.WAIT && isClientWaiting(caller))) {
+            return decision;
+        }
+        Result refusal = createRefusal(Result.Cause.OVERLOADED);
+        services.sendMessage(caller.nodeId(), caller.loopIndex(), new Message.Reply(caller.requestId(), refusal));
+        return AdmissionQueue.Decision.REFUSE;
+    }
+
+    /** Runs {@code retry} when the write's wait ends. It must handle the request again, since the state has changed. */
+    public void queueWrite(long costNanos, Runnable retry) {
+        queue.addWrite(costNanos, retry);
+    }
+
+    /** Returns the refusal of a write for which there is no disk space or memory, or null. */
+    public @Nullable Result findRefusal() {
+        return switch (storage.getPressure()) {
+            case DISK_FULL -> createRefusal(Result.Cause.DISK_FULL);
+            case CHECKPOINT_BACKLOG -> createRefusal(Result.Cause.OVERLOADED);
+            case NONE -> isMemoryFull() ? createRefusal(Result.Cause.OVERLOADED) : null;
+        };
+    }
+
+    /** Tells the gateway of {@code caller} how much of this node's load to refuse, if it must refuse any. */
+    public void reportLevel(Caller caller) {
+        if (services.loadControl.isReportDue(caller.nodeId(), caller.loopIndex())) {
+            services.sendMessage(caller.nodeId(), caller.loopIndex(), new Message.LoadReport((int)
+                    (1000 * services.loadControl.getLevel())));
+        }
     }
 
     /**
@@ -36,53 +64,46 @@ public final class Admission {
      * and other loops' transactions also fill.
      */
     public boolean acceptsLoad() {
-        return storage.getLoadDelayNanos() < settings.resendMillis() * 1_000_000L;
+        return storage.getLoadDelayNanos() < services.settings.resendMillis() * 1_000_000L;
     }
 
-    /** Counts writes whose callers are waiting for an outcome. */
+    /** Counts writes that start, or with a negative {@code count}, writes that have their outcome. */
     public void addUndecided(int count) {
-        limit.addActive(count);
-        finishedCount += Math.max(0, -count);
+        queue.addUnfinished(count);
     }
 
-    /**
-     * Call it when a leader inherits work in progress. A loop that has not led yet runs that code uncompiled, and a
-     * failover's whole backlog would stall it for seconds before any lag could be reported (journal/failover.md).
-     */
-    public void recordTakeover() {
-        if (finishedCount < COLD_FINISHED_COUNT) {
-            limit.resetToMinimum();
-        }
+    /** Passes the coordinators' new conflicts to the queue. Runs on every tick. */
+    public void reportConflicts() {
+        queue.addConflicts(services.conflictCount - reportedConflictCount);
+        reportedConflictCount = services.conflictCount;
     }
 
-    /** The process has compiled the leader's code, so a first takeover needs no lower limit. */
-    public void recordWarmUp() {
-        finishedCount += COLD_FINISHED_COUNT;
+    /** Counts writes that wait for the election of a participant. */
+    public void addPostponed(int count) {
+        postponedCount += count;
     }
 
+    /** Includes the writes that have not started. */
     public int getUndecidedCount() {
-        return limit.getActiveCount();
+        return queue.getUnfinishedCount() + queue.getQueuedCount() + postponedCount;
     }
 
     public long getRefusedCount() {
         return refusedCount;
     }
 
-    /** Returns the refusal of a new write, or null if it may start. */
-    public @Nullable Result findRefusal() {
-        Result.Cause cause = switch (storage.getPressure()) {
-            case DISK_FULL -> Result.Cause.DISK_FULL;
-            case CHECKPOINT_BACKLOG -> Result.Cause.OVERLOADED;
-            case NONE -> isOverloaded() ? Result.Cause.OVERLOADED : null;
-        };
-        if (cause == null) {
-            return null;
-        }
-        refusedCount++;
-        return new Result.Refused(cause);
+    private boolean isClientWaiting(Caller caller) {
+        long arrivalMillis = caller.deadlineMillis() - services.settings.requestTimeoutMillis();
+        return services.timers.getNowMillis() - arrivalMillis < services.settings.clientTimeoutMillis();
     }
 
-    private boolean isOverloaded() {
-        return limit.isReached(100) || ledgerPages.getUsedBytes() > settings.maxLedgerBytes();
+    private boolean isMemoryFull() {
+        return queue.getUnfinishedCount() + postponedCount >= services.settings.maxAttempts()
+                || services.ledgerPages.getUsedBytes() > services.settings.maxLedgerBytes();
+    }
+
+    private Result createRefusal(Result.Cause cause) {
+        refusedCount++;
+        return new Result.Refused(cause);
     }
 }

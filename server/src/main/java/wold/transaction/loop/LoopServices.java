@@ -2,6 +2,7 @@ package wold.transaction.loop;
 
 import org.agrona.collections.Long2LongHashMap;
 import wold.ledger.PagePool;
+import wold.load.LoadControl;
 import wold.routing.Router;
 import wold.runtime.ArrivalClock;
 import wold.runtime.ByteWriter;
@@ -33,6 +34,7 @@ public final class LoopServices {
     public final BatchClock markClock;
 
     public final ContentionTracker contention;
+    public final LoadControl loadControl;
     public final Admission admission;
     public final Watermarks watermarks;
     public final ConflictModes conflictModes = new ConflictModes();
@@ -60,6 +62,7 @@ public final class LoopServices {
             Outbox outbox,
             Router router,
             LoopStorage storage,
+            LoadControl loadControl,
             Watermarks watermarks,
             ClusterClock clusterClock,
             TransactionSettings settings) {
@@ -72,8 +75,9 @@ public final class LoopServices {
                 new ArrivalClock(clusterClock, settings.getMaxRequestAgeMillis(), settings.requestTimeoutMillis());
         timers = new TimerWheel(context.clock());
         markClock = new BatchClock(context.clock());
-        contention = new ContentionTracker(timers, markClock, context.random());
-        admission = new Admission(storage, ledgerPages, settings);
+        contention = new ContentionTracker(timers, markClock, context.random(), settings.clientTimeoutMillis());
+        this.loadControl = loadControl;
+        admission = new Admission(this, storage);
         codec = new MessageCodec(outbox);
     }
 

@@ -6,6 +6,7 @@ import wold.expression.WriteEvaluator;
 import wold.expression.WritePrograms;
 import wold.item.Digest;
 import wold.ledger.LedgerEntry;
+import wold.load.AdmissionQueue;
 import wold.transaction.coordinator.TailTokens;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Caller;
@@ -67,6 +68,9 @@ public final class PlainWriter {
             leader.sendReply(caller, refusal);
             return;
         }
+        if (leader.shard != services.router.getShardCount() && !admitWrite(leader, caller, write)) {
+            return;
+        }
         TailItems.Effect effect = items.evaluateOperation(leader, operation);
         if (effect == null) {
             items.loadItems(leader, List.of(operation.key()), () -> handleWrite(leader, caller, write));
@@ -93,6 +97,22 @@ public final class PlainWriter {
             return null;
         }
         return services.isStale(caller) ? new Result.Refused(Result.Cause.STALE) : services.admission.findRefusal();
+    }
+
+    /** Returns false if the write was queued or refused. */
+    private boolean admitWrite(ShardLeader leader, Caller caller, Request.Write write) {
+        long costNanos = AdmissionQueue.estimateCostNanos(1, write.operation().program().length);
+        AdmissionQueue.Decision decision = services.admission.admitWrite(caller, costNanos);
+        if (decision == AdmissionQueue.Decision.WAIT) {
+            services.admission.queueWrite(costNanos, () -> {
+                if (leader.isServing()) {
+                    handleWrite(leader, caller, write);
+                } else {
+                    leader.requestRetry(caller, false);
+                }
+            });
+        }
+        return decision == AdmissionQueue.Decision.START;
     }
 
     private void releaseWrites(ShardLeader leader, int count) {

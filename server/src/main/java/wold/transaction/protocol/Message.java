@@ -47,6 +47,9 @@ public sealed interface Message {
     /** The call must be sent again. Unless {@code mayHaveStarted}, this transmission appended nothing. */
     record Retry(long requestId, int sendCount, int leaderId, boolean mayHaveStarted) implements Message {}
 
+    /** The sender's {@link wold.load.AdmissionLevel}, which it reports only while that refuses requests. */
+    record LoadReport(int levelPermille) implements Message {}
+
     /** Asks a replica in the gateway's site to report when it knows a notice's position to be committed. */
     record Watch(long requestId, int loopIndex, Position position, boolean confirmsTerm) implements Message {}
 

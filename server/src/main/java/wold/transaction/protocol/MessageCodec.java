@@ -23,6 +23,7 @@ public final class MessageCodec {
         NOTICE,
         COLLECTED,
         RETRY,
+        LOAD_REPORT,
         WATCH,
         WATCHED,
         NOT_LEADER,
@@ -87,6 +88,8 @@ public final class MessageCodec {
                         .writeVarint(retry.sendCount())
                         .writeVarint(retry.leaderId())
                         .writeBoolean(retry.mayHaveStarted());
+            case Message.LoadReport report ->
+                beginMessage(nodeId, address, Type.LOAD_REPORT).writeVarint(report.levelPermille());
             case Message.Watch watch -> {
                 ByteWriter writer = beginMessage(nodeId, address, Type.WATCH)
                         .writeLong(watch.requestId())
@@ -195,6 +198,7 @@ public final class MessageCodec {
                 new Message.Collected(reader.readLong(), ResultCodec.readResult(reader), readPosition(reader));
             case RETRY ->
                 new Message.Retry(reader.readLong(), reader.readVarint(), reader.readVarint(), reader.readBoolean());
+            case LOAD_REPORT -> new Message.LoadReport(reader.readVarint());
             case WATCH ->
                 new Message.Watch(reader.readLong(), reader.readVarint(), readPosition(reader), reader.readBoolean());
             case WATCHED -> new Message.Watched(reader.readLong(), readPosition(reader));

@@ -69,6 +69,11 @@ public final class OperationList extends AbstractList<Operation> implements Rand
         return FieldCodec.readOperation(openOperation(index));
     }
 
+    /** For a view from {@link #selectShard}, returns the length of the whole list. */
+    public int getEncodedLength() {
+        return bytes.length;
+    }
+
     /** Returns {@link KeyLayout#getPrefix} of the operation's key. */
     public long getKeyPrefix(int index) {
         ByteReader reader = openOperation(index);

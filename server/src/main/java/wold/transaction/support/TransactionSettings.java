@@ -1,10 +1,13 @@
 package wold.transaction.support;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * Timeouts and limits of one loop. No safety rule depends on them, except that a token is forgotten after
  * {@code tokenRetentionMillis}.
  *
  * @param tokenRetentionMillis ten minutes, plus margins for the drift of monotonic clocks and for a request's age
+ * @param clientTimeoutMillis how long clients wait for an outcome; under contention or overload, later requests yield
  * @param requestTimeoutMillis how long a gateway carries a request across failovers
  * @param resendMillis the silence after which a message is sent again, although its target has not changed
  * @param voteTimeoutMillis how long a coordinator waits for votes before it releases the items and voids the attempt
@@ -14,6 +17,7 @@ package wold.transaction.support;
  */
 public record TransactionSettings(
         long tokenRetentionMillis,
+        int clientTimeoutMillis,
         int requestTimeoutMillis,
         int resendMillis,
         int voteTimeoutMillis,
@@ -22,7 +26,12 @@ public record TransactionSettings(
         long maxLedgerBytes) {
 
     public static final TransactionSettings DEFAULT =
-            new TransactionSettings(615_000, 2_000, 400, 700, 200, 30_000, 1L << 30);
+            new TransactionSettings(615_000, 1_000, 2_000, 400, 700, 200, 30_000, 1L << 30);
+
+    /** Returns the longest wait for admission. It ends before the gateway sends the request again. */
+    public long getMaxQueueNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(resendMillis) * 3 / 4;
+    }
 
     /** Returns the time until the next copy of a message whose last copy followed the first by {@code ageMillis}. */
     public long getResendIntervalMillis(long ageMillis) {
@@ -49,6 +58,7 @@ public record TransactionSettings(
                 ? this
                 : new TransactionSettings(
                         tokenRetentionMillis,
+                        clientTimeoutMillis,
                         requestTimeoutMillis,
                         newResendMillis,
                         voteTimeoutMillis * newResendMillis / resendMillis,
@@ -60,6 +70,7 @@ public record TransactionSettings(
     public TransactionSettings withRetentionAndAttempts(long newTokenRetentionMillis, int newMaxAttempts) {
         return new TransactionSettings(
                 newTokenRetentionMillis,
+                clientTimeoutMillis,
                 requestTimeoutMillis,
                 resendMillis,
                 voteTimeoutMillis,
@@ -71,6 +82,7 @@ public record TransactionSettings(
     public TransactionSettings withMaxLedgerBytes(long bytes) {
         return new TransactionSettings(
                 tokenRetentionMillis,
+                clientTimeoutMillis,
                 requestTimeoutMillis,
                 resendMillis,
                 voteTimeoutMillis,

@@ -16,7 +16,7 @@ class ContentionTrackerTest {
 
     private final ManualClock clock = new ManualClock(1_000 * MILLISECOND_NANOS);
     private final TimerWheel timers = new TimerWheel(clock);
-    private final ContentionTracker tracker = new ContentionTracker(timers, clock, new Random(1));
+    private final ContentionTracker tracker = new ContentionTracker(timers, clock, new Random(1), 1_000);
 
     private int nextWriterId = 100;
 

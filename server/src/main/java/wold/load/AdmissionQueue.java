@@ -1,0 +1,188 @@
+package wold.load;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.Clock;
+
+/**
+ * Decides when the leaders of one loop start a new write. Work in progress never passes through here, so it goes first.
+ * A write starts while both of these have room, and otherwise waits without a log entry or a mark:
+ *
+ * <ul>
+ *   <li>The budget bounds the estimated CPU time of the writes that one iteration starts. Iterations stay short under any
+ *       backlog, and so does the time for which a mark is held.
+ *   <li>The window bounds the unfinished writes by the number that finished recently. It closes when a follower, a link or
+ *       another participant is the bottleneck.
+ * </ul>
+ */
+public final class AdmissionQueue {
+    /** Against 2 ms, its larger batches raise the capacity by a sixth (journal/load-control.md). */
+    static final long MAX_BUDGET_NANOS = MILLISECONDS.toNanos(8);
+
+    private static final long CONTENDED_BUDGET_NANOS = MILLISECONDS.toNanos(1);
+
+    /** The window of a loop on which no write has finished recently. It then doubles with each round trip. */
+    static final int MIN_WINDOW = 256;
+
+    /** "Recently" is this many control intervals, which is the latency at which the window closes. */
+    private static final int HISTORY_INTERVAL_COUNT = 14;
+
+    /** The leader site's CPU time for a write. */
+    private static final long WRITE_COST_NANOS = 4_000;
+
+    private static final long ITEM_COST_NANOS = 5_000;
+    private static final long BYTE_COST_NANOS = 10;
+
+    /** What the caller does with a write. */
+    public enum Decision {
+        START,
+        /** Pass it to {@link #addWrite}. */
+        WAIT,
+        REFUSE
+    }
+
+    private record QueuedWrite(Runnable retry, long costNanos, long arrivalNanos) {}
+
+    private final Clock clock;
+    private final long maxWaitNanos;
+    private final ArrayDeque<QueuedWrite> writes = new ArrayDeque<>();
+    private final SlidingSum finishedCount = new SlidingSum(HISTORY_INTERVAL_COUNT);
+    private final SlidingSum conflictCount = new SlidingSum(HISTORY_INTERVAL_COUNT);
+    private final SlidingSum startedCostNanos = new SlidingSum(HISTORY_INTERVAL_COUNT);
+    private final SlidingSum historyNanos = new SlidingSum(HISTORY_INTERVAL_COUNT);
+    private long budgetNanos = MAX_BUDGET_NANOS;
+    private long previousLagNanos;
+    private long spentNanos;
+    private long queuedCostNanos;
+    private int unfinishedCount;
+
+    /** The decision for the queued write whose retry is running. */
+    private @Nullable Decision retryDecision;
+
+    AdmissionQueue(Clock clock, long maxWaitNanos) {
+        this.clock = clock;
+        this.maxWaitNanos = maxWaitNanos;
+    }
+
+    public static long estimateCostNanos(int itemCount, int byteCount) {
+        return WRITE_COST_NANOS + ITEM_COST_NANOS * itemCount + BYTE_COST_NANOS * byteCount;
+    }
+
+    /** Charges {@code costNanos} to the iteration's budget if the write may start. */
+    public Decision admitWrite(long costNanos) {
+        Decision decision = retryDecision;
+        retryDecision = null;
+        if (decision == null) {
+            decision = writes.isEmpty() && hasRoom() ? Decision.START : Decision.WAIT;
+        }
+        if (decision == Decision.START) {
+            spentNanos += costNanos;
+            startedCostNanos.addValue(costNanos);
+        }
+        return decision;
+    }
+
+    /** Runs {@code retry} once, later. If it calls {@link #admitWrite} again, the decision is START or REFUSE. */
+    public void addWrite(long costNanos, Runnable retry) {
+        writes.add(new QueuedWrite(retry, costNanos, clock.getNanos()));
+        queuedCostNanos += costNanos;
+    }
+
+    /** Counts writes that start, or with a negative {@code count}, writes that have their outcome. */
+    public void addUnfinished(int count) {
+        unfinishedCount += count;
+        finishedCount.addValue(Math.max(0, -count));
+    }
+
+    public int getUnfinishedCount() {
+        return unfinishedCount;
+    }
+
+    public int getQueuedCount() {
+        return writes.size();
+    }
+
+    /** Refuses the writes that have waited too long, spends the rest of the budget on the others, and renews it. */
+    public void finishIteration() {
+        if (!writes.isEmpty()) {
+            // The cost includes the bytes, so its bound also limits the queue's memory.
+            long cutoffNanos = clock.getNanos() - maxWaitNanos;
+            while (!writes.isEmpty()
+                    && (writes.getFirst().arrivalNanos < cutoffNanos || queuedCostNanos > 2 * maxWaitNanos)) {
+                retryWrite(writes.removeFirst(), Decision.REFUSE);
+            }
+            // FIFO order has the shortest maximum wait. If some writes will expire in any order, they should be the
+            // oldest.
+            boolean isNewestFirst =
+                    !writes.isEmpty() && estimateDrainNanos() > writes.getLast().arrivalNanos - cutoffNanos;
+            while (!writes.isEmpty() && hasRoom()) {
+                retryWrite(isNewestFirst ? writes.removeLast() : writes.removeFirst(), Decision.START);
+            }
+        }
+        spentNanos = 0;
+    }
+
+    /** Returns whether writes wait only for the next iteration's budget, so that the loop must not sleep. */
+    public boolean hasRunnableWrites() {
+        return !writes.isEmpty() && isWindowOpen();
+    }
+
+    /** Makes new writes wait until the next tick, so that the warm-up compiles that path. */
+    public void exhaustBudget() {
+        budgetNanos = 0;
+    }
+
+    /** Counts transactions that have ended in a conflict. */
+    public void addConflicts(long count) {
+        conflictCount.addValue(count);
+    }
+
+    /**
+     * Sets the budget. It shrinks with the share of conflicts, because a mark is held for several iterations, and retries
+     * would otherwise keep the loop saturated after an overload. It also shrinks while iterations exceed it, as they do when
+     * writes cost more than their estimate: on a slow machine, in uncompiled code, or with large items.
+     */
+    void adjustBudget(long lagNanos) {
+        double successShare = Math.max(0, 1 - (double) conflictCount.getSum() / (finishedCount.getSum() + 1));
+        double targetNanos =
+                Math.max((double) CONTENDED_BUDGET_NANOS, MAX_BUDGET_NANOS * StrictMath.pow(successShare, 4));
+        // One late tick is a pause, after which the backlog needs the full budget.
+        long lastingLagNanos = Math.min(lagNanos, previousLagNanos);
+        budgetNanos = (long) Math.ceil(targetNanos / (1 + lastingLagNanos / (2 * targetNanos)));
+        previousLagNanos = lagNanos;
+    }
+
+    void finishInterval(long elapsedNanos) {
+        historyNanos.addValue(elapsedNanos);
+        historyNanos.startInterval();
+        finishedCount.startInterval();
+        conflictCount.startInterval();
+        startedCostNanos.startInterval();
+    }
+
+    /** The recent rate understates the capacity of a loop that was idle, so the oldest write's wait bounds the result. */
+    long getDelayNanos() {
+        return writes.isEmpty() ? 0 : Math.min(estimateDrainNanos(), clock.getNanos() - writes.getFirst().arrivalNanos);
+    }
+
+    private long estimateDrainNanos() {
+        return (long) ((double) queuedCostNanos * historyNanos.getSum() / Math.max(1, startedCostNanos.getSum()));
+    }
+
+    private boolean hasRoom() {
+        return spentNanos < budgetNanos && isWindowOpen();
+    }
+
+    private boolean isWindowOpen() {
+        return unfinishedCount < MIN_WINDOW + finishedCount.getSum();
+    }
+
+    private void retryWrite(QueuedWrite write, Decision decision) {
+        queuedCostNanos -= write.costNanos;
+        retryDecision = decision;
+        write.retry.run();
+        retryDecision = null;
+    }
+}

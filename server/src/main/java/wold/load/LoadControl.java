@@ -1,0 +1,96 @@
+package wold.load;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import org.agrona.collections.LongHashSet;
+import wold.runtime.LoopContext;
+
+/**
+ * One loop's load control; docs/overload.md describes it. Leaders start new writes through the {@link AdmissionQueue}.
+ * The time that input waits there, for the loop or for the disk is the queueing delay. It steers the node's {@link
+ * AdmissionLevel}, by which each gateway's {@link LoadShedder} refuses the excess.
+ */
+public final class LoadControl {
+    private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(25);
+    /** Bounds the effect of a single pause on the level. */
+    private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+    private final LoopContext context;
+    private final AdmissionLevel level;
+    private final long maxWaitNanos;
+    private final LagMeter lagMeter = new LagMeter();
+    private final AdmissionQueue queue;
+    private final LoadShedder shedder;
+
+    /** The gateway loops that have received the level in this interval. */
+    private final LongHashSet informedGateways = new LongHashSet();
+
+    private long intervalStartNanos;
+    private boolean isSaturated;
+
+    /** A write that has been queued for {@code maxWaitNanos} is refused. */
+    public LoadControl(LoopContext context, AdmissionLevel level, LoadShedder shedder, long maxWaitNanos) {
+        this.context = context;
+        this.level = level;
+        this.shedder = shedder;
+        this.maxWaitNanos = maxWaitNanos;
+        queue = new AdmissionQueue(context.clock(), maxWaitNanos);
+        intervalStartNanos = context.clock().getNanos();
+    }
+
+    public AdmissionQueue getQueue() {
+        return queue;
+    }
+
+    public LoadShedder getShedder() {
+        return shedder;
+    }
+
+    /** Returns how late the ticks of about the last 150 ms ran, at most 250 ms. Any thread may call it. */
+    public long getMeanLagNanos() {
+        return lagMeter.getMeanNanos();
+    }
+
+    /**
+     * Returns whether this loop's own CPU or disk delays new work, or has done so and the node still refuses requests. It
+     * is also true for a moment after a pause, but not while the loop only waits for other nodes.
+     */
+    public boolean isSaturated() {
+        return isSaturated;
+    }
+
+    /** Returns whether the gateway loop that has just sent a request must be told {@link #getLevel}. */
+    public boolean isReportDue(int nodeId, int loopIndex) {
+        return getLevel() < LoadShedder.MAX_RANK
+                && nodeId != context.nodeId()
+                && informedGateways.add((long) nodeId << Integer.SIZE | loopIndex);
+    }
+
+    public double getLevel() {
+        return shedder.getOwnLevel();
+    }
+
+    /**
+     * Runs on every tick.
+     *
+     * @param lagNanos how late the tick runs
+     * @param readDelayNanos how long a read of an uncached item waits for the disk
+     */
+    public void recordTick(long lagNanos, long readDelayNanos) {
+        lagMeter.recordLag(lagNanos);
+        queue.adjustBudget(lagNanos);
+        long nowNanos = context.clock().getNanos();
+        long elapsedNanos = Math.min(nowNanos - intervalStartNanos, MAX_INTERVAL_NANOS);
+        if (elapsedNanos < INTERVAL_NANOS) {
+            return;
+        }
+        intervalStartNanos = nowNanos;
+        queue.finishInterval(elapsedNanos);
+        long inputDelayNanos = Math.max(lagMeter.getMeanNanos(), readDelayNanos);
+        long delayNanos = Math.min(inputDelayNanos + queue.getDelayNanos(), maxWaitNanos);
+        shedder.finishInterval(level.updateLevel(context.loopIndex(), delayNanos, elapsedNanos), nowNanos);
+        informedGateways.clear();
+        long ownDelayNanos = queue.hasRunnableWrites() ? delayNanos : inputDelayNanos;
+        isSaturated = ownDelayNanos > AdmissionLevel.TARGET_DELAY_NANOS / 2 || (isSaturated && getLevel() < 1);
+    }
+}

@@ -1,0 +1,164 @@
+package wold.simulation;
+
+import static wold.simulation.Scheduler.MICROSECOND;
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import wold.history.Condition;
+import wold.history.Mutation;
+import wold.item.Digest;
+import wold.item.KeyLayout;
+import wold.item.TableDefinition;
+import wold.load.LoadShedder;
+import wold.node.NodeSettings;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Result;
+
+/**
+ * Poisson transactions from stock clients, on machines whose CPU is the bottleneck. It stands in for the HTTP gateway: it asks
+ * the {@link LoadShedder} first, and charges the loop for each refused or parsed request.
+ */
+final class OpenLoad {
+    static final long STEP_COST_NANOS = 15 * MICROSECOND;
+
+    private static final long REFUSAL_COST_NANOS = STEP_COST_NANOS / 10;
+    private static final int SHARD_COUNT = 24;
+    private static final int KEY_COUNT = 50_000;
+    private static final long BACKOFF_NANOS = 25 * MILLISECOND;
+
+    /** The transactions that arrived in one phase. The counts are complete 1 s after its end. */
+    static final class Phase {
+        final long durationNanos;
+        int arrivalCount;
+        int onTimeCount;
+        int refusalCount;
+        /** The refusals of transactions that had neither their gateway nor any shard on {@link #slowMachine}. */
+        int unrelatedRefusalCount;
+
+        Phase(long durationNanos) {
+            this.durationNanos = durationNanos;
+        }
+
+        double getGoodputPerSecond() {
+            return (double) onTimeCount * SECOND / durationNanos;
+        }
+
+        double getOnTimeShare() {
+            return (double) onTimeCount / arrivalCount;
+        }
+    }
+
+    private record Transaction(Phase phase, int loopIndex, List<Operation> operations, long arrivalNanos) {}
+
+    final Scheduler scheduler = new Scheduler(1, null);
+    final SimulatedCluster cluster;
+    /** A leader, which a test may slow down. */
+    final SimulatedMachine slowMachine;
+
+    private final BitSet slowShards = new BitSet();
+    private final List<SimulatedLoop> loops;
+    private final int[] inFlightCountByLoop;
+    private final List<Operation> checks;
+    private final int itemCount;
+
+    OpenLoad(int nodesPerSite, int itemCount) {
+        this.itemCount = itemCount;
+        var simulation = new Simulation(scheduler, SimulationSettings.createStandard(nodesPerSite, SHARD_COUNT, 1, 1));
+        cluster = simulation.cluster;
+        // With the simulator's usual write buffer, checkpoints would be the bottleneck.
+        cluster.machines.forEach(machine -> machine.adjustSettings = settings -> new NodeSettings(
+                settings.transport(),
+                settings.forwarding(),
+                settings.storage().withMemoryBytes(32 << 20),
+                settings.raft(),
+                settings.transaction(),
+                settings.placement()));
+        TableDefinition table = simulation.startCluster();
+        scheduler.runFor(5 * SECOND);
+        cluster.machines.forEach(machine -> machine.stepCostNanos = STEP_COST_NANOS);
+        slowMachine = simulation.inspector.findLeader(0);
+        IntStream.range(0, SHARD_COUNT)
+                .filter(shard -> slowMachine.equals(simulation.inspector.findLeader(shard)))
+                .forEach(slowShards::set);
+        loops = cluster.listLoops();
+        inFlightCountByLoop = new int[loops.size()];
+        ItemModel model = simulation.client.model;
+        // A check takes the same mark as a write, and its item does not grow.
+        checks = IntStream.range(0, KEY_COUNT)
+                .mapToObj(
+                        index -> Mutation.createCheck(model.addKey(table, "item-" + index, 0), new Condition.Absent()))
+                .map(check -> model.createOperation(0, check, false))
+                .toList();
+    }
+
+    Phase runPhase(double ratePerSecond, long durationNanos) {
+        var phase = new Phase(durationNanos);
+        long endNanos = scheduler.getNanos() + durationNanos;
+        while (scheduler.getNanos() < endNanos) {
+            List<Operation> operations = scheduler
+                    .random
+                    .ints(0, KEY_COUNT)
+                    .distinct()
+                    .limit(itemCount)
+                    .mapToObj(checks::get)
+                    .toList();
+            phase.arrivalCount++;
+            sendNewToken(
+                    new Transaction(phase, scheduler.random.nextInt(loops.size()), operations, scheduler.getNanos()));
+            scheduler.runFor((long) (scheduler.random.nextExponential() * SECOND / ratePerSecond));
+        }
+        return phase;
+    }
+
+    private void sendNewToken(Transaction transaction) {
+        sendRequest(transaction, new Digest(scheduler.random.nextLong(), scheduler.random.nextLong()), 0);
+    }
+
+    private void sendRequest(Transaction transaction, Digest token, int retryCount) {
+        int loopIndex = transaction.loopIndex;
+        SimulatedLoop loop = loops.get(loopIndex);
+        LoadShedder shedder = loop.getNodeLoop().getLoadControl().getShedder();
+        loop.chargeCpu(REFUSAL_COST_NANOS);
+        if (!shedder.beginRequest(retryCount > 0, inFlightCountByLoop[loopIndex])) {
+            handleResult(transaction, token, retryCount, new Result.Refused(Result.Cause.OVERLOADED));
+            return;
+        }
+        loop.chargeCpu(STEP_COST_NANOS / 2 * itemCount);
+        inFlightCountByLoop[loopIndex]++;
+        loop.<Result>startCall(
+                answer -> loop.getDatabase().writeTransaction(token, token, transaction.operations, answer),
+                new Result.Unknown(),
+                result -> {
+                    inFlightCountByLoop[loopIndex]--;
+                    handleResult(transaction, token, retryCount, result);
+                });
+        shedder.endRequest();
+    }
+
+    private void handleResult(Transaction transaction, Digest token, int retryCount, Result result) {
+        long elapsedNanos = scheduler.getNanos() - transaction.arrivalNanos;
+        if (result instanceof Result.Committed) {
+            transaction.phase.onTimeCount += elapsedNanos <= SECOND ? 1 : 0;
+        } else if (result instanceof Result.Cancelled && elapsedNanos < 5 * SECOND) {
+            scheduler.scheduleTask(0, () -> sendNewToken(transaction));
+        } else if (result instanceof Result.Refused) {
+            transaction.phase.refusalCount++;
+            transaction.phase.unrelatedRefusalCount += usesSlowMachine(transaction, token) ? 0 : 1;
+            long delayNanos = scheduler.random.nextLong(BACKOFF_NANOS << retryCount);
+            if (elapsedNanos + delayNanos < SECOND) {
+                scheduler.scheduleTask(delayNanos, () -> sendRequest(transaction, token, retryCount + 1));
+            }
+        }
+    }
+
+    private boolean usesSlowMachine(Transaction transaction, Digest token) {
+        IntStream shards = IntStream.concat(
+                IntStream.of(KeyLayout.getShardOfHash((int) (token.high() >>> Integer.SIZE), SHARD_COUNT)),
+                transaction.operations.stream()
+                        .mapToInt(operation -> KeyLayout.getShard(operation.key(), SHARD_COUNT)));
+        return loops.get(transaction.loopIndex).process.machine.equals(slowMachine) || shards.anyMatch(slowShards::get);
+    }
+}

@@ -1,0 +1,60 @@
+package wold.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import wold.simulation.OpenLoad.Phase;
+
+/** Load control under the simulator's CPU cost model. Times are virtual. */
+class OverloadTest {
+    private static final int SUSTAINED_RATE = 12_000;
+
+    @ParameterizedTest
+    @CsvSource({"2, 12000, 1.5, 0.9", "2, 12000, 3, 0.75", "25, 1000, 1.5, 0.9", "25, 1000, 3, 0.75"})
+    void holdsGoodputUnderOverloadAndRecovers(int itemCount, int sustainedRate, double factor, double minGoodputShare) {
+        var load = new OpenLoad(2, itemCount);
+        load.runPhase(sustainedRate, SECOND / 2);
+        Phase overload = load.runPhase(factor * sustainedRate, 3 * SECOND);
+        load.runPhase(0.8 * sustainedRate, 2 * SECOND);
+        Phase recovered = load.runPhase(0.8 * sustainedRate, SECOND);
+        load.scheduler.runFor(SECOND);
+
+        assertThat(overload.refusalCount).isPositive();
+        assertThat(overload.getGoodputPerSecond()).isGreaterThan(minGoodputShare * sustainedRate);
+        assertThat(recovered.getOnTimeShare()).isGreaterThanOrEqualTo(0.999);
+    }
+
+    @Test
+    void absorbsPausesWithoutRefusal() {
+        var load = new OpenLoad(2, 2);
+        // Each machine loses 15% of its time.
+        for (SimulatedMachine machine : load.cluster.machines) {
+            for (long millis = 0; millis < 4_000; millis += load.scheduler.random.nextLong(200, 600)) {
+                long pauseNanos = load.scheduler.random.nextLong(20, 100) * MILLISECOND;
+                load.scheduler.scheduleTask(
+                        millis * MILLISECOND, () -> machine.getProcess().pauseFor(pauseNanos));
+            }
+        }
+        Phase phase = load.runPhase(0.6 * SUSTAINED_RATE, 4 * SECOND);
+        load.scheduler.runFor(SECOND);
+
+        assertThat(phase.refusalCount).isZero();
+        assertThat(phase.getOnTimeShare()).isEqualTo(1);
+    }
+
+    @Test
+    void refusesOnlyTransactionsThatUseTheCongestedNode() {
+        var load = new OpenLoad(4, 2);
+        load.slowMachine.stepCostNanos *= 3;
+        Phase phase = load.runPhase(SUSTAINED_RATE, 2 * SECOND);
+        load.scheduler.runFor(SECOND);
+
+        assertThat(phase.refusalCount).isPositive();
+        assertThat(phase.unrelatedRefusalCount).isZero();
+        assertThat(phase.getOnTimeShare()).isGreaterThan(0.7);
+    }
+}
