@@ -95,8 +95,9 @@ final class Audit {
                                 body -> Replies.decodeTransactGet(body, chunk))));
     }
 
-    /** Scans the table, which also finds an item that no client has written. */
-    void scanTable(Duration timeout) {
+    /** Scans a table, which also finds an item that no client has written. */
+void scanTable(int tableIndex, Duration timeout) {
+List<String> tableKeys = keys.listKeys().stream().filter(key -> KeySpace.getTableIndex(key) == tableIndex).toList();
         String nextKey = null;
         do {
             String startKey = nextKey;
@@ -104,9 +105,9 @@ final class Audit {
                     timeout,
                     () -> recorder.sendRead(
                             clients.drawResponsiveNode(),
-                            recorder.requests.createScan(startKey, SCAN_LIMIT),
+                            recorder.requests.createScan(tableIndex, startKey, SCAN_LIMIT),
                             body -> Replies.decodePage(
-                                    body, startKey == null ? keys.listKeys() : keys.getKeysAfter(startKey))));
+                                    body, startKey == null ? tableKeys : keys.getKeysAfter(startKey))));
             nextKey = Replies.findLastEvaluatedKey(page);
         } while (nextKey != null);
     }

@@ -64,6 +64,9 @@ public final class CheckCommand implements Callable<Integer> {
     @Option(names = "--rate", description = "Operations started per second.")
     private int ratePerSecond = 500;
 
+    @Option(names = "--conflict-mode", description = "${COMPLETION-CANDIDATES}. mixed: one table is exclusive, and the other changes under load.")
+    private ConflictModeChanger.Plan conflictModePlan = ConflictModeChanger.Plan.MIXED;
+
     @Option(names = "--cluster", description = "The cluster.json of a running cluster. No faults are injected.")
     private @Nullable Path clusterFile;
 
@@ -147,7 +150,7 @@ public final class CheckCommand implements Callable<Integer> {
 
     private boolean checkRunningCluster(ClusterFile cluster, Path directory) throws IOException, InterruptedException {
         try (CheckRun run = createRun(cluster)) {
-            run.startLoad(ratePerSecond);
+            run.startLoad(ratePerSecond, conflictModePlan);
             recordFailure(run, () -> {
                 Thread.sleep(Duration.ofSeconds(durationSeconds));
                 run.finishLoad();
@@ -183,7 +186,7 @@ public final class CheckCommand implements Callable<Integer> {
     private void runSchedule(NamedSchedules schedules) throws InterruptedException {
         CheckRun run = schedules.run();
         schedules.inspector().waitUntilRecovered();
-        run.startLoad(ratePerSecond);
+        run.startLoad(ratePerSecond, conflictModePlan);
         sleepMillis(WARMUP_MILLIS);
         switch (schedule) {
             case RANDOM -> new RandomSchedule(schedules, seed).runEpisodes(Duration.ofSeconds(durationSeconds));

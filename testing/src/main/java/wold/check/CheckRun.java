@@ -22,7 +22,7 @@ import wold.tools.bench.http.BlockingClient;
 import wold.tools.cluster.ClusterFile;
 import wold.tools.cluster.CommandException;
 
-/** One run against any cluster: a new table, the recorded load, the final audit and the summary. */
+/** One run against any cluster: two new tables, the recorded load, the final audit and the summary. */
 final class CheckRun implements AutoCloseable {
     private static final int CREATE_TABLE_ATTEMPTS = 20;
     private static final int REPLAY_CONCURRENCY = 64;
@@ -37,7 +37,8 @@ final class CheckRun implements AutoCloseable {
     final Audit audit;
     final Duration recoveryTimeout;
 
-    private final PrintWriter progress;
+    private final ConflictModeChanger conflictModes;
+private final PrintWriter progress;
     private final long startNanos = System.nanoTime();
     private final NavigableMap<Long, String> stepByNanos = new TreeMap<>();
     private CommitTimeline.Gap longestGap = new CommitTimeline.Gap(startNanos, 0);
@@ -54,7 +55,8 @@ final class CheckRun implements AutoCloseable {
         writes = new WriteFactory(keys, recorder);
         workload = new Workload(clients, recorder, keys, writes, findings, replayAge.toMillis());
         audit = new Audit(clients, recorder, keys, writes, findings, this::logProgress);
-        if (!replayAge.isZero()) {
+        conflictModes = new ConflictModeChanger(clients, recorder.requests.listTableNames(), this::logProgress);
+if (!replayAge.isZero()) {
             findings.requireEvidence(Promise.TOKEN_WINDOW);
         }
         stepByNanos.put(startNanos, "start");
@@ -86,10 +88,11 @@ final class CheckRun implements AutoCloseable {
         progress.flush();
     }
 
-    void startLoad(int ratePerSecond) {
-        createTable();
+    void startLoad(int ratePerSecond, ConflictModeChanger.Plan conflictModePlan) {
+recorder.requests.listTableNames().forEach(this::createTable);
         audit.waitForCommits(recoveryTimeout);
-        logStep("start the load on table " + recorder.requests.tableName());
+        conflictModes.startPlan(conflictModePlan);
+logStep("start the load on tables " + recorder.requests.listTableNames());
         recorder.commits.takeLongestGap(System.nanoTime());
         workload.startLoad(ratePerSecond);
     }
@@ -98,6 +101,7 @@ final class CheckRun implements AutoCloseable {
     void finishLoad() throws InterruptedException {
         logStep("stop the load");
         workload.stopLoad();
+conflictModes.stopChanges();
         longestGap = recorder.commits.takeLongestGap(System.nanoTime());
         if (!workload.awaitOperations(recoveryTimeout.toSeconds())) {
             throw new BrokenPromiseException(
@@ -109,7 +113,9 @@ final class CheckRun implements AutoCloseable {
         Parallel.runTasks(sample.size(), REPLAY_CONCURRENCY, index -> workload.resolveWrite(sample.get((int) index)));
         audit.checkNotPending(keys.listKeys());
         audit.readAllItems(recoveryTimeout);
-        audit.scanTable(recoveryTimeout);
+        for (int tableIndex = 0; tableIndex < KeySpace.TABLE_COUNT; tableIndex++) {
+audit.scanTable(tableIndex, recoveryTimeout);
+}
         hasFinalState = true;
     }
 
@@ -139,11 +145,11 @@ final class CheckRun implements AutoCloseable {
         }
     }
 
-    private void createTable() {
+    private void createTable(String name) {
         for (int attemptCount = 1; ; attemptCount++) {
             try {
                 BlockingClient client = clients.getClient(clients.drawNode());
-                Tables.createTable(client, recorder.requests.tableName(), List.of("pk", "sk"), "S");
+                Tables.createTable(client, name, List.of("pk", "sk"), "S");
                 return;
             } catch (BenchException exception) {
                 if (attemptCount == CREATE_TABLE_ATTEMPTS) {
@@ -155,7 +161,8 @@ final class CheckRun implements AutoCloseable {
 
     @Override
     public void close() {
-        workload.close();
+        conflictModes.stopChanges();
+workload.close();
         clients.close();
     }
 }

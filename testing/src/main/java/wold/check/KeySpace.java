@@ -1,5 +1,6 @@
 package wold.check;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,10 +18,13 @@ import wold.item.TableDefinition.KeyAttribute;
 import wold.item.TableDefinition.KeyType;
 
 /**
- * Draws keys, named {@code partition/sort}, and remembers them in scan order. An item lists all of its writes, so the
+ * Draws the keys of two tables, named {@code partition/sort}, and remembers them in scan order. An item lists all of its writes, so the
  * keys are replaced by a new generation periodically. Thread-safe.
  */
 final class KeySpace {
+    static final int TABLE_COUNT = 2;
+
+    private static final String SECOND_TABLE_PREFIX = "second-";
     private static final long GENERATION_NANOS = TimeUnit.SECONDS.toNanos(4);
     private static final int HOT_PARTITION_COUNT = 4;
     private static final int COLD_PARTITION_COUNT = 200;
@@ -38,7 +42,11 @@ final class KeySpace {
 
     private final long startNanos = System.nanoTime();
     private final AtomicLong lastFreshIndex = new AtomicLong();
-    private final NavigableMap<byte[], String> keyByEncoding = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+    private final List<NavigableMap<byte[], String>> keysByTable = Stream.<NavigableMap<byte[], String>>generate(() -> new ConcurrentSkipListMap<>(Arrays::compareUnsigned)).limit(TABLE_COUNT).toList();
+
+    static int getTableIndex(String key) {
+        return key.startsWith(SECOND_TABLE_PREFIX) ? 1 : 0;
+    }
 
     static String getPartition(String key) {
         return key.substring(0, key.indexOf('/'));
@@ -63,8 +71,9 @@ final class KeySpace {
         if (!isHot && random.nextDouble() < OLD_GENERATION_PROBABILITY) {
             generation = random.nextLong(generation + 1);
         }
-        String partition =
-                isHot ? "hot" + random.nextInt(HOT_PARTITION_COUNT) : "cold" + random.nextInt(COLD_PARTITION_COUNT);
+        int partitionIndex = random.nextInt(isHot ? HOT_PARTITION_COUNT : COLD_PARTITION_COUNT);
+        // The second table has one hot partition, so that its shard becomes a last agent.
+        String partition = (partitionIndex % HOT_PARTITION_COUNT == 0 ? SECOND_TABLE_PREFIX : "") + (isHot ? "hot" : "cold") + partitionIndex;
         return registerKey(partition + "." + generation + "/" + random.nextInt(SORT_KEY_COUNT));
     }
 
@@ -74,16 +83,16 @@ final class KeySpace {
     }
 
     List<String> listKeys() {
-        return List.copyOf(keyByEncoding.values());
+        return keysByTable.stream().flatMap(keys -> keys.values().stream()).toList();
     }
 
     /** Returns a live view of the keys that a Scan reads after {@code key}. */
     Iterable<String> getKeysAfter(String key) {
-        return keyByEncoding.tailMap(encodeKey(key), false).values();
+        return keysByTable.get(getTableIndex(key)).tailMap(encodeKey(key), false).values();
     }
 
     private String registerKey(String key) {
-        return keyByEncoding.computeIfAbsent(encodeKey(key), _ -> key);
+        return keysByTable.get(getTableIndex(key)).computeIfAbsent(encodeKey(key), _ -> key);
     }
 
     private static byte[] encodeKey(String key) {

@@ -1,5 +1,7 @@
 package wold.check;
 
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,13 +11,17 @@ import wold.history.Condition;
 import wold.history.Mutation;
 import wold.history.WriteRequest;
 
-/** Expresses the history's list-append model as API requests on one table. */
-record Requests(String tableName) {
+/** Expresses the history's list-append model as API requests on the tables of {@link KeySpace}. */
+record Requests(String tablePrefix) {
     /** An operation's name and its JSON members. */
     record Request(String operation, Map<String, ?> members) {}
 
     /** The name of a transaction's action, such as {@code Put}, and its members. */
     private record Action(String name, Map<String, Object> members) {}
+
+    List<String> listTableNames() {
+        return IntStream.range(0, KeySpace.TABLE_COUNT).mapToObj(index -> tablePrefix + "-" + index).toList();
+    }
 
     Request createTransaction(WriteRequest request) {
         List<?> actions = request.mutations().stream()
@@ -40,45 +46,48 @@ record Requests(String tableName) {
     }
 
     Request createGet(String key) {
-        return new Request("GetItem", Map.of("TableName", tableName, "Key", encodeKey(key), "ConsistentRead", true));
+        return new Request("GetItem", Map.of("TableName", getTableName(key), "Key", encodeKey(key), "ConsistentRead", true));
     }
 
     Request createBatchGet(List<String> keys) {
-        List<?> encodedKeys = keys.stream().map(Requests::encodeKey).toList();
-        return new Request(
-                "BatchGetItem",
-                Map.of("RequestItems", Map.of(tableName, Map.of("Keys", encodedKeys, "ConsistentRead", true))));
+        Map<String, Object> requestItems = new HashMap<>();
+        keys.stream().collect(Collectors.groupingBy(this::getTableName)).forEach((tableName, tableKeys) ->
+            requestItems.put(tableName, Map.of("Keys", tableKeys.stream().map(Requests::encodeKey).toList(), "ConsistentRead", true)));
+        return new Request("BatchGetItem", Map.of("RequestItems", requestItems));
     }
 
     Request createTransactGet(List<String> keys) {
         List<?> actions = keys.stream()
-                .map(key -> Map.of("Get", Map.of("TableName", tableName, "Key", encodeKey(key))))
+                .map(key -> Map.of("Get", Map.of("TableName", getTableName(key), "Key", encodeKey(key))))
                 .toList();
         return new Request("TransactGetItems", Map.of("TransactItems", actions));
     }
 
     Request createQuery(String key, boolean ascending, int limit) {
-        Map<String, Object> members = createPageMembers(limit);
-        members.put("KeyConditionExpression", "pk = :partition");
+        Map<String, Object> members = createPageMembers(getTableName(key), limit); members.put("KeyConditionExpression", "pk = :partition");
         members.put("ExpressionAttributeValues", Map.of(":partition", Map.of("S", KeySpace.getPartition(key))));
         members.put("ScanIndexForward", ascending);
         return new Request("Query", members);
     }
 
-    Request createScan(@Nullable String exclusiveStartKey, int limit) {
-        Map<String, Object> members = createPageMembers(limit);
+    Request createScan(int tableIndex, @Nullable String exclusiveStartKey, int limit) {
+        Map<String, Object> members = createPageMembers(listTableNames().get(tableIndex), limit);
         if (exclusiveStartKey != null) {
             members.put("ExclusiveStartKey", encodeKey(exclusiveStartKey));
         }
         return new Request("Scan", members);
     }
 
-    private Map<String, Object> createPageMembers(int limit) {
+    private String getTableName(String key) {
+        return listTableNames().get(KeySpace.getTableIndex(key));
+    }
+
+    private static Map<String, Object> createPageMembers(String tableName, int limit) {
         return new HashMap<>(Map.of("TableName", tableName, "Limit", limit, "ConsistentRead", true));
     }
 
     private Action createAction(long requestId, Mutation mutation) {
-        var members = new HashMap<String, Object>(Map.of("TableName", tableName, "Key", encodeKey(mutation.key())));
+        var members = new HashMap<String, Object>(Map.of("TableName", getTableName(mutation.key()), "Key", encodeKey(mutation.key())));
         var values = new HashMap<String, Object>();
         Object id = encodeNumber(requestId);
         Object ids = Map.of("L", List.of(id));

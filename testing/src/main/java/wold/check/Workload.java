@@ -196,7 +196,7 @@ final class Workload implements AutoCloseable {
                 recorder.sendRead(
                         node,
                         requests.createBatchGet(readKeys),
-                        body -> Replies.decodeBatchGet(body, requests.tableName(), readKeys));
+                        body -> Replies.decodeBatchGet(body,  readKeys));
             case 4, 5 ->
                 recorder.sendRead(
                         node, requests.createTransactGet(readKeys), body -> Replies.decodeTransactGet(body, readKeys));
@@ -211,7 +211,7 @@ final class Workload implements AutoCloseable {
             default ->
                 recorder.sendRead(
                         node,
-                        requests.createScan(key, random.nextInt(1, MAX_SCAN_LIMIT)),
+                        requests.createScan(KeySpace.getTableIndex(key), key, random.nextInt(1, MAX_SCAN_LIMIT)),
                         body -> Replies.decodePage(body, keys.getKeysAfter(key)));
         }
     }

@@ -45,7 +45,7 @@ class CheckRunTest {
     @Test
     void reportsLostCommitsWhenEverySiteIsRolledBack() throws InterruptedException {
         var faults = new FaultInjector(cluster, run);
-        run.startLoad(1);
+        run.startLoad(1, ConflictModeChanger.Plan.EXCLUSIVE);
         faults.copyDisks(FaultInjector.ALL);
         run.audit.checkNotPending(List.of(run.keys.createFreshKey()));
         faults.killNodes(FaultInjector.ALL);
@@ -60,7 +60,7 @@ class CheckRunTest {
 
     @Test
     void reportsAnswersFromNodesThatCountAsIsolated() {
-        run.startLoad(100);
+        run.startLoad(100, ConflictModeChanger.Plan.EXCLUSIVE);
         cluster.getClusterFile().listSites().forEach(run.recorder.isolations::recordIsolation);
         run.audit.waitUntil(Promise.NO_ERROR, TIMEOUT, () -> "a violation", run.findings::hasViolation);
 

@@ -1,5 +1,7 @@
 package wold.simulation;
 
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
@@ -57,6 +59,40 @@ class PipelinedReadTest {
                 .hasOnlyElementsOfType(Result.Committed.class);
         assertThat(writes.stream().mapToLong(Call::latencyMillis).max().orElseThrow())
                 .isLessThan(300);
+        scenario.finishScenario();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4})
+    void delaysAWriterByAtMost100MillisForAReadWhoseSecondPassNeverComes(int startDelayMillis) {
+        String counter = counters.get(Scenario.COORDINATOR_SHARD);
+        scenario.cluster.network.addFilter((_, _, type, address) -> address == Scenario.REMOTE_SHARD && !Scenario.isRaftMessage(type) ? SimulatedNetwork.MessageFilter.DROP : SimulatedNetwork.MessageFilter.PASS);
+        running = false;
+        scheduleRead(counters);
+        scheduler.runFor((60L + startDelayMillis) * MILLISECOND);
+
+        long startNanos = scheduler.getNanos();
+        scenario.commitWrite(Scenario.SITE_A, scenario.createTransaction(counter));
+        assertThat((scheduler.getNanos() - startNanos) / MILLISECOND).isBetween(160L, 250L);
+        scenario.finishScenario();
+    }
+
+    /** The first attempt has no final vote in the first pass, but gets it before the second attempt, which is included. */
+    @Test
+    void excludesNoAttemptWhoseLastAgentVotesBetweenThePasses() {
+        String counter = counters.get(Scenario.REMOTE_SHARD);
+        RecordingClient.Write first = scenario.createTransaction(accounts.get(0), counter);
+        RecordingClient.Write second = scenario.createTransaction(accounts.get(1), counter);
+        scenario.sendUntilFault(Scenario.SITE_A, first, "coordinator.afterDelegationRequest", _ -> {});
+        Runnable passPrepares = scenario.cluster.network.addFilter((_, _, type, _) -> type == Scenario.PREPARE ? 170 * MILLISECOND : SimulatedNetwork.MessageFilter.PASS);
+        scenario.startWrite(Scenario.SITE_A, second, _ -> {});
+        scheduler.runFor(10 * MILLISECOND);
+        passPrepares.run();
+
+        assertThat(scenario.readItems(Scenario.SITE_A, accounts.subList(0, 2), false)).isInstanceOf(Result.Items.class);
+        assertThat(scenario.client.getLastSeen(accounts.get(1)).writeIds()).containsExactly(second.request().id());
+        assertThat(scenario.client.getLastSeen(accounts.get(0)).writeIds()).containsExactly(first.request().id());
+        scenario.assertApplied(counter, first, second);
         scenario.finishScenario();
     }
 

@@ -144,15 +144,17 @@ public final class CollectedReads {
     /** Runs {@code resume} when no read would fail, or after half of {@code markWaitMillis}, so that writers never starve. */
     public void postponePrepare(Message.Prepare finalPrepare, Runnable resume) {
         int maxDelayMillis = services.settings.markWaitMillis() / 2;
-        postponedPrepares.add(
-                new PostponedPrepare(finalPrepare, services.timers.getNowMillis() + maxDelayMillis, resume));
-        services.timers.scheduleTask(maxDelayMillis, this::resumePrepares);
+        long deadlineMillis = services.timers.getNowMillis() + maxDelayMillis;
+        postponedPrepares.add(new PostponedPrepare(finalPrepare, deadlineMillis, resume));
+        // The timer can run a few milliseconds before deadlineMillis.
+        services.timers.scheduleTask(maxDelayMillis, () -> resumePrepares(deadlineMillis));
     }
 
-    void resumePrepares() {
+    /** Resumes, in arrival order, the Prepares that would fail no read or whose deadline is at most {@code dueMillis}. */
+    void resumePrepares(long dueMillis) {
         while (!postponedPrepares.isEmpty()) {
             PostponedPrepare first = postponedPrepares.getFirst();
-            if (services.timers.getNowMillis() < first.deadlineMillis && wouldFailRead(first.prepare)) {
+            if (dueMillis < first.deadlineMillis && wouldFailRead(first.prepare)) {
                 return;
             }
             postponedPrepares.remove().resume.run();

@@ -126,7 +126,7 @@ public final class ShardReader {
             collectedReads.removeRead(validate.readId());
             leader.sendReply(caller, new Result.Absent());
         }
-        collectedReads.resumePrepares();
+        collectedReads.resumePrepares(services.timers.getNowMillis());
     }
 
     private CollectedReads getCollectedReads(ShardLeader leader) {

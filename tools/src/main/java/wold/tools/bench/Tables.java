@@ -52,9 +52,11 @@ public final class Tables {
         Stream.of(Dataset.Entity.MERCHANT, Dataset.Entity.COUNTER)
                 .map(entity -> dataset.getTable(entity).name())
                 .filter(name -> getConflictMode(client, name) != mode)
-                .forEach(name -> client.callRaw(
-                        "UpdateTable",
-                        BlockingClient.encodeRequest(Map.of("TableName", name, "ConflictMode", mode.name()))));
+                .forEach(name -> setConflictMode(client, name, mode));
+    }
+
+    public static void setConflictMode(BlockingClient client, String name, ConflictMode mode) {
+        client.callRaw("UpdateTable", BlockingClient.encodeRequest(Map.of("TableName", name, "ConflictMode", mode.name())));
     }
 
     private static ConflictMode getConflictMode(BlockingClient client, String name) {
