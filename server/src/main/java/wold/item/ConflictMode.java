@@ -16,7 +16,8 @@ public enum ConflictMode {
     PIPELINED;
 
     /** Returns the spelling on the command line and in reports. */
-    public String getLabel() {
+    @Override
+    public String toString() {
         return name().toLowerCase(Locale.ROOT);
     }
 }

@@ -96,8 +96,10 @@ final class Audit {
     }
 
     /** Scans a table, which also finds an item that no client has written. */
-void scanTable(int tableIndex, Duration timeout) {
-List<String> tableKeys = keys.listKeys().stream().filter(key -> KeySpace.getTableIndex(key) == tableIndex).toList();
+    void scanTable(int tableIndex, Duration timeout) {
+        List<String> tableKeys = keys.listKeys().stream()
+                .filter(key -> KeySpace.getTableIndex(key) == tableIndex)
+                .toList();
         String nextKey = null;
         do {
             String startKey = nextKey;

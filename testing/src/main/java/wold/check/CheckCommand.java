@@ -64,7 +64,9 @@ public final class CheckCommand implements Callable<Integer> {
     @Option(names = "--rate", description = "Operations started per second.")
     private int ratePerSecond = 500;
 
-    @Option(names = "--conflict-mode", description = "${COMPLETION-CANDIDATES}. mixed: one table is exclusive, and the other changes under load.")
+    @Option(
+            names = "--conflict-mode",
+            description = "${COMPLETION-CANDIDATES}. mixed: one table is exclusive, and the other changes under load.")
     private ConflictModeChanger.Plan conflictModePlan = ConflictModeChanger.Plan.MIXED;
 
     @Option(names = "--cluster", description = "The cluster.json of a running cluster. No faults are injected.")

@@ -38,7 +38,7 @@ final class CheckRun implements AutoCloseable {
     final Duration recoveryTimeout;
 
     private final ConflictModeChanger conflictModes;
-private final PrintWriter progress;
+    private final PrintWriter progress;
     private final long startNanos = System.nanoTime();
     private final NavigableMap<Long, String> stepByNanos = new TreeMap<>();
     private CommitTimeline.Gap longestGap = new CommitTimeline.Gap(startNanos, 0);
@@ -56,7 +56,7 @@ private final PrintWriter progress;
         workload = new Workload(clients, recorder, keys, writes, findings, replayAge.toMillis());
         audit = new Audit(clients, recorder, keys, writes, findings, this::logProgress);
         conflictModes = new ConflictModeChanger(clients, recorder.requests.listTableNames(), this::logProgress);
-if (!replayAge.isZero()) {
+        if (!replayAge.isZero()) {
             findings.requireEvidence(Promise.TOKEN_WINDOW);
         }
         stepByNanos.put(startNanos, "start");
@@ -89,10 +89,10 @@ if (!replayAge.isZero()) {
     }
 
     void startLoad(int ratePerSecond, ConflictModeChanger.Plan conflictModePlan) {
-recorder.requests.listTableNames().forEach(this::createTable);
+        recorder.requests.listTableNames().forEach(this::createTable);
         audit.waitForCommits(recoveryTimeout);
         conflictModes.startPlan(conflictModePlan);
-logStep("start the load on tables " + recorder.requests.listTableNames());
+        logStep("start the load on tables " + recorder.requests.listTableNames());
         recorder.commits.takeLongestGap(System.nanoTime());
         workload.startLoad(ratePerSecond);
     }
@@ -101,7 +101,7 @@ logStep("start the load on tables " + recorder.requests.listTableNames());
     void finishLoad() throws InterruptedException {
         logStep("stop the load");
         workload.stopLoad();
-conflictModes.stopChanges();
+        conflictModes.stopChanges();
         longestGap = recorder.commits.takeLongestGap(System.nanoTime());
         if (!workload.awaitOperations(recoveryTimeout.toSeconds())) {
             throw new BrokenPromiseException(
@@ -114,8 +114,8 @@ conflictModes.stopChanges();
         audit.checkNotPending(keys.listKeys());
         audit.readAllItems(recoveryTimeout);
         for (int tableIndex = 0; tableIndex < KeySpace.TABLE_COUNT; tableIndex++) {
-audit.scanTable(tableIndex, recoveryTimeout);
-}
+            audit.scanTable(tableIndex, recoveryTimeout);
+        }
         hasFinalState = true;
     }
 
@@ -162,7 +162,7 @@ audit.scanTable(tableIndex, recoveryTimeout);
     @Override
     public void close() {
         conflictModes.stopChanges();
-workload.close();
+        workload.close();
         clients.close();
     }
 }

@@ -1,11 +1,12 @@
 package wold.check;
 
 import java.util.List;
-import wold.tools.bench.BenchException;
+import java.util.Locale;
 import java.util.function.Consumer;
 import wold.item.ConflictMode;
+import wold.tools.bench.BenchException;
 import wold.tools.bench.Tables;
-import java.util.Locale;
+
 /** Sets the conflict modes of a run's two tables, and changes the second one's under load. */
 final class ConflictModeChanger {
     enum Plan {
@@ -65,6 +66,6 @@ final class ConflictModeChanger {
 
     private void setMode(String tableName, ConflictMode mode) {
         Tables.setConflictMode(clients.getClient(clients.drawResponsiveNode()), tableName, mode);
-        logProgress.accept("table " + tableName + " is " + mode.getLabel());
+        logProgress.accept("table " + tableName + " is " + mode);
     }
 }

@@ -1,6 +1,5 @@
 package wold.check;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import wold.item.Items;
 import wold.item.KeyLayout;
 import wold.item.KeySchema;
@@ -42,7 +42,10 @@ final class KeySpace {
 
     private final long startNanos = System.nanoTime();
     private final AtomicLong lastFreshIndex = new AtomicLong();
-    private final List<NavigableMap<byte[], String>> keysByTable = Stream.<NavigableMap<byte[], String>>generate(() -> new ConcurrentSkipListMap<>(Arrays::compareUnsigned)).limit(TABLE_COUNT).toList();
+    private final List<NavigableMap<byte[], String>> keysByTable = Stream.<NavigableMap<byte[], String>>generate(
+                    () -> new ConcurrentSkipListMap<>(Arrays::compareUnsigned))
+            .limit(TABLE_COUNT)
+            .toList();
 
     static int getTableIndex(String key) {
         return key.startsWith(SECOND_TABLE_PREFIX) ? 1 : 0;
@@ -73,7 +76,9 @@ final class KeySpace {
         }
         int partitionIndex = random.nextInt(isHot ? HOT_PARTITION_COUNT : COLD_PARTITION_COUNT);
         // The second table has one hot partition, so that its shard becomes a last agent.
-        String partition = (partitionIndex % HOT_PARTITION_COUNT == 0 ? SECOND_TABLE_PREFIX : "") + (isHot ? "hot" : "cold") + partitionIndex;
+        String partition = (partitionIndex % HOT_PARTITION_COUNT == 0 ? SECOND_TABLE_PREFIX : "")
+                + (isHot ? "hot" : "cold")
+                + partitionIndex;
         return registerKey(partition + "." + generation + "/" + random.nextInt(SORT_KEY_COUNT));
     }
 
@@ -88,7 +93,10 @@ final class KeySpace {
 
     /** Returns a live view of the keys that a Scan reads after {@code key}. */
     Iterable<String> getKeysAfter(String key) {
-        return keysByTable.get(getTableIndex(key)).tailMap(encodeKey(key), false).values();
+        return keysByTable
+                .get(getTableIndex(key))
+                .tailMap(encodeKey(key), false)
+                .values();
     }
 
     private String registerKey(String key) {

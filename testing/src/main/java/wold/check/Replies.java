@@ -96,8 +96,14 @@ final class Replies {
     static Map<String, ItemState> decodeBatchGet(JsonNode body, List<String> keys) {
         var states = new LinkedHashMap<String, ItemState>();
         keys.forEach(key -> states.put(key, ItemState.ABSENT));
-        body.path("UnprocessedKeys").valueStream().flatMap(table -> table.path("Keys").valueStream()).forEach(key -> states.remove(decodeKey(key)));
-        for (JsonNode item : body.required("Responses").valueStream().flatMap(JsonNode::valueStream).toList()) {
+        body.path("UnprocessedKeys")
+                .valueStream()
+                .flatMap(table -> table.path("Keys").valueStream())
+                .forEach(key -> states.remove(decodeKey(key)));
+        for (JsonNode item : body.required("Responses")
+                .valueStream()
+                .flatMap(JsonNode::valueStream)
+                .toList()) {
             if (!ItemState.ABSENT.equals(states.put(decodeKey(item), decodeItem(item)))) {
                 throw new IllegalArgumentException("key=" + decodeKey(item) + " is repeated or was not requested");
             }

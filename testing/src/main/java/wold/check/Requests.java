@@ -1,11 +1,11 @@
 package wold.check;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.history.Condition;
 import wold.history.Mutation;
@@ -20,7 +20,9 @@ record Requests(String tablePrefix) {
     private record Action(String name, Map<String, Object> members) {}
 
     List<String> listTableNames() {
-        return IntStream.range(0, KeySpace.TABLE_COUNT).mapToObj(index -> tablePrefix + "-" + index).toList();
+        return IntStream.range(0, KeySpace.TABLE_COUNT)
+                .mapToObj(index -> tablePrefix + "-" + index)
+                .toList();
     }
 
     Request createTransaction(WriteRequest request) {
@@ -46,13 +48,21 @@ record Requests(String tablePrefix) {
     }
 
     Request createGet(String key) {
-        return new Request("GetItem", Map.of("TableName", getTableName(key), "Key", encodeKey(key), "ConsistentRead", true));
+        return new Request(
+                "GetItem", Map.of("TableName", getTableName(key), "Key", encodeKey(key), "ConsistentRead", true));
     }
 
     Request createBatchGet(List<String> keys) {
         Map<String, Object> requestItems = new HashMap<>();
-        keys.stream().collect(Collectors.groupingBy(this::getTableName)).forEach((tableName, tableKeys) ->
-            requestItems.put(tableName, Map.of("Keys", tableKeys.stream().map(Requests::encodeKey).toList(), "ConsistentRead", true)));
+        keys.stream()
+                .collect(Collectors.groupingBy(this::getTableName))
+                .forEach((tableName, tableKeys) -> requestItems.put(
+                        tableName,
+                        Map.of(
+                                "Keys",
+                                tableKeys.stream().map(Requests::encodeKey).toList(),
+                                "ConsistentRead",
+                                true)));
         return new Request("BatchGetItem", Map.of("RequestItems", requestItems));
     }
 
@@ -64,7 +74,8 @@ record Requests(String tablePrefix) {
     }
 
     Request createQuery(String key, boolean ascending, int limit) {
-        Map<String, Object> members = createPageMembers(getTableName(key), limit); members.put("KeyConditionExpression", "pk = :partition");
+        Map<String, Object> members = createPageMembers(getTableName(key), limit);
+        members.put("KeyConditionExpression", "pk = :partition");
         members.put("ExpressionAttributeValues", Map.of(":partition", Map.of("S", KeySpace.getPartition(key))));
         members.put("ScanIndexForward", ascending);
         return new Request("Query", members);
@@ -87,7 +98,8 @@ record Requests(String tablePrefix) {
     }
 
     private Action createAction(long requestId, Mutation mutation) {
-        var members = new HashMap<String, Object>(Map.of("TableName", getTableName(mutation.key()), "Key", encodeKey(mutation.key())));
+        var members = new HashMap<String, Object>(
+                Map.of("TableName", getTableName(mutation.key()), "Key", encodeKey(mutation.key())));
         var values = new HashMap<String, Object>();
         Object id = encodeNumber(requestId);
         Object ids = Map.of("L", List.of(id));

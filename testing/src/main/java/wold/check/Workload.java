@@ -194,9 +194,7 @@ final class Workload implements AutoCloseable {
                         node, requests.createGet(key), body -> Map.of(key, Replies.decodeItem(key, body.path("Item"))));
             case 2, 3 ->
                 recorder.sendRead(
-                        node,
-                        requests.createBatchGet(readKeys),
-                        body -> Replies.decodeBatchGet(body,  readKeys));
+                        node, requests.createBatchGet(readKeys), body -> Replies.decodeBatchGet(body, readKeys));
             case 4, 5 ->
                 recorder.sendRead(
                         node, requests.createTransactGet(readKeys), body -> Replies.decodeTransactGet(body, readKeys));

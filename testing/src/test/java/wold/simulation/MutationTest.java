@@ -1,12 +1,12 @@
 package wold.simulation;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code testing/mutate} on a quick sample, to show that the simulator still detects broken rules. */
 class MutationTest {
@@ -16,13 +16,22 @@ class MutationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"DURABLE_VOTE", "NO_ABANDON_AFTER_NOTICE", "SHARED_MARKS_EXCLUDE_WRITES", "READ_WAITS_FOR_MARK", "SECOND_PASS_COMPARISON", "FOLLOWER_WAITS_FOR_SYNC"})
+    @ValueSource(
+            strings = {
+                "DURABLE_VOTE",
+                "NO_ABANDON_AFTER_NOTICE",
+                "SHARED_MARKS_EXCLUDE_WRITES",
+                "READ_WAITS_FOR_MARK",
+                "SECOND_PASS_COMPARISON",
+                "FOLLOWER_WAITS_FOR_SYNC"
+            })
     void simulatorDetectsMutation(String name) throws IOException, InterruptedException {
         runMutate(name);
     }
 
     private static void runMutate(String argument) throws IOException, InterruptedException {
-        var builder = new ProcessBuilder("./mutate", "--seeds=1000", "--classpath=" + System.getProperty("java.class.path"), argument);
+        var builder = new ProcessBuilder(
+                "./mutate", "--seeds=1000", "--classpath=" + System.getProperty("java.class.path"), argument);
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
         Process process = builder.redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);

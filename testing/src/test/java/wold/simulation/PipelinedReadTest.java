@@ -1,7 +1,5 @@
 package wold.simulation;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
@@ -11,8 +9,10 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import wold.item.TableDefinition;
 import wold.transaction.protocol.Result;
 
@@ -66,7 +66,10 @@ class PipelinedReadTest {
     @ValueSource(ints = {0, 1, 2, 3, 4})
     void delaysAWriterByAtMost100MillisForAReadWhoseSecondPassNeverComes(int startDelayMillis) {
         String counter = counters.get(Scenario.COORDINATOR_SHARD);
-        scenario.cluster.network.addFilter((_, _, type, address) -> address == Scenario.REMOTE_SHARD && !Scenario.isRaftMessage(type) ? SimulatedNetwork.MessageFilter.DROP : SimulatedNetwork.MessageFilter.PASS);
+        scenario.cluster.network.addFilter(
+                (_, _, type, address) -> address == Scenario.REMOTE_SHARD && !Scenario.isRaftMessage(type)
+                        ? SimulatedNetwork.MessageFilter.DROP
+                        : SimulatedNetwork.MessageFilter.PASS);
         running = false;
         scheduleRead(counters);
         scheduler.runFor((60L + startDelayMillis) * MILLISECOND);
@@ -84,14 +87,18 @@ class PipelinedReadTest {
         RecordingClient.Write first = scenario.createTransaction(accounts.get(0), counter);
         RecordingClient.Write second = scenario.createTransaction(accounts.get(1), counter);
         scenario.sendUntilFault(Scenario.SITE_A, first, "coordinator.afterDelegationRequest", _ -> {});
-        Runnable passPrepares = scenario.cluster.network.addFilter((_, _, type, _) -> type == Scenario.PREPARE ? 170 * MILLISECOND : SimulatedNetwork.MessageFilter.PASS);
+        Runnable passPrepares = scenario.cluster.network.addFilter(
+                (_, _, type, _) -> type == Scenario.PREPARE ? 170 * MILLISECOND : SimulatedNetwork.MessageFilter.PASS);
         scenario.startWrite(Scenario.SITE_A, second, _ -> {});
         scheduler.runFor(10 * MILLISECOND);
         passPrepares.run();
 
-        assertThat(scenario.readItems(Scenario.SITE_A, accounts.subList(0, 2), false)).isInstanceOf(Result.Items.class);
-        assertThat(scenario.client.getLastSeen(accounts.get(1)).writeIds()).containsExactly(second.request().id());
-        assertThat(scenario.client.getLastSeen(accounts.get(0)).writeIds()).containsExactly(first.request().id());
+        assertThat(scenario.readItems(Scenario.SITE_A, accounts.subList(0, 2), false))
+                .isInstanceOf(Result.Items.class);
+        assertThat(scenario.client.getLastSeen(accounts.get(1)).writeIds())
+                .containsExactly(second.request().id());
+        assertThat(scenario.client.getLastSeen(accounts.get(0)).writeIds())
+                .containsExactly(first.request().id());
         scenario.assertApplied(counter, first, second);
         scenario.finishScenario();
     }

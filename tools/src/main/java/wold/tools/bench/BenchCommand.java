@@ -140,7 +140,7 @@ public final class BenchCommand implements Callable<Integer> {
         Report.Line line = report.addLine("conditions")
                 .add("variant", workload.variant.toString())
                 .add("seconds", workload.seconds)
-                .add("conflict_mode", conflictMode.getLabel())
+                .add("conflict_mode", conflictMode.toString())
                 .add("members", plan.dataset().memberCount())
                 .add("merchants", plan.dataset().merchantCount())
                 .add("hot_merchants", plan.mix().hotMerchantCount())

@@ -56,7 +56,8 @@ public final class Tables {
     }
 
     public static void setConflictMode(BlockingClient client, String name, ConflictMode mode) {
-        client.callRaw("UpdateTable", BlockingClient.encodeRequest(Map.of("TableName", name, "ConflictMode", mode.name())));
+        client.callRaw(
+                "UpdateTable", BlockingClient.encodeRequest(Map.of("TableName", name, "ConflictMode", mode.name())));
     }
 
     private static ConflictMode getConflictMode(BlockingClient client, String name) {

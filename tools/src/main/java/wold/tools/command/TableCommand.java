@@ -33,6 +33,6 @@ public final class TableCommand {
                         "wold: no answer from " + failure + "; it adopts the mode with its next cluster map");
             }
         }
-        System.out.println("Table " + tableName + " is " + mode.getLabel() + ".");
+        System.out.println("Table " + tableName + " is " + mode + ".");
     }
 }
