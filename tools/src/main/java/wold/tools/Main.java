@@ -5,6 +5,8 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import wold.node.StartupException;
 import wold.runtime.Versions;
+import wold.tools.backup.BackupCommand;
+import wold.tools.backup.RestoreCommand;
 import wold.tools.bench.BenchCommand;
 import wold.tools.cluster.CommandException;
 import wold.tools.command.ClusterCommand;
@@ -34,6 +36,8 @@ import wold.tools.command.TransactionCommand;
             ClusterCommand.class,
             ServerCommand.class,
             DeployCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             BenchCommand.class,
             StatusPageCommand.class,
             TableCommand.class,

@@ -28,7 +28,8 @@ import wold.transaction.snapshot.SnapshotResult.Failure;
 
 /** CreateSnapshot, ReadSnapshot and ReleaseSnapshot on one loop. docs/backup.md describes their members. */
 public final class SnapshotApi {
-    private static final int MAX_LEASE_SECONDS = 3600;
+    public static final int MAX_LEASE_SECONDS = 3600;
+
     private static final int MAX_PAGE_ROWS = 1024;
 
     /** Admin operations bypass admission control, so this bounds the memory and the scans of a loop's pages. */

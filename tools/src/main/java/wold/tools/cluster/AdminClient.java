@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -30,9 +31,52 @@ import wold.node.monitoring.OperatorApi;
 /** Sends signed operations to the nodes of a cluster file. Any thread may call it. */
 public final class AdminClient implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
-    private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(8);
+    public static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(8);
     private static final int MAX_TRIED_NODES = 12;
     private static final int MAX_CONCURRENT_CALLS = 64;
+
+    /** A node's answer. */
+    public record Response(int statusCode, byte[] body) {
+        public boolean isSuccess() {
+            return statusCode == 200;
+        }
+
+        /** Returns a missing node if the body is not JSON. */
+        public JsonNode parseBody() {
+            try {
+                return OperatorApi.MAPPER.readTree(body);
+            } catch (JacksonException _) {
+                return OperatorApi.MAPPER.missingNode();
+            }
+        }
+
+        /** Returns the type without its namespace, or an empty string for a success. */
+        public String getErrorType() {
+            return isSuccess() ? "" : parseBody().path("__type").asString("").replaceFirst(".*#", "");
+        }
+
+        public String describeError() {
+            JsonNode json = parseBody();
+            return json.isMissingNode()
+                    ? "HTTP status " + statusCode
+                    : getErrorType() + ": "
+                            + json.path("message").asString(json.path("Message").asString(""));
+        }
+
+        /** Returns whether the same request may succeed later or at another node. */
+        public boolean isRetryable() {
+            return statusCode >= 500
+                    || Set.of("ThrottlingException", "TransactionInProgressException", "RequestTimeoutException")
+                            .contains(getErrorType());
+        }
+
+        public Response requireSuccess() {
+            if (!isSuccess()) {
+                throw new CommandException(describeError());
+            }
+            return this;
+        }
+    }
 
     private final ClusterFile file;
     private final HttpClient http;
@@ -90,7 +134,7 @@ public final class AdminClient implements AutoCloseable {
         return OperatorApi.MAPPER.treeToValue(callNode(node, operation, request, OPERATION_TIMEOUT), type);
     }
 
-    static String describeFailure(Exception exception) {
+    public static String describeFailure(Exception exception) {
         return exception instanceof ConnectException ? "connection refused" : String.valueOf(exception.getMessage());
     }
 
@@ -102,12 +146,27 @@ public final class AdminClient implements AutoCloseable {
     /** Throws {@link IOException} if another node may do better, and {@link CommandException} for a refusal. */
     private JsonNode callNode(ClusterFile.Node node, String operation, Map<String, ?> request, Duration timeout)
             throws IOException {
+        Response response = sendRequest(node, operation, OperatorApi.MAPPER.writeValueAsBytes(request), timeout);
+        if (response.isRetryable()) {
+            throw new IOException(response.describeError());
+        }
+        JsonNode json = response.parseBody();
+        if (json.isMissingNode()) {
+            throw new IOException("the response is not JSON");
+        }
+        response.requireSuccess();
+        return json;
+    }
+
+    /** Sends one request to one node. Throws {@link IOException} if no response arrives. */
+    public Response sendRequest(ClusterFile.Node node, String operation, byte[] body, Duration timeout)
+            throws IOException {
         URI uri = URI.create(node.endpoint() + "/");
         // The client omits a default port from the Host header.
         String host =
                 uri.getPort() == ("https".equals(uri.getScheme()) ? 443 : 80) ? uri.getHost() : uri.getAuthority();
         String target = SignatureHeaders.TARGET_PREFIX + operation;
-        byte[] body = OperatorApi.MAPPER.writeValueAsBytes(request);
+
         RequestSigner.Signature signature = new RequestSigner(file.accessKeyId(), file.secretAccessKey(), file.region())
                 .sign(host, target, body, 0, body.length, System.currentTimeMillis());
         HttpRequest signed = HttpRequest.newBuilder(uri)
@@ -120,19 +179,7 @@ public final class AdminClient implements AutoCloseable {
                 .build();
         try {
             HttpResponse<byte[]> response = http.send(signed, HttpResponse.BodyHandlers.ofByteArray());
-            JsonNode json = OperatorApi.MAPPER.readTree(response.body());
-            if (response.statusCode() == 200) {
-                return json;
-            }
-            String type = json.path("__type").asString("").replaceFirst(".*#", "");
-            String message = type + ": "
-                    + json.path("message").asString(json.path("Message").asString(""));
-            if (response.statusCode() >= 500 || type.equals("ThrottlingException")) {
-                throw new IOException(message);
-            }
-            throw new CommandException(message);
-        } catch (JacksonException exception) {
-            throw new IOException("the response is not JSON", exception);
+            return new Response(response.statusCode(), response.body());
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             throw new CommandException("interrupted", exception);

@@ -1,0 +1,167 @@
+package wold.tools.backup;
+
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import wold.node.monitoring.ClusterReport;
+import wold.tools.bench.Parallel;
+import wold.tools.cluster.AdminClient;
+import wold.tools.cluster.CommandException;
+
+/** One worker's run of {@code wold backup}. The worker that finds every part in the directory completes the backup. */
+final class Backup {
+    private final BackupCommand options;
+    private final AdminClient adminClient;
+    private final ClusterClient cluster;
+    private final PrintWriter log;
+    private final BackupDirectory directory;
+    private final String name;
+
+    Backup(BackupCommand options, AdminClient adminClient, PrintWriter log) {
+        this.options = options;
+        this.adminClient = adminClient;
+        this.log = log;
+        cluster = new ClusterClient(adminClient);
+        directory = new BackupDirectory(options.outputDirectory);
+        name = Objects.requireNonNullElse(options.name, UUID.randomUUID().toString());
+    }
+
+    /** Returns the summary line. */
+    String runBackup() {
+        if (options.workerCount == 1 ? directory.hasFiles() : Files.exists(directory.getManifestFile())) {
+            throw new CommandException("output directory " + directory.path() + " is not empty; choose a new one");
+        }
+        Path partFile = directory.getPartFile(options.workerIndex, options.workerCount);
+        if (!Files.exists(partFile)) {
+            return "Wrote " + writePart(partFile) + ". " + completeBackup();
+        }
+        String partName = JsonFiles.readValue(partFile, BackupManifest.class).name();
+        if (!partName.equals(name)) {
+            throw new CommandException(partFile + " belongs to the backup with --name " + partName);
+        }
+        return completeBackup();
+    }
+
+    /** Returns the description of the item count and rate. */
+    private String writePart(Path partFile) {
+        Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+        ClusterReport placement = cluster.describeCluster();
+        var throttle = new Throttle(Objects.requireNonNullElse(options.maxMibPerSecond, computeDefaultRate(placement)));
+        // The last group is the metadata group.
+        int[] shards = IntStream.range(0, placement.followerIds().size() - 1)
+                .filter(shard -> shard % options.workerCount == options.workerIndex)
+                .toArray();
+        List<TableSchema> earlierTables = fetchSchemas();
+        directory.createDirectories(List.of());
+        var shutdownHook = new Thread(this::abortSnapshot);
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
+        try (var lease = SnapshotLease.createSnapshot(cluster, name, options.leaseSeconds, log);
+                var progress = new ProgressReporter(log, "shards", shards.length)) {
+            Instant snapshotTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+            // A table that was created just before the snapshot can hold a part of a transaction.
+            List<TableSchema> tables = fetchSchemas();
+            directory.createDirectories(tables);
+            log.printf("Created snapshot %s of %d tables.%n", name, tables.size())
+                    .flush();
+            var exporter =
+                    new ShardExporter(cluster, placement, lease.getEpoch(), directory.path(), throttle, progress);
+            List<BackupManifest.Table> exported = tables.stream()
+                    .map(table -> new BackupManifest.Table(table, Collections.synchronizedList(new ArrayList<>())))
+                    .toList();
+            Parallel.runTasks(shards.length, options.concurrency, index -> {
+                int shard = shards[(int) index];
+                exported.forEach(table ->
+                        exporter.exportShard(table.schema().name(), shard).ifPresent(table.files()::add));
+                lease.releaseShard(shard);
+                progress.finishUnit();
+            });
+            Stream.concat(earlierTables.stream(), tables.stream()).distinct().forEach(this::requireSameTable);
+            directory.writePart(
+                    partFile,
+                    new BackupManifest(
+                            BackupManifest.VERSION, name, lease.getEpoch(), startTime, snapshotTime, exported));
+            return progress.describeRate();
+        } catch (RuntimeException exception) {
+            abortSnapshot();
+            throw exception;
+        } finally {
+            removeShutdownHook(shutdownHook);
+        }
+    }
+
+    private double computeDefaultRate(ClusterReport placement) {
+        long nodeCount = placement.followerIds().stream()
+                .flatMap(List::stream)
+                .distinct()
+                .count();
+        return (double) BackupCommand.DEFAULT_MIB_PER_SECOND_PER_NODE * nodeCount / options.workerCount;
+    }
+
+    private List<TableSchema> fetchSchemas() {
+        if (options.tableNames.isEmpty()) {
+            return TableSchema.listTableNames(cluster).stream()
+                    .flatMap(table -> TableSchema.fetchSchema(cluster, table).stream())
+                    .toList();
+        }
+        return options.tableNames.stream()
+                .sorted()
+                .map(table -> TableSchema.fetchSchema(cluster, table)
+                        .orElseThrow(() -> new CommandException("table " + table + " does not exist")))
+                .distinct()
+                .toList();
+    }
+
+    /** A new table with the same name would have been read as empty. */
+    private void requireSameTable(TableSchema table) {
+        if (TableSchema.fetchSchema(cluster, table.name())
+                .filter(current -> current.creationTime().equals(table.creationTime()))
+                .isEmpty()) {
+            throw new CommandException("table " + table.name() + " was deleted during the backup");
+        }
+    }
+
+    private String completeBackup() {
+        List<Path> partFiles = IntStream.range(0, options.workerCount)
+                .mapToObj(index -> directory.getPartFile(index, options.workerCount))
+                .toList();
+        long missingCount = partFiles.stream().filter(Files::notExists).count();
+        if (missingCount > 0) {
+            return "The backup is incomplete until %s has %d more of its %d parts."
+                    .formatted(directory.path(), missingCount, options.workerCount);
+        }
+        directory.writeManifests(
+                BackupManifest.mergeParts(partFiles.stream()
+                        .map(file -> JsonFiles.readValue(file, BackupManifest.class))
+                        .toList()),
+                cluster.getRegion());
+        return "The backup in " + directory.path() + " is complete.";
+    }
+
+    /** The backup cannot complete without this worker, so the other workers' shards are released too. */
+    private void abortSnapshot() {
+        try {
+            adminClient.callCluster("ReleaseSnapshot", Map.of("ClientRequestToken", name));
+        } catch (CommandException _) {
+            log.printf("Cannot release the snapshot; its lease ends in %d s.%n", options.leaseSeconds)
+                    .flush();
+        }
+    }
+
+    private static void removeShutdownHook(Thread hook) {
+        try {
+            Runtime.getRuntime().removeShutdownHook(hook);
+        } catch (IllegalStateException _) {
+            // The hook is running, and has made the reads fail.
+        }
+    }
+}

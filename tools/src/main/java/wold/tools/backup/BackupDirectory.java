@@ -1,0 +1,112 @@
+package wold.tools.backup;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The layout of a backup: one DynamoDB export for each table, each worker's manifest, and {@code backup.json}. */
+record BackupDirectory(Path path) {
+    static final String SUMMARY_NAME = "manifest-summary.json";
+    static final String FILE_LIST_NAME = "manifest-files.json";
+
+    Path getManifestFile() {
+        return path.resolve("backup.json");
+    }
+
+    /** It is created first, so it marks a backup that has started. */
+    Path getPartDirectory() {
+        return path.resolve("backup-parts");
+    }
+
+    Path getPartFile(int workerIndex, int workerCount) {
+        return getPartDirectory().resolve(workerIndex + "-of-" + workerCount + ".json");
+    }
+
+    Path getExportDirectory(String tableName) {
+        return path.resolve(getExportKey(tableName));
+    }
+
+    static String getDataFileKey(String tableName, int shard) {
+        return String.format(Locale.ROOT, "%s/data/%05d.json.gz", getExportKey(tableName), shard);
+    }
+
+    boolean hasFiles() {
+        String[] names = path.toFile().list();
+        return names != null && names.length > 0;
+    }
+
+    /** Only its owner can read a directory that this creates for the backup itself. */
+    void createDirectories(List<TableSchema> tables) {
+        try {
+            Files.createDirectories(
+                    path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            Files.createDirectories(getPartDirectory());
+            for (TableSchema table : tables) {
+                Files.createDirectories(getExportDirectory(table.name()).resolve("data"));
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot create output directory " + path, exception);
+        }
+    }
+
+    /** The part's data files must be synced. */
+    void writePart(Path partFile, BackupManifest part) {
+        for (BackupManifest.Table table : part.tables()) {
+            for (String directory : List.of("data", ".", "..")) {
+                JsonFiles.syncDirectory(
+                        getExportDirectory(table.schema().name()).resolve(directory));
+            }
+        }
+        JsonFiles.writeFile(partFile, JsonFiles.encodeLines(List.of(part)));
+    }
+
+    /** No table has a manifest before every part is complete, so other tools cannot read an incomplete backup either. */
+    void writeManifests(BackupManifest manifest, String region) {
+        for (BackupManifest.Table table : manifest.tables()) {
+            String name = table.schema().name();
+            String tableArn = "arn:aws:dynamodb:" + region + ":000000000000:table/" + name;
+            ObjectNode summary = JsonFiles.MAPPER
+                    .createObjectNode()
+                    .put("version", "2020-06-30")
+                    .put("exportArn", tableArn + "/export/" + manifest.name())
+                    .put("startTime", manifest.startTime().toString())
+                    .put("endTime", Instant.now().truncatedTo(ChronoUnit.MILLIS).toString())
+                    .put("tableArn", tableArn)
+                    .put(
+                            "tableId",
+                            UUID.nameUUIDFromBytes(
+                                            (name + table.schema().creationTime()).getBytes(StandardCharsets.UTF_8))
+                                    .toString())
+                    .put("exportTime", manifest.snapshotTime().toString())
+                    .putNull("s3Bucket")
+                    .putNull("s3Prefix")
+                    .putNull("s3SseAlgorithm")
+                    .putNull("s3SseKmsKeyId")
+                    .put("manifestFilesS3Key", getExportKey(name) + "/" + FILE_LIST_NAME)
+                    .put("billedSizeBytes", 0)
+                    .put(
+                            "itemCount",
+                            table.files().stream()
+                                    .mapToLong(DataFile::itemCount)
+                                    .sum())
+                    .put("outputFormat", "DYNAMODB_JSON");
+            JsonFiles.writeFile(getExportDirectory(name).resolve(FILE_LIST_NAME), JsonFiles.encodeLines(table.files()));
+            JsonFiles.writeFile(
+                    getExportDirectory(name).resolve(SUMMARY_NAME), JsonFiles.encodeLines(List.of(summary)));
+        }
+        JsonFiles.writeFile(getManifestFile(), JsonFiles.encodeLines(List.of(manifest)));
+    }
+
+    private static String getExportKey(String tableName) {
+        return "AWSDynamoDB/" + tableName;
+    }
+}

@@ -1,0 +1,98 @@
+package wold.tools.backup;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import wold.node.monitoring.ClusterReport;
+import wold.node.monitoring.OperatorApi;
+import wold.tools.cluster.AdminClient;
+import wold.tools.cluster.AdminClient.Response;
+import wold.tools.cluster.ClusterFile;
+import wold.tools.cluster.CommandException;
+
+/** Repeats idempotent operations across a cluster's nodes until one gives a final answer. Any thread may call it. */
+final class ClusterClient {
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration FAILED_NODE_TIMEOUT = Duration.ofSeconds(10);
+    private static final int MAX_BACKOFF_MILLIS = 1_000;
+
+    private final AdminClient client;
+    private final Map<ClusterFile.Node, Long> failureNanosByNode = new ConcurrentHashMap<>();
+
+    ClusterClient(AdminClient client) {
+        this.client = client;
+    }
+
+    List<ClusterFile.Node> getNodes() {
+        return client.getClusterFile().nodes();
+    }
+
+    String getRegion() {
+        return client.getClusterFile().region();
+    }
+
+    /** Fails without retries if the cluster is unreachable or the key has no admin rights. */
+    ClusterReport describeCluster() {
+        return OperatorApi.MAPPER.treeToValue(client.callCluster("DescribeCluster", Map.of()), ClusterReport.class);
+    }
+
+    /** Throws {@link CommandException} for an error response. */
+    JsonNode callOperation(String operation, Object request) {
+        return sendRequest(operation, request, getNodes()).requireSuccess().parseBody();
+    }
+
+    /** Like {@link #callOperation}, but returns nothing for an error of {@code errorType}. */
+    Optional<JsonNode> callUnlessError(String operation, Object request, String errorType) {
+        Response response = sendRequest(operation, request, getNodes());
+        return response.getErrorType().equals(errorType)
+                ? Optional.empty()
+                : Optional.of(response.requireSuccess().parseBody());
+    }
+
+    /** Returns a success or an error that a retry cannot change. Every third attempt goes to any node. */
+    Response sendRequest(String operation, Object request, List<ClusterFile.Node> preferredNodes) {
+        byte[] body = OperatorApi.MAPPER.writeValueAsBytes(request);
+        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+        for (int attemptCount = 1; ; attemptCount++) {
+            ClusterFile.Node node = selectNode(attemptCount % 3 == 0 ? getNodes() : preferredNodes);
+            String failure;
+            try {
+                Response response = client.sendRequest(node, operation, body, AdminClient.OPERATION_TIMEOUT);
+                if (!response.isRetryable()) {
+                    return response;
+                }
+                failure = response.describeError();
+            } catch (IOException exception) {
+                failureNanosByNode.put(node, System.nanoTime());
+                failure = AdminClient.describeFailure(exception);
+            }
+            if (System.nanoTime() > deadlineNanos) {
+                throw new CommandException("%s failed for %d s, last at node %s: %s"
+                        .formatted(operation, RETRY_TIMEOUT.toSeconds(), node.name(), failure));
+            }
+            Throttle.sleepFor(Duration.ofMillis(
+                    ThreadLocalRandom.current().nextInt(Math.min(50 * attemptCount, MAX_BACKOFF_MILLIS))));
+        }
+    }
+
+    private ClusterFile.Node selectNode(List<ClusterFile.Node> preferredNodes) {
+        List<ClusterFile.Node> candidates = Stream.of(preferredNodes, getNodes())
+                .map(nodes ->
+                        nodes.stream().filter(node -> !hasRecentFailure(node)).toList())
+                .filter(nodes -> !nodes.isEmpty())
+                .findFirst()
+                .orElse(getNodes());
+        return candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+    }
+
+    private boolean hasRecentFailure(ClusterFile.Node node) {
+        Long failureNanos = failureNanosByNode.get(node);
+        return failureNanos != null && System.nanoTime() - failureNanos < FAILED_NODE_TIMEOUT.toNanos();
+    }
+}

@@ -1,0 +1,57 @@
+package wold.tools.backup;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import java.util.HexFormat;
+import wold.tools.cluster.CommandException;
+
+/**
+ * One line of an export's {@code manifest-files.json}.
+ *
+ * @param md5Checksum of the compressed file, in Base64
+ * @param etag the same in hexadecimal; DynamoDB's own has another form, and is not checked
+ */
+record DataFile(long itemCount, String md5Checksum, String etag, String dataFileS3Key) {
+    static DataFile createFrom(long itemCount, byte[] md5, String key) {
+        return new DataFile(
+                itemCount,
+                Base64.getEncoder().encodeToString(md5),
+                HexFormat.of().formatHex(md5),
+                key);
+    }
+
+    static MessageDigest createMd5() {
+        try {
+            return MessageDigest.getInstance("MD5");
+        } catch (NoSuchAlgorithmException exception) {
+            throw new AssertionError(exception);
+        }
+    }
+
+    /** Ignores the key's prefix, which names the export's location in a bucket and not the copy's. */
+    Path resolvePath(Path exportDirectory) {
+        return exportDirectory.resolve("data").resolve(dataFileS3Key.substring(dataFileS3Key.lastIndexOf('/') + 1));
+    }
+
+    void verifyChecksum(Path exportDirectory) {
+        Path path = resolvePath(exportDirectory);
+        MessageDigest md5 = createMd5();
+        try (var input = new DigestInputStream(Files.newInputStream(path), md5)) {
+            input.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read data file " + path, exception);
+        }
+        String actual = Base64.getEncoder().encodeToString(md5.digest());
+        if (!actual.equals(md5Checksum)) {
+            throw new CommandException(
+                    "data file %s is damaged: expected md5Checksum=%s, got %s".formatted(path, md5Checksum, actual));
+        }
+    }
+}

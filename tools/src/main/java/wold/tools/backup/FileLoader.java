@@ -1,0 +1,66 @@
+package wold.tools.backup;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import wold.tools.cluster.CommandException;
+
+/** Loads data files into tables. {@code requestPermits} bounds the transactions of all files together. */
+record FileLoader(ClusterClient cluster, Semaphore requestPermits, Throttle throttle, ProgressReporter progress) {
+    void loadFile(TableExport export, DataFile file, String targetName) {
+        Path path = file.resolvePath(export.directory());
+        var inserter = new ItemInserter(
+                cluster, targetName, export.schema().keys().getFirst().name());
+        var failure = new AtomicReference<@Nullable Throwable>();
+        var itemCount = new LongAdder();
+        try (var reader = new DataFileReader(path);
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            while (failure.get() == null) {
+                List<String> items = reader.readBatch();
+                if (items.isEmpty()) {
+                    break;
+                }
+                throttle.acquireBytes(items.stream().mapToLong(String::length).sum());
+                requestPermits.acquireUninterruptibly();
+                executor.execute(() -> {
+                    try {
+                        inserter.insertItems(items)
+                                .ifPresent(item -> failure.set(createDuplicateError(export, item, targetName)));
+                        itemCount.add(items.size());
+                        progress.addItems(items.size());
+                    } catch (RuntimeException | Error exception) {
+                        failure.set(exception);
+                    } finally {
+                        requestPermits.release();
+                    }
+                });
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read data file " + path, exception);
+        }
+        if (failure.get() instanceof Throwable cause) {
+            throw new CommandException(path + ": " + cause.getMessage(), cause);
+        }
+        if (itemCount.sum() != file.itemCount()) {
+            throw new CommandException(
+                    "%s has %d items, expected itemCount=%d".formatted(path, itemCount.sum(), file.itemCount()));
+        }
+    }
+
+    private static CommandException createDuplicateError(TableExport export, JsonNode item, String targetName) {
+        List<String> key = export.schema().keys().stream()
+                .map(attribute -> attribute.name() + "=" + item.path(attribute.name()))
+                .toList();
+        return new CommandException(
+                "table %s already has another item with key %s; either the key is not unique in the export, or a client wrote to the table"
+                        .formatted(targetName, key));
+    }
+}

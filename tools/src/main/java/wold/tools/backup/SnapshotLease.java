@@ -1,0 +1,77 @@
+package wold.tools.backup;
+
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import wold.tools.cluster.AdminClient.Response;
+import wold.tools.cluster.CommandException;
+
+/** A cluster's open snapshot, whose lease this renews until it is closed. */
+final class SnapshotLease implements AutoCloseable {
+    private static final int RENEWALS_PER_LEASE = 6;
+
+    private final ClusterClient cluster;
+    private final String token;
+    private final int epoch;
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().factory());
+
+    private SnapshotLease(ClusterClient cluster, String token, int epoch) {
+        this.cluster = cluster;
+        this.token = token;
+        this.epoch = epoch;
+    }
+
+    /** Waits for one lease if another snapshot is open, because that may belong to a backup that was killed. */
+    static SnapshotLease createSnapshot(ClusterClient cluster, String token, int leaseSeconds, PrintWriter log) {
+        Map<String, Object> request = Map.of("ClientRequestToken", token, "LeaseSeconds", leaseSeconds);
+        int timeoutSeconds = leaseSeconds + 5;
+        for (int waitedSeconds = 0; waitedSeconds <= timeoutSeconds; waitedSeconds++) {
+            Response response = cluster.sendRequest("CreateSnapshot", request, cluster.getNodes());
+            if (!response.getErrorType().equals("ResourceInUseException")) {
+                var lease = new SnapshotLease(
+                        cluster,
+                        token,
+                        response.requireSuccess().parseBody().path("Epoch").asInt());
+                long intervalMillis = 1000L * leaseSeconds / RENEWALS_PER_LEASE;
+                var _ = lease.timer.scheduleWithFixedDelay(
+                        () -> lease.renewLease(request, log), intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+                return lease;
+            }
+            if (waitedSeconds == 0) {
+                log.printf("Another snapshot is open; waiting up to %d s for it to end.%n", timeoutSeconds)
+                        .flush();
+            }
+            Throttle.sleepFor(Duration.ofSeconds(1));
+        }
+        throw new CommandException("another backup is running; a cluster has one snapshot at a time");
+    }
+
+    int getEpoch() {
+        return epoch;
+    }
+
+    void releaseShard(int shard) {
+        cluster.callOperation("ReleaseSnapshot", Map.of("ClientRequestToken", token, "Shard", shard));
+    }
+
+    /** A failure is only logged: if the lease ends, the next read fails. */
+    private void renewLease(Map<String, Object> request, PrintWriter log) {
+        try {
+            cluster.callOperation("CreateSnapshot", request);
+        } catch (CommandException exception) {
+            if (!timer.isShutdown()) {
+                log.printf("Cannot renew the snapshot's lease: %s%n", exception.getMessage())
+                        .flush();
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+    }
+}

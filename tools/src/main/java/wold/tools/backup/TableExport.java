@@ -1,0 +1,109 @@
+package wold.tools.backup;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import wold.item.TableDefinition.KeyAttribute;
+import wold.tools.cluster.CommandException;
+
+/** One table of a backup, or a DynamoDB export. {@code directory} holds its manifests and {@code data/}. */
+record TableExport(TableSchema schema, Path directory, List<DataFile> files, Instant exportTime) {
+    private static final int MAX_SEARCH_DEPTH = 8;
+
+    private record Summary(String tableArn, Instant exportTime, long itemCount) {}
+
+    /** {@code keys} come from the command line: a DynamoDB export does not name its table's keys. */
+    static List<TableExport> readExports(Path inputDirectory, List<KeyAttribute> keys) {
+        var backup = new BackupDirectory(inputDirectory);
+        if (Files.exists(backup.getManifestFile())) {
+            if (!keys.isEmpty()) {
+                throw new CommandException("--partition-key is only for a DynamoDB export; " + backup.getManifestFile()
+                        + " names the keys");
+            }
+            return readBackup(backup);
+        }
+        if (Files.exists(backup.getPartDirectory())) {
+            throw new CommandException("the backup in " + inputDirectory + " is incomplete: it has no backup.json");
+        }
+        return List.of(readDynamoDbExport(findSummary(inputDirectory), keys));
+    }
+
+    /** Returns a checksum of the keys and the files, by which a restore recognizes its own earlier run. */
+    String computeFingerprint() {
+        return HexFormat.of()
+                .formatHex(DataFile.createMd5().digest(JsonFiles.encodeLines(List.of(schema.keys(), files))));
+    }
+
+    private static List<TableExport> readBackup(BackupDirectory backup) {
+        int version = JsonFiles.readValue(backup.getManifestFile(), JsonNode.class)
+                .path("version")
+                .asInt(0);
+        if (version != BackupManifest.VERSION) {
+            throw new CommandException("%s has version=%d, expected %d"
+                    .formatted(backup.getManifestFile(), version, BackupManifest.VERSION));
+        }
+        BackupManifest manifest = JsonFiles.readValue(backup.getManifestFile(), BackupManifest.class);
+        return manifest.tables().stream()
+                .map(table -> new TableExport(
+                        table.schema(),
+                        backup.getExportDirectory(table.schema().name()),
+                        table.files(),
+                        manifest.snapshotTime()))
+                .toList();
+    }
+
+    private static Path findSummary(Path inputDirectory) {
+        try (Stream<Path> found = Files.find(
+                inputDirectory,
+                MAX_SEARCH_DEPTH,
+                (path, _) -> path.endsWith(BackupDirectory.SUMMARY_NAME),
+                FileVisitOption.FOLLOW_LINKS)) {
+            List<Path> summaries = found.limit(2).toList();
+            if (summaries.isEmpty()) {
+                throw new CommandException(
+                        inputDirectory + " has no complete backup or export: found neither backup.json nor "
+                                + BackupDirectory.SUMMARY_NAME);
+            }
+            if (summaries.size() > 1) {
+                throw new CommandException("--input must name one backup or export, but it contains " + summaries);
+            }
+            return summaries.getFirst();
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read input directory " + inputDirectory, exception);
+        }
+    }
+
+    private static TableExport readDynamoDbExport(Path summaryFile, List<KeyAttribute> keys) {
+        JsonNode json = JsonFiles.readValue(summaryFile, JsonNode.class);
+        String kind = json.path("exportType").stringValue("FULL_EXPORT") + " in "
+                + json.path("outputFormat").stringValue("no format");
+        if (!kind.equals("FULL_EXPORT in DYNAMODB_JSON")) {
+            throw new CommandException(summaryFile + " describes " + kind + ", expected FULL_EXPORT in DYNAMODB_JSON");
+        }
+        Summary summary = JsonFiles.readValue(summaryFile, Summary.class);
+        Path fileList = summaryFile.resolveSibling(BackupDirectory.FILE_LIST_NAME);
+        List<DataFile> files = JsonFiles.readLines(fileList, DataFile.class);
+        long itemCount = files.stream().mapToLong(DataFile::itemCount).sum();
+        if (itemCount != summary.itemCount()) {
+            throw new CommandException(
+                    "%s lists %d items, expected itemCount=%d".formatted(fileList, itemCount, summary.itemCount()));
+        }
+        if (keys.isEmpty()) {
+            throw new CommandException(
+                    "a DynamoDB export does not name its keys; pass --partition-key NAME:TYPE, and --sort-key if the table has one");
+        }
+        String tableName = summary.tableArn().substring(summary.tableArn().lastIndexOf('/') + 1);
+        return new TableExport(
+                TableSchema.createWithKeys(tableName, keys),
+                summaryFile.resolveSibling("."),
+                files,
+                summary.exportTime());
+    }
+}

@@ -1,0 +1,119 @@
+package wold.tools.backup;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import wold.item.TableDefinition;
+import wold.item.TableDefinition.KeyAttribute;
+
+/**
+ * What a restore needs to create a table.
+ *
+ * @param keys the partition key, and the sort key if there is one
+ * @param creationTime distinguishes the table from others that had its name
+ */
+record TableSchema(
+        String name,
+        List<KeyAttribute> keys,
+        String creationTime,
+        @Nullable String conflictMode,
+        @Nullable String timeToLiveAttribute,
+        boolean deletionProtected) {
+    private static final String NOT_FOUND = "ResourceNotFoundException";
+
+    static TableSchema createWithKeys(String name, List<KeyAttribute> keys) {
+        return new TableSchema(name, keys, "", null, null, false);
+    }
+
+    /** Returns nothing if the table is absent or being deleted. */
+    static Optional<TableSchema> fetchSchema(ClusterClient cluster, String name) {
+        Map<String, String> request = Map.of("TableName", name);
+        return cluster.callUnlessError("DescribeTable", request, NOT_FOUND)
+                .map(response -> response.path("Table"))
+                .filter(table -> table.path("TableStatus").asString().equals("ACTIVE"))
+                .flatMap(table -> cluster.callUnlessError("DescribeTimeToLive", request, NOT_FOUND)
+                        .map(timeToLive -> new TableSchema(
+                                table.path("TableName").asString(),
+                                table.path("KeySchema")
+                                        .valueStream()
+                                        .map(key -> findAttribute(
+                                                table, key.path("AttributeName").asString()))
+                                        .toList(),
+                                table.path("CreationDateTime").asString(),
+                                table.path("ConflictMode").stringValue(null),
+                                timeToLive
+                                        .at("/TimeToLiveDescription/AttributeName")
+                                        .stringValue(null),
+                                table.path("DeletionProtectionEnabled").asBoolean())));
+    }
+
+    static List<String> listTableNames(ClusterClient cluster) {
+        List<String> names = new ArrayList<>();
+        JsonNode page;
+        do {
+            page = cluster.callOperation(
+                    "ListTables", names.isEmpty() ? Map.of() : Map.of("ExclusiveStartTableName", names.getLast()));
+            page.path("TableNames").forEach(name -> names.add(name.asString()));
+        } while (page.has("LastEvaluatedTableName"));
+        return names;
+    }
+
+    /** Creates a table with these keys, unless {@code targetName} exists. */
+    void createTable(ClusterClient cluster, String targetName) {
+        cluster.callUnlessError(
+                "CreateTable",
+                Map.of(
+                        "TableName",
+                        targetName,
+                        "BillingMode",
+                        "PAY_PER_REQUEST",
+                        "AttributeDefinitions",
+                        keys.stream()
+                                .map(key -> Map.of("AttributeName", key.name(), "AttributeType", key.type()))
+                                .toList(),
+                        "KeySchema",
+                        IntStream.range(0, keys.size())
+                                .mapToObj(index -> Map.of(
+                                        "AttributeName",
+                                        keys.get(index).name(),
+                                        "KeyType",
+                                        index == 0 ? "HASH" : "RANGE"))
+                                .toList()),
+                "ResourceInUseException");
+    }
+
+    /** Follows the load, so that no item expires during it and an incomplete table can be deleted. */
+    void applySettings(ClusterClient cluster, String targetName) {
+        if (conflictMode != null) {
+            cluster.callOperation("UpdateTable", Map.of("TableName", targetName, "ConflictMode", conflictMode));
+        }
+        if (timeToLiveAttribute != null) {
+            cluster.callOperation(
+                    "UpdateTimeToLive",
+                    Map.of(
+                            "TableName",
+                            targetName,
+                            "TimeToLiveSpecification",
+                            Map.of("Enabled", true, "AttributeName", timeToLiveAttribute)));
+        }
+        if (deletionProtected) {
+            cluster.callOperation("UpdateTable", Map.of("TableName", targetName, "DeletionProtectionEnabled", true));
+        }
+    }
+
+    private static KeyAttribute findAttribute(JsonNode table, String name) {
+        return table.path("AttributeDefinitions")
+                .valueStream()
+                .filter(attribute -> attribute.path("AttributeName").asString().equals(name))
+                .map(attribute -> new KeyAttribute(
+                        name,
+                        TableDefinition.KeyType.valueOf(
+                                attribute.path("AttributeType").asString())))
+                .findFirst()
+                .orElseThrow();
+    }
+}
