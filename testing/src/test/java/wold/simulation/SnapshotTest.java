@@ -1,0 +1,227 @@
+package wold.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scenario.NEIGHBOR_SHARD;
+import static wold.simulation.Scenario.REMOTE_SHARD;
+import static wold.simulation.Scenario.RESOLVE;
+import static wold.simulation.Scenario.SITE_A;
+import static wold.simulation.Scenario.SITE_B;
+import static wold.simulation.Scenario.SITE_C;
+import static wold.simulation.Scenario.VOTE_REPORT;
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import wold.history.Condition;
+import wold.history.Mutation;
+import wold.item.Digest;
+import wold.item.KeyLayout;
+import wold.runtime.KeyRange;
+import wold.runtime.Row;
+import wold.simulation.RecordingClient.Write;
+import wold.transaction.protocol.Result;
+import wold.transaction.snapshot.AppliedSnapshot;
+import wold.transaction.snapshot.SnapshotClient;
+import wold.transaction.snapshot.SnapshotHost;
+import wold.transaction.snapshot.SnapshotResult;
+import wold.transaction.snapshot.SnapshotResult.Failure;
+
+/** Transactions on two shards while only one of them has cut its log, which random schedules rarely produce. */
+class SnapshotTest {
+    private static final Digest TOKEN = RecordingClient.computeDigest("snapshot");
+    private static final int LEASE_MILLIS = 30_000;
+
+    private final Scenario scenario = new Scenario();
+    private final String cutKey = scenario.createKey(NEIGHBOR_SHARD);
+    private final String uncutKey = scenario.createKey(REMOTE_SHARD);
+    private final Write first = scenario.createTransaction(cutKey, uncutKey);
+    private final Write second = scenario.createTransaction(cutKey, uncutKey);
+
+    @BeforeEach
+    void commitFirstTransaction() {
+        scenario.commitWrite(SITE_A, first);
+        scenario.scheduler.runFor(SECOND);
+    }
+
+    @AfterEach
+    void auditCluster() {
+        scenario.finishScenario();
+    }
+
+    @Test
+    void excludesATransactionWithOneVoteAfterTheCutAndItsSuccessor() {
+        cutOtherShards();
+        scenario.commitWrite(SITE_B, second);
+        scenario.scheduler.runFor(SECOND);
+        scenario.commitWrite(SITE_B, scenario.createPlainWrite(uncutKey));
+        assertSnapshotHolds(first);
+    }
+
+    @Test
+    void excludesATransactionThatANewCoordinatorDecides() {
+        cutOtherShards();
+        scenario.sendUntilFault(SITE_A, second, "coordinator.afterVotesDurable", Scenario::killMachine);
+        scenario.assertApplied(uncutKey, first, second);
+        assertSnapshotHolds(first);
+    }
+
+    @Test
+    void excludesATransactionThatANewCoordinatorFinalizes() {
+        cutOtherShards();
+        Runnable passResolves = scenario.dropMessages(RESOLVE);
+        scenario.commitWrite(SITE_A, second);
+        scenario.scheduler.runFor(SECOND);
+        Scenario.killMachine(scenario.getLeader(Scenario.COORDINATOR_SHARD));
+        passResolves.run();
+        scenario.assertApplied(uncutKey, first, second);
+        assertSnapshotHolds(first);
+    }
+
+    @Test
+    void excludesATransactionThatAConditionalCommitInstalls() {
+        makeUncutKeyHot();
+        cutOtherShards();
+        scenario.sendUntilFault(
+                SITE_A, second, "coordinator.afterConditionalCommit", _ -> scenario.dropMessages(RESOLVE));
+        scenario.assertApplied(uncutKey, first, second);
+        assertSnapshotHolds(first);
+    }
+
+    @Test
+    void includesACommitThatANoticeReportedBeforeAnyInstall() {
+        var results = new ArrayList<Result>();
+        scenario.cluster.faultPoints.armFault(
+                (_, name, _) -> name.equals("coordinator.afterNotice"), _ -> scenario.dropMessages(VOTE_REPORT));
+        scenario.startWrite(SITE_B, second, results::add);
+        scenario.waitUntil("the client has an answer", () -> !results.isEmpty());
+        assertThat(results).containsExactly(new Result.Committed());
+        assertThat(scenario.getMarkCount()).isEqualTo(2);
+        assertThat(callOnce((snapshots, answer) -> snapshots.createSnapshot(TOKEN, LEASE_MILLIS, answer)))
+                .isEqualTo(Failure.UNAVAILABLE);
+        assertSnapshotHolds(first, second);
+    }
+
+    @Test
+    void survivesARestartOfEveryNode() {
+        createSnapshot(TOKEN);
+        scenario.commitWrite(SITE_A, second);
+        scenario.cluster.machines.forEach(Scenario::killMachine);
+        scenario.cluster.machines.forEach(SimulatedMachine::startProcess);
+        scenario.assertApplied(uncutKey, first, second);
+        assertSnapshotHolds(first);
+    }
+
+    @Test
+    void discardsTheBeforeImagesOfAnAbandonedSnapshot() {
+        Digest otherToken = RecordingClient.computeDigest("other");
+        assertThat(createSnapshot(TOKEN)).isEqualTo(new SnapshotResult.Created(1));
+        assertThat(createSnapshot(otherToken)).isEqualTo(Failure.BUSY);
+        scenario.commitWrite(SITE_A, second);
+        scenario.scheduler.runFor(SECOND);
+        assertThat(scanBeforeImages()).hasSize(1);
+
+        scenario.scheduler.runFor(LEASE_MILLIS * MILLISECOND + 2 * SECOND);
+        assertThat(readShard(REMOTE_SHARD)).isEqualTo(Failure.CLOSED);
+        assertThat(createSnapshot(TOKEN)).isEqualTo(Failure.CLOSED);
+        scenario.commitWrite(SITE_A, scenario.createPlainWrite(scenario.createKey(REMOTE_SHARD)));
+        // Rows are deleted at a checkpoint, which starts every 60 s.
+        scenario.scheduler.runFor(70 * SECOND);
+        assertThat(scanBeforeImages()).isEmpty();
+        assertThat(createSnapshot(otherToken)).isEqualTo(new SnapshotResult.Created(2));
+    }
+
+    private void makeUncutKeyHot() {
+        scenario.cluster.network.inSiteDelayNanos = 4 * MILLISECOND;
+        for (int count = 0; count < 8; count++) {
+            Mutation check = Mutation.createCheck(
+                    uncutKey, new Condition.LastWriteIs(first.request().id()));
+            scenario.startWrite(SITE_A, scenario.createTransaction(List.of(check)), _ -> {});
+        }
+        scenario.scheduler.runFor(SECOND);
+    }
+
+    private void cutOtherShards() {
+        scenario.cluster.faultPoints.armFault(
+                (_, name, _) -> name.equals("snapshot.afterAllShardsOpened"),
+                _ -> scenario.cluster.network.addFilter(
+                        (_, _, type, address) -> type == SnapshotHost.FIRST_MESSAGE_TYPE && address == REMOTE_SHARD
+                                ? SimulatedNetwork.MessageFilter.DROP
+                                : SimulatedNetwork.MessageFilter.PASS));
+        assertThat(callOnce((snapshots, answer) -> snapshots.createSnapshot(TOKEN, LEASE_MILLIS, answer)))
+                .isEqualTo(Failure.UNAVAILABLE);
+    }
+
+    private void assertSnapshotHolds(Write... writes) {
+        scenario.cluster.network.filters.clear();
+        assertThat(createSnapshot(TOKEN)).isEqualTo(new SnapshotResult.Created(1));
+        for (int shard : List.of(NEIGHBOR_SHARD, REMOTE_SHARD)) {
+            assertThat(((SnapshotResult.Page) readShard(shard)).items())
+                    .map(item -> ItemModel.decodeItem(item).writeIds())
+                    .containsExactly(
+                            Stream.of(writes).map(write -> write.request().id()).toList());
+        }
+    }
+
+    private SnapshotResult createSnapshot(Digest token) {
+        return repeatCall((snapshots, answer) -> snapshots.createSnapshot(token, LEASE_MILLIS, answer));
+    }
+
+    private SnapshotResult readShard(int shard) {
+        int tableId = KeyLayout.getTableId(scenario.client.model.getEncodedKey(cutKey));
+        return repeatCall((snapshots, answer) -> snapshots.readPage(
+                1,
+                new KeyRange(
+                        KeyLayout.createBound(tableId, shard, snapshots.getShardCount()),
+                        KeyLayout.createBound(tableId, shard + 1, snapshots.getShardCount())),
+                100,
+                answer));
+    }
+
+    private List<Row> scanBeforeImages() {
+        SimulatedLoop loop = scenario.simulation
+                .inspector
+                .listReplicas(REMOTE_SHARD)
+                .getLast()
+                .loop();
+        return scenario.cluster.awaitResult(
+                () -> "the scan did not end",
+                callback -> loop.process.runTask(() -> loop.getNodeLoop()
+                        .getStorage()
+                        .getStore(REMOTE_SHARD)
+                        .scan(AppliedSnapshot.createBeforeImageRange(), false, 100, Integer.MAX_VALUE, callback)));
+    }
+
+    private SnapshotResult repeatCall(BiConsumer<SnapshotClient, Consumer<SnapshotResult>> call) {
+        return scenario.cluster.awaitResult(
+                () -> "every call was answered with UNAVAILABLE",
+                callback -> scenario.cluster.<SnapshotResult>repeatCall(
+                        Scenario.selectSite(SITE_C),
+                        (loop, answer) -> startCall(loop, call, answer),
+                        result -> result != Failure.UNAVAILABLE,
+                        callback));
+    }
+
+    private SnapshotResult callOnce(BiConsumer<SnapshotClient, Consumer<SnapshotResult>> call) {
+        return scenario.cluster.awaitResult(
+                () -> "the call has no answer",
+                callback -> scenario.cluster.connectClient(
+                        0, Scenario.selectSite(SITE_C), loop -> startCall(loop, call, callback)));
+    }
+
+    private static void startCall(
+            SimulatedLoop loop,
+            BiConsumer<SnapshotClient, Consumer<SnapshotResult>> call,
+            Consumer<SnapshotResult> callback) {
+        loop.<SnapshotResult>startCall(
+                answer -> call.accept(loop.getNodeLoop().getTransactions().getSnapshots(), answer),
+                Failure.UNAVAILABLE,
+                callback);
+    }
+}
