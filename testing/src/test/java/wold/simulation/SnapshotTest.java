@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import wold.history.Condition;
 import wold.history.Mutation;
 import wold.item.Digest;
-import wold.item.KeyLayout;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
 import wold.simulation.RecordingClient.Write;
@@ -95,6 +94,17 @@ class SnapshotTest {
     }
 
     @Test
+    void excludesATransactionThatALastAgentInstalls() {
+        String hotKey = scenario.createHotKey(scenario.createPipelinedTable(), REMOTE_SHARD);
+        Write transaction = scenario.createTransaction(cutKey, hotKey);
+        cutOtherShards();
+        scenario.sendUntilFault(SITE_A, transaction, "participant.afterFinalInstall", _ -> {});
+        scenario.assertApplied(hotKey, transaction);
+        assertSnapshotHolds(first);
+        assertThat(((SnapshotResult.Page) readPartition(hotKey)).items()).isEmpty();
+    }
+
+    @Test
     void includesACommitThatANoticeReportedBeforeAnyInstall() {
         var results = new ArrayList<Result>();
         scenario.cluster.faultPoints.armFault(
@@ -128,7 +138,7 @@ class SnapshotTest {
         assertThat(scanBeforeImages()).hasSize(1);
 
         scenario.scheduler.runFor(LEASE_MILLIS * MILLISECOND + 2 * SECOND);
-        assertThat(readShard(REMOTE_SHARD)).isEqualTo(Failure.CLOSED);
+        assertThat(readPartition(uncutKey)).isEqualTo(Failure.CLOSED);
         assertThat(createSnapshot(TOKEN)).isEqualTo(Failure.CLOSED);
         scenario.commitWrite(SITE_A, scenario.createPlainWrite(scenario.createKey(REMOTE_SHARD)));
         // Rows are deleted at a checkpoint, which starts every 60 s.
@@ -161,8 +171,8 @@ class SnapshotTest {
     private void assertSnapshotHolds(Write... writes) {
         scenario.cluster.network.filters.clear();
         assertThat(createSnapshot(TOKEN)).isEqualTo(new SnapshotResult.Created(1));
-        for (int shard : List.of(NEIGHBOR_SHARD, REMOTE_SHARD)) {
-            assertThat(((SnapshotResult.Page) readShard(shard)).items())
+        for (String key : List.of(cutKey, uncutKey)) {
+            assertThat(((SnapshotResult.Page) readPartition(key)).items())
                     .map(item -> ItemModel.decodeItem(item).writeIds())
                     .containsExactly(
                             Stream.of(writes).map(write -> write.request().id()).toList());
@@ -173,15 +183,9 @@ class SnapshotTest {
         return repeatCall((snapshots, answer) -> snapshots.createSnapshot(token, LEASE_MILLIS, answer));
     }
 
-    private SnapshotResult readShard(int shard) {
-        int tableId = KeyLayout.getTableId(scenario.client.model.getEncodedKey(cutKey));
-        return repeatCall((snapshots, answer) -> snapshots.readPage(
-                1,
-                new KeyRange(
-                        KeyLayout.createBound(tableId, shard, snapshots.getShardCount()),
-                        KeyLayout.createBound(tableId, shard + 1, snapshots.getShardCount())),
-                100,
-                answer));
+    private SnapshotResult readPartition(String key) {
+        KeyRange range = scenario.client.model.createPartitionRange(key);
+        return repeatCall((snapshots, answer) -> snapshots.readPage(1, range, 100, answer));
     }
 
     private List<Row> scanBeforeImages() {

@@ -20,7 +20,7 @@ import wold.tools.cluster.CommandException;
  * never overwrites a later write. Any thread may call it.
  */
 final class ItemInserter {
-    private static final Duration CONFLICT_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration CONFLICT_TIMEOUT = Duration.ofMinutes(2);
     private static final int MAX_CONFLICT_DELAY_MILLIS = 400;
 
     private final ClusterClient cluster;
