@@ -1,6 +1,8 @@
 package wold.node.warmup;
 
 import java.util.stream.IntStream;
+import wold.item.Digest;
+import wold.node.NodeLoop;
 import wold.runtime.Invariants;
 
 /** Takes a loaded {@link ShadowCluster} through every kind of failover and return, one per round. */
@@ -14,6 +16,7 @@ final class ShadowScenario implements AutoCloseable {
     private static final int POLL_MILLIS = 300;
     private static final int CONGESTION_MILLIS = 300;
     private static final int TABLE_TIMEOUT_MILLIS = 3000;
+    private static final int BACKUP_MILLIS = 900;
 
     /** A pause lengthens the suspicion timeout for 10 s, so the two faults after it are ones that need no timeout. */
     enum Fault {
@@ -27,6 +30,7 @@ final class ShadowScenario implements AutoCloseable {
     private final ShadowCluster cluster;
     private final ShadowClient client;
     private int roundCount;
+    private long snapshotPageCount;
 
     ShadowScenario(long seed, int replicaCount) {
         cluster = new ShadowCluster(seed, replicaCount);
@@ -35,6 +39,10 @@ final class ShadowScenario implements AutoCloseable {
 
     long getCommitCount() {
         return client.getCommitCount();
+    }
+
+    long getSnapshotPageCount() {
+        return snapshotPageCount;
     }
 
     /** Counts those of the second and third site, whose nodes never restart. */
@@ -81,7 +89,10 @@ final class ShadowScenario implements AutoCloseable {
         }
         // A new map invalidates what the gateways have cached, as a change of the leader site does.
         client.sendRequest(ShadowRequests.createMapChangeRequest(roundCount++));
-        runSteps(POLL_MILLIS, REQUESTS_PER_STEP);
+        NodeLoop followerLoop =
+                cluster.getNode(ShadowCluster.NODES_PER_SITE + nodeIndex).node.getLoop(0);
+        new ShadowBackup(followerLoop, new Digest(0, roundCount), () -> snapshotPageCount++).createSnapshot();
+        runSteps(BACKUP_MILLIS, REQUESTS_PER_STEP);
     }
 
     /** Sends about {@code requestCount} requests without a fault, in the larger batches of a busy node. */

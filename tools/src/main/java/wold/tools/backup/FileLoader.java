@@ -46,7 +46,8 @@ record FileLoader(ClusterClient cluster, Semaphore requestPermits, Throttle thro
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot read data file " + path, exception);
         }
-        Throwable cause = failure.get(); if (cause != null) {
+        Throwable cause = failure.get();
+        if (cause != null) {
             throw new CommandException(path + ": " + cause.getMessage(), cause);
         }
         if (itemCount.sum() != file.itemCount()) {
