@@ -92,4 +92,9 @@ public final class WritePrograms {
     static boolean hasFlag(byte[] program, int flags) {
         return (program[0] & flags) != 0;
     }
+
+    /** Returns the number of actions in the request that the program belongs to. */
+    public static int getActionCount(byte[] program) {
+        return program[1] & 0xFF;
+    }
 }

@@ -18,6 +18,7 @@ import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
 import wold.storage.NodeStorage;
 import wold.transaction.loop.Watermarks;
+import wold.transaction.support.RequestMemory;
 import wold.transport.Transport;
 
 /**
@@ -42,6 +43,7 @@ public final class Node implements AutoCloseable {
                 new MapFiles(environment.storage().disk(), environment.storage().maintenanceExecutor());
         cache = new MapCache(foundingMap, identity.seeds(), files, environment.network());
         AtomicIntegerArray leaderIdByShard = new AtomicIntegerArray(identity.shardCount() + 1);
+        var memory = new RequestMemory(settings.transaction().maxRequestBytes());
         var watermarks = new Watermarks(identity.shardCount() + 1);
         LoopContext firstLoop = environment.loops().getFirst();
         var rollbackDetector =
@@ -59,7 +61,8 @@ public final class Node implements AutoCloseable {
                     cache,
                     leaderIdByShard,
                     admissionLevel,
-                    watermarks));
+                    watermarks,
+                    memory));
         }
     }
 

@@ -12,6 +12,7 @@ public final class ByteBudget {
     private final long maxBytes;
     private final AtomicLong publishedBytes;
     private long unpublishedBytes;
+    private long viewBytes;
 
     public ByteBudget(long maxBytes) {
         this(maxBytes, new AtomicLong());
@@ -29,6 +30,7 @@ public final class ByteBudget {
 
     /** Charges {@code deltaBytes} without a check of the limit. A negative value releases bytes. */
     public void addBytes(long deltaBytes) {
+        viewBytes += deltaBytes;
         unpublishedBytes += deltaBytes;
         if (Math.abs(unpublishedBytes) > maxBytes / STEPS_PER_LIMIT) {
             publishedBytes.addAndGet(unpublishedBytes);
@@ -39,6 +41,11 @@ public final class ByteBudget {
     /** Returns the total of all views, with an error of at most one step for each other view. */
     public long getUsedBytes() {
         return publishedBytes.get() + unpublishedBytes;
+    }
+
+    /** Returns the exact part of the total that this view has charged. */
+    public long getViewBytes() {
+        return viewBytes;
     }
 
     public long getMaxBytes() {

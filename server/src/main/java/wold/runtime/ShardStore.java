@@ -18,13 +18,16 @@ public interface ShardStore {
     @SuppressWarnings("MutablePublicArray")
     byte[] NOT_CACHED = new byte[0];
 
+    /** A {@link #load} ends with the key at which the values exceed this size. */
+    int MAX_LOAD_BYTES = 4 << 20;
+
     /** Returns the value, null if the row is absent, or {@link #NOT_CACHED}. */
     byte @Nullable [] get(byte[] key);
 
     /** A hint that {@code key} is about to be read, so that the cache misses of several reads can overlap. */
     default void announceRead(byte[] key) {}
 
-    /** Reads rows beside the loop. During {@code onLoaded}, {@link #get} answers for all of {@code keys}. */
+    /** Reads rows beside the loop. During {@code onLoaded}, {@link #get} answers for {@code keys} in order, up to {@link #MAX_LOAD_BYTES}. */
     void load(List<byte[]> keys, Runnable onLoaded);
 
     /** Copies a row in from slices of {@code source}. A {@code valueLength} of -1 deletes the row. */

@@ -3,6 +3,7 @@ package wold.storage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.Clock;
 import wold.runtime.ShardStore;
@@ -13,12 +14,34 @@ import wold.storage.format.EngineLayout;
 final class RowLoader {
     /** Small enough that reads which miss the page cache spread over several threads. */
     private static final int TARGET_BATCH_KEY_COUNT = 32;
+    /** Further loads wait while this many copied bytes, or this many read bytes, await their callbacks. */
+    private static final int MAX_HELD_BYTES = 2 << 20;
 
     private final LoopRows rows;
     private final Clock clock;
-    private final List<Load> pendingLoads = new ArrayList<>();
-    /** When each unfinished batch was submitted. Batches finish almost in order, so each removes the oldest time. */
+    private final ArrayDeque<QueuedLoad> pendingLoads = new ArrayDeque<>();
+    /** The values that read threads have read and the loop has not consumed. */
+    private final AtomicLong readBytes = new AtomicLong();
+    /** The start of the first load of each unfinished batch. Batches finish almost in order, so each removes the oldest time. */
     private final ArrayDeque<Long> batchStartNanos = new ArrayDeque<>();
+    /** The values that were copied from memory for the unfinished batches. */
+    private long copiedBytes;
+
+    private boolean isSubmitScheduled;
+
+    private static final class QueuedLoad {
+        final Load load;
+        /** The first time at which it was due for submission. */
+        long startNanos = Long.MAX_VALUE;
+
+        int copiedBytes;
+        int readBytes;
+        boolean isRead;
+
+        QueuedLoad(Load load) {
+            this.load = load;
+        }
+    }
 
     /** One call of {@link ShardStore#load}, in the generation that {@code prefix} names. */
     record Load(CachedShardStore store, byte[] prefix, List<LoadedRow> rows, Runnable onLoaded) {}
@@ -39,59 +62,111 @@ final class RowLoader {
     }
 
     long getDelayNanos() {
-        return batchStartNanos.isEmpty() ? 0 : clock.getNanos() - batchStartNanos.getFirst();
+        long startNanos = Math.min(
+                batchStartNanos.isEmpty() ? Long.MAX_VALUE : batchStartNanos.getFirst(),
+                pendingLoads.isEmpty() ? Long.MAX_VALUE : pendingLoads.getFirst().startNanos);
+        return startNanos == Long.MAX_VALUE ? 0 : clock.getNanos() - startNanos;
     }
 
     void addLoad(Load load) {
-        if (pendingLoads.isEmpty()) {
-            rows.loopExecutor.execute(this::submitLoads);
+        if (!isSubmitScheduled) {
+            isSubmitScheduled = true;
+            rows.loopExecutor.execute(this::submitNewLoads);
         }
-        pendingLoads.add(load);
+        pendingLoads.add(new QueuedLoad(load));
+    }
+
+    private void submitNewLoads() {
+        isSubmitScheduled = false;
+        long nowNanos = clock.getNanos();
+        for (QueuedLoad queued : pendingLoads.reversed()) {
+            if (queued.startNanos != Long.MAX_VALUE) {
+                break;
+            }
+            queued.startNanos = nowNanos;
+        }
+        submitLoads();
     }
 
     private void submitLoads() {
-        List<Load> batch = new ArrayList<>();
+        List<QueuedLoad> batch = new ArrayList<>();
         int keyCount = 0;
-        for (Load load : pendingLoads) {
-            for (LoadedRow row : load.rows()) {
-                // A value that is in memory now is kept too, since it may be evicted before the callback.
-                row.value = load.store().findInMemory(row.key);
-                if (row.value == ShardStore.NOT_CACHED) {
-                    keyCount++;
-                    rows.diskReadCount++;
-                }
-            }
-            batch.add(load);
+        while (!pendingLoads.isEmpty() && copiedBytes < MAX_HELD_BYTES && readBytes.get() < MAX_HELD_BYTES) {
+            QueuedLoad queued = pendingLoads.removeFirst();
+            keyCount += copyCachedRows(queued);
+            batch.add(queued);
             if (keyCount >= TARGET_BATCH_KEY_COUNT) {
                 submitBatch(batch);
                 batch = new ArrayList<>();
                 keyCount = 0;
             }
         }
-        pendingLoads.clear();
         if (!batch.isEmpty()) {
             submitBatch(batch);
         }
     }
 
-    private void submitBatch(List<Load> batch) {
-        batchStartNanos.addLast(clock.getNanos());
-        rows.submitTask(rows.context.environment().readExecutor(), () -> readBatch(batch), loads -> {
-            batchStartNanos.removeFirst();
-            for (Load load : loads) {
-                load.store().completeLoad(load);
-            }
-        });
+    /** Keeps the values that are in memory, which may be evicted before the callback. Returns the count of the others. */
+    private int copyCachedRows(QueuedLoad queued) {
+        int missingCount = 0;
+        queued.copiedBytes = 0;
+        for (LoadedRow row : queued.load.rows()) {
+            row.value = queued.copiedBytes > ShardStore.MAX_LOAD_BYTES
+                    ? ShardStore.NOT_CACHED
+                    : queued.load.store().findInMemory(row.key);
+            queued.copiedBytes += getValueBytes(row);
+            missingCount += row.value == ShardStore.NOT_CACHED ? 1 : 0;
+        }
+        copiedBytes += queued.copiedBytes;
+        rows.diskReadCount += missingCount;
+        return missingCount;
     }
 
-    private List<Load> readBatch(List<Load> batch) {
-        for (Load load : batch) {
-            for (LoadedRow row : load.rows()) {
-                if (row.value == ShardStore.NOT_CACHED) {
-                    row.value = rows.engine.get(EngineLayout.prependPrefix(load.prefix(), row.key));
+    private void submitBatch(List<QueuedLoad> batch) {
+        batchStartNanos.addLast(batch.getFirst().startNanos);
+        rows.submitTask(rows.context.environment().readExecutor(), () -> readBatch(batch), this::completeBatch);
+    }
+
+    /** Runs on a read thread, and skips the loads for which {@link #readBytes} has no room. */
+    private List<QueuedLoad> readBatch(List<QueuedLoad> batch) {
+        for (int index = 0; index < batch.size() && readBytes.get() < MAX_HELD_BYTES; index++) {
+            QueuedLoad queued = batch.get(index);
+            int loadBytes = 0;
+            for (LoadedRow row : queued.load.rows()) {
+                if (row.value == ShardStore.NOT_CACHED && loadBytes <= ShardStore.MAX_LOAD_BYTES) {
+                    row.value = rows.engine.get(EngineLayout.prependPrefix(queued.load.prefix(), row.key));
+                    queued.readBytes += getValueBytes(row);
                 }
+                loadBytes += getValueBytes(row);
             }
+            queued.isRead = true;
+            readBytes.addAndGet(queued.readBytes);
         }
         return batch;
+    }
+
+    private void completeBatch(List<QueuedLoad> batch) {
+        batchStartNanos.removeFirst();
+        for (QueuedLoad queued : batch.reversed()) {
+            copiedBytes -= queued.copiedBytes;
+            readBytes.addAndGet(-queued.readBytes);
+            if (!queued.isRead) {
+                // A checkpoint may pass before the next submission, so that one copies the values again.
+                queued.load.rows().forEach(row -> row.value = null);
+                pendingLoads.addFirst(queued);
+            }
+        }
+        for (QueuedLoad queued : batch) {
+            if (queued.isRead) {
+                queued.load.store().completeLoad(queued.load);
+            }
+        }
+        if (!isSubmitScheduled) {
+            submitLoads();
+        }
+    }
+
+    private static int getValueBytes(LoadedRow row) {
+        return row.value == null ? 0 : row.value.length;
     }
 }

@@ -14,6 +14,7 @@ import wold.runtime.ShardStore;
 import wold.transaction.loop.CommitWatches;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Message;
+import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.replica.ShardState;
 import wold.transaction.snapshot.SnapshotHost;
@@ -78,6 +79,7 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
         // The hold ends before the sender's resend, so that a plain write can be told that it was not appended.
         if (electing
                 && !closed
+                && services.memory.canStartWrite(PayloadSizes.getMessageBytes(message))
                 && services.heldMessageCount < services.settings.maxAttempts()
                 && services.timers.getNowMillis() - arrivalMillis < services.settings.resendMillis() / 2) {
             holdMessage(new HeldMessage(senderId, message, arrivalMillis));
@@ -164,6 +166,7 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
     private void holdMessage(HeldMessage held) {
         heldMessages.add(held);
         services.heldMessageCount++;
+        services.memory.reserveWrite(PayloadSizes.getMessageBytes(held.message));
         if (!holdCheckScheduled) {
             holdCheckScheduled = true;
             services.timers.scheduleTask(HOLD_CHECK_MILLIS, () -> {
@@ -177,6 +180,7 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
         List<HeldMessage> messages = heldMessages;
         heldMessages = new ArrayList<>();
         services.heldMessageCount -= messages.size();
+        messages.forEach(held -> services.memory.releaseWrite(PayloadSizes.getMessageBytes(held.message)));
         messages.forEach(held -> handleMessage(held.senderId, held.message, held.arrivalMillis));
     }
 }

@@ -11,7 +11,7 @@ import wold.runtime.Network;
 final class FrameOutbox {
     private static final int INITIAL_BUFFER_BYTES = 1024;
     /** A frame is sent early at this size, which bounds both the pooled buffers and the receiver's allocations. */
-    private static final int TARGET_FRAME_BYTES = 256 << 10;
+    static final int TARGET_FRAME_BYTES = 256 << 10;
 
     /** Takes a finished frame, which is valid only during the call. */
     interface Sink {

@@ -169,8 +169,13 @@ public final class LoopTransport implements Outbox {
         network.sendFrame(context.loopIndex(), nodeId, frame.getArray(), frame.getLength());
     }
 
+    /** Only large frames are subject to the inbox limit, so that the loops of a node lose no message under normal load. */
     private void postLocalFrame(byte[] frame) {
-        context.executor().execute(() -> deliverFrame(context.nodeId(), frame));
+        if (frame.length >= FrameOutbox.TARGET_FRAME_BYTES) {
+            postPeerFrame(context.nodeId(), frame);
+        } else {
+            context.executor().execute(() -> deliverFrame(context.nodeId(), frame));
+        }
     }
 
     private void deliverFrame(int senderId, byte[] frame) {

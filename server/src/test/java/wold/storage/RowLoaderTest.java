@@ -3,10 +3,13 @@ package wold.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import wold.runtime.ShardStore;
 
 class RowLoaderTest {
     @Test
@@ -17,6 +20,29 @@ class RowLoaderTest {
             node.runUntil(() -> node.getLoop(0).getLoadDelayNanos() > 0);
             assertThat(loaded).isFalse();
             node.runUntil(loaded::get);
+            assertThat(node.getLoop(0).getLoadDelayNanos()).isZero();
+        }
+    }
+
+    @Test
+    void completesQueuedLoadsOfLargeRowsUpToTheLimitOfEach(@TempDir Path directory) {
+        try (var node = new TestNode(directory, 1)) {
+            ShardStore store = node.getStore(0);
+            List<byte[]> keys = IntStream.range(0, 13)
+                    .mapToObj(index -> new byte[] {0, 0, 0, 2, (byte) index})
+                    .toList();
+            keys.forEach(key -> store.put(key, new byte[400_000]));
+            node.completeCheckpoint();
+            List<Long> loadedCounts = new ArrayList<>();
+            for (int index = 0; index < 8; index++) {
+                store.load(
+                        keys,
+                        () -> loadedCounts.add(keys.stream()
+                                .filter(key -> store.get(key).length > 0)
+                                .count()));
+            }
+            node.runUntil(() -> loadedCounts.size() == 8);
+            assertThat(loadedCounts).containsOnly(11L);
             assertThat(node.getLoop(0).getLoadDelayNanos()).isZero();
         }
     }

@@ -30,6 +30,7 @@ import wold.runtime.ShardStore;
 import wold.transaction.loop.Watermarks;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Result;
+import wold.transaction.support.RequestMemory;
 import wold.transaction.support.TransactionSettings;
 
 /**
@@ -169,6 +170,7 @@ final class CommitCpuBenchmark {
                     storage,
                     loadControl,
                     new Watermarks(SHARD_COUNT + 1),
+                    new RequestMemory(TransactionSettings.DEFAULT.maxRequestBytes()),
                     new ClusterClock(clock),
                     TransactionSettings.DEFAULT);
             for (int shard = 0; shard < SHARD_COUNT; shard++) {

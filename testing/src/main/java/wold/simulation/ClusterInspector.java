@@ -134,6 +134,10 @@ final class ClusterInspector {
         if (sumStatistic(TransactionStatistics::undecidedCount) != 0) {
             return Optional.of("admission control still counts writes");
         }
+        if (cluster.listLoops().stream()
+                .anyMatch(loop -> loop.getNodeLoop().getTransactions().getRequestBytes() != 0)) {
+            return Optional.of("a memory budget is still charged");
+        }
         if (cluster.listLoops().stream().anyMatch(loop -> !loop.process.openCalls.isEmpty())) {
             return Optional.of("a call has no answer");
         }

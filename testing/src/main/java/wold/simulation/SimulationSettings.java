@@ -182,7 +182,8 @@ record SimulationSettings(
                 scheduler.drawElement(List.of(300, standard.voteTimeoutMillis(), 5_000)),
                 scheduler.drawElement(List.of(20, standard.markWaitMillis())),
                 scheduler.drawChance(0.1) ? 8 : standard.maxAttempts(),
-                standard.maxLedgerBytes());
+                standard.maxLedgerBytes(),
+                scheduler.drawChance(0.25) ? scheduler.drawLogUniform(32 << 10, 1 << 20) : standard.maxRequestBytes());
     }
 
     private static StorageSettings drawStorageSettings(Scheduler scheduler) {

@@ -4,6 +4,7 @@ import wold.gateway.http.Response;
 import wold.placement.catalog.Catalog;
 import wold.runtime.Invariants;
 import wold.transaction.protocol.Result;
+import wold.transaction.support.RequestMemory;
 
 /** The error responses that several operations share. Each says whether the request may have had an effect. */
 public final class Failures {
@@ -40,6 +41,7 @@ public final class Failures {
                     case DISK_FULL -> DISK_FULL;
                     case STALE -> STALE;
                     case TABLE_DELETED -> TABLE_DELETED;
+                    case TOO_LARGE -> ApiError.VALIDATION.toResponse(RequestMemory.TRANSACTION_TOO_LARGE);
                 };
             case Result.Unknown _ -> UNKNOWN;
             case Result.InProgress _ -> IN_PROGRESS;
@@ -52,6 +54,7 @@ public final class Failures {
                     Result.Items _,
                     Result.Page _,
                     Result.Versions _,
+                    Result.Sizes _,
                     Result.Votes _ ->
                 throw Invariants.createViolation("the operation does not expect result=%s", result);
         };

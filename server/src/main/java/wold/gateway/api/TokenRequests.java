@@ -44,6 +44,7 @@ final class TokenRequests {
                     Result.Items _,
                     Result.Page _,
                     Result.Versions _,
+                    Result.Sizes _,
                     Result.Votes _ -> call.handleFailure(result);
         }
     }

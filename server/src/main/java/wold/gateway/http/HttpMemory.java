@@ -15,8 +15,6 @@ public final class HttpMemory {
     private final ByteBudget connections;
 
     private final int loopCount;
-    private long loopBufferedBytes;
-    private long loopTransferBytes;
 
     /** Two thirds of {@code maxBytes} are for requests and responses, and one third is for connections. */
     public HttpMemory(long maxBytes, int loopCount) {
@@ -43,20 +41,19 @@ public final class HttpMemory {
     }
 
     void addBufferedBytes(long deltaBytes) {
-        loopBufferedBytes += deltaBytes;
+
         buffers.addBytes(deltaBytes);
     }
 
     void addTransferBytes(long deltaBytes) {
         addBufferedBytes(deltaBytes);
-        loopTransferBytes += deltaBytes;
         transfers.addBytes(deltaBytes);
     }
 
     /** Returns whether transfers exceed {@code percent} of their limit, and this loop has over half an even share of that. */
     boolean exceedsTransferLimit(int percent) {
         long maxBytes = transfers.getMaxBytes() * percent / 100;
-        return 2 * loopTransferBytes * loopCount > maxBytes && transfers.getUsedBytes() > maxBytes;
+        return 2 * transfers.getViewBytes() * loopCount > maxBytes && transfers.getUsedBytes() > maxBytes;
     }
 
     ByteBudget getConnectionBudget() {
@@ -64,6 +61,6 @@ public final class HttpMemory {
     }
 
     long getLoopBufferedBytes() {
-        return loopBufferedBytes;
+        return buffers.getViewBytes();
     }
 }

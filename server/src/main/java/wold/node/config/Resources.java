@@ -79,6 +79,11 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
         return getHeapBytes() * 3 / 10;
     }
 
+    /** The keys and items that leaders hold for requests in progress. */
+    public long getRequestBytes() {
+        return getHeapBytes() / 4;
+    }
+
     /** A small node may have a single shard, whose log is one array that is copied whenever it grows. */
     public long getRaftLogBytes() {
         return getHeapBytes() / (sharesCore ? 16 : 8);
@@ -94,7 +99,7 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
                 defaults.pingIntervalNanos() * (sharesCore ? 2 : 1),
                 sharesCore ? TimeUnit.MILLISECONDS.toNanos(500) : defaults.suspicionTimeoutNanos(),
                 defaults.monitorDurationNanos(),
-                Math.min(defaults.maxInboxBytes(), getHeapBytes() / 8),
+                Math.min(defaults.maxInboxBytes(), getHeapBytes() / Math.max(8, 4 * loopCount)),
                 defaults.sharedFramesPerSecond() / (sharesCore ? 3 : 1));
     }
 

@@ -31,7 +31,7 @@ public interface Database {
 
     /**
      * Reads distinct keys atomically. Answers Items; or, unless {@code allowSubset}, Cancelled if writers prevented an
-     * atomic read of several keys. With {@code allowSubset}, at least one key is read.
+     * atomic read of several keys. With {@code allowSubset}, at least one key is read, and at most 4 MB of items; without it, more is refused as TOO_LARGE.
      */
     void readItems(List<byte[]> keys, boolean allowSubset, Consumer<Result> callback);
 

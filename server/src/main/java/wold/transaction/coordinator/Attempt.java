@@ -22,6 +22,7 @@ import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.support.ChainedTable;
+import wold.transaction.support.RequestMemory;
 
 /**
  * A coordinator's knowledge of one attempt. It is its own timer task while it is undecided. Each method that changes its
@@ -63,6 +64,8 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         boolean delegationDeclined;
         /** Whether it is prepared after the others, and gets a ConditionalCommit if its vote is the last one missing. */
         boolean hot;
+        /** The size of its items that the coordinator has accepted; see {@link Message.Prepare}. */
+        int allowedBytes;
 
         public int lastTargetId = PeerStatus.NO_NODE;
         public long lastSendMillis;
@@ -150,6 +153,10 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
 
     boolean hasHotPart;
     int slotDelayMillis;
+    /** The charge for its operations and the items in its outcome, until it is decided. */
+    int reservedBytes;
+    /** Whether it was aborted because the memory budget was exhausted. */
+    boolean isThrottled;
 
     Attempt(
             ShardLeader leader,
@@ -497,5 +504,20 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
             partIndex++;
         }
         return partIndex;
+    }
+
+    /** Returns the sum of {@code allowedBytes}, which exceeds any limit once a part is refused as too large. */
+    long sumAllowedBytes() {
+        long byteCount = 0;
+        for (Part part : parts) {
+            byteCount += part.allowedBytes;
+        }
+        return byteCount;
+    }
+
+    void setReservedBytes(RequestMemory memory, int byteCount) {
+        memory.releaseWrite(reservedBytes);
+        memory.reserveWrite(byteCount);
+        reservedBytes = byteCount;
     }
 }

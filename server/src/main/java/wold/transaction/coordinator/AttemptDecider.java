@@ -13,6 +13,7 @@ import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
 import wold.transaction.replica.ShardLeader;
+import wold.transaction.support.RequestMemory;
 
 /** Turns an attempt's votes into its outcome: it sends Release, the notice, ConditionalCommit, Commit and the reply. */
 final class AttemptDecider {
@@ -54,6 +55,29 @@ final class AttemptDecider {
         if (attempt.hasHotPart && !attempt.isDelegated() && attempt.findDecidingPart() != null) {
             attempt.leader.awaitCommit(attempt.index, () -> sendConditionalCommit(attempt));
         }
+    }
+
+    /** Allows a participant its large items, or makes it vote no if they exceed the limit together with the others. */
+    void handleSizeReport(Attempt attempt, Message.SizeReport report) {
+        Part part = attempt.getPart(report.participantShard());
+        if (report.itemBytes() <= part.allowedBytes || attempt.isPrepareWithheld(part)) {
+            return;
+        }
+        // The other participants are assumed to have items of this size too, so that an attempt is admitted as a whole.
+        int expectedBytes = Math.min(RequestMemory.MAX_TRANSACTION_BYTES, report.itemBytes() * attempt.parts.length);
+        boolean needsAdmission = attempt.sumAllowedBytes() == 0 && expectedBytes > 2 * attempt.reservedBytes;
+        if (needsAdmission && attempt.mayTimeOut() && !services.memory.canStartWrite(expectedBytes)) {
+            attempt.isThrottled = true;
+            handleTimeout(attempt);
+            return;
+        }
+        attempt.setReservedBytes(services.memory, Math.max(attempt.reservedBytes, expectedBytes));
+        part.allowedBytes = report.itemBytes();
+        if (attempt.sumAllowedBytes() > RequestMemory.MAX_TRANSACTION_BYTES) {
+            part.allowedBytes = Message.Prepare.TOO_LARGE;
+        }
+        prepares.sendLaterPrepare(attempt, part);
+        services.reachFaultPoint("coordinator.afterSizeReport");
     }
 
     void handleQueryAnswer(Attempt attempt, Message.QueryAnswer answer) {
@@ -139,6 +163,7 @@ final class AttemptDecider {
                         attempt.index, leader.getClockMillis(), outcome.encode(), voteIds, attempt.getEpoch()),
                 isAwaited);
         attempt.recordDecision(outcome, decisionIndex);
+        attempt.setReservedBytes(services.memory, 0);
         services.admission.addUndecided(-1);
         countOutcome(outcome);
         attempt.answerInspections();
@@ -154,6 +179,9 @@ final class AttemptDecider {
         attempt.answerInspections();
         if (attempt.outcome instanceof Outcome.Final(Result result)) {
             replyToCallers(attempt, result);
+        } else if (attempt.isThrottled) {
+            // The token is bound to its payload now, which Refused would deny. The client resends it after a backoff.
+            replyToCallers(attempt, new Result.InProgress());
         } else {
             requestRetries(attempt);
         }

@@ -89,6 +89,7 @@ public final class Coordinator {
         leader.attempts.markAllAged();
         leader.attempts.sweepElements(attempt -> {
             attempts.removeAttempt(attempt);
+            attempt.setReservedBytes(services.memory, 0);
             if (attempt.outcome == null) {
                 services.admission.addUndecided(-1);
             }
@@ -110,6 +111,7 @@ public final class Coordinator {
         var begin = new Command.Begin(submit.token(), submit.payload(), operationShards);
         Attempt attempt = addAttempt(leader, leader.getPosition(leader.appendCommand(begin, true)), begin);
         attempt.operations = operations;
+        attempt.setReservedBytes(services.memory, operations.getByteCount());
         attempt.voidAttempt = voidAttempt;
         attempt.firstCaller = caller;
         attempt.retryTravelMillis = submit.roundTripMillis();
@@ -159,6 +161,11 @@ public final class Coordinator {
                 if (attempt != null && attempt.getPhase() == Attempt.Phase.VOTING) {
                     prepares.handleDelegationRequest(attempt, request);
                     attempt.answerInspections();
+                }
+            }
+            case Message.SizeReport report -> {
+                if (attempt != null && attempt.getPhase() == Attempt.Phase.VOTING) {
+                    decider.handleSizeReport(attempt, report);
                 }
             }
             case Message.QueryAnswer answer -> {

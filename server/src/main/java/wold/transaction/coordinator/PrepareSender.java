@@ -154,6 +154,7 @@ final class PrepareSender {
                         (int) attempt.payload.low(),
                         mustVote ? Message.Prepare.Kind.MUST_VOTE : kind,
                         deferralMicros,
+                        part.allowedBytes,
                         agent != null && isAgent && !mustVote
                                 ? new Message.Delegation(agent.requestPosition, attempt.getEpoch())
                                 : null));

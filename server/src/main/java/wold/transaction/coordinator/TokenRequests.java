@@ -11,6 +11,7 @@ import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.OperationList;
 import wold.transaction.protocol.Outcome;
+import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
@@ -119,6 +120,10 @@ public final class TokenRequests {
             return;
         }
         OperationList operations = OperationList.encodeOperations(submit.operations(), services.scratch);
+        if (!services.memory.canStartWrite(operations.getByteCount())) {
+            leader.sendReply(caller, new Result.Refused(Result.Cause.OVERLOADED));
+            return;
+        }
         int[] operationShards = new int[operations.size()];
         for (int index = 0; index < operationShards.length; index++) {
             operationShards[index] =
@@ -143,7 +148,10 @@ public final class TokenRequests {
 
     private void postponeSubmit(ShardLeader leader, Caller caller, Request.Submit submit) {
         services.admission.addPostponed(1);
+        int submitBytes = PayloadSizes.getOperationBytes(submit.operations());
+        services.memory.reserveWrite(submitBytes);
         services.timers.scheduleTask(LEADERLESS_POLL_MILLIS, () -> {
+            services.memory.releaseWrite(submitBytes);
             services.admission.addPostponed(-1);
             resumeSubmit(leader, caller, submit);
         });

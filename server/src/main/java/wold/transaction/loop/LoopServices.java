@@ -19,6 +19,7 @@ import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.MessageCodec;
 import wold.transaction.support.BatchClock;
+import wold.transaction.support.RequestMemory;
 import wold.transaction.support.TransactionSettings;
 
 /** What the shards and the request router of one loop share. */
@@ -37,6 +38,7 @@ public final class LoopServices {
     public final LoadControl loadControl;
     public final Admission admission;
     public final Watermarks watermarks;
+    public final RequestMemory memory;
     public final ConflictModes conflictModes = new ConflictModes();
     public final CommitWatches watches = new CommitWatches(this);
     public final WatermarkSender watermarkSender = new WatermarkSender(this);
@@ -64,9 +66,11 @@ public final class LoopServices {
             LoopStorage storage,
             LoadControl loadControl,
             Watermarks watermarks,
+            RequestMemory nodeMemory,
             ClusterClock clusterClock,
             TransactionSettings settings) {
         this.watermarks = watermarks;
+        memory = nodeMemory.createView();
         this.context = context;
         this.router = router;
         this.settings = settings;

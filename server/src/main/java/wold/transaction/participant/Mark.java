@@ -25,6 +25,11 @@ public sealed class Mark extends ChainedTable.Entry<Vote> permits Vote {
     /** Whether some of its items are in {@link SharedMarks}. */
     boolean holdsSharedMarks;
 
+    /** The charge for its changes, or for the items in the reasons of a no vote. */
+    int reservedBytes;
+    /** Whether it belongs to a large transaction, and so to the budget of large writes whatever its own size. */
+    boolean hasAllowance;
+
     private @Nullable List<Runnable> readers;
 
     Mark(int hash, ShardLeader leader, long createdNanos) {

@@ -71,10 +71,17 @@ public final class PlainWriter {
         if (leader.shard != services.router.getShardCount() && !admitWrite(leader, caller, write)) {
             return;
         }
+        if (refuseWithoutMemory(leader, caller, items.getKnownBytes(leader, operation))) {
+            return;
+        }
         TailItems.Effect effect = items.evaluateOperation(leader, operation);
         if (effect == null) {
-            items.loadItems(leader, List.of(operation.key()), () -> handleWrite(leader, caller, write));
-        } else {
+            items.loadItems(
+                    leader,
+                    List.of(operation.key()),
+                    operation.program().length,
+                    () -> handleWrite(leader, caller, write));
+        } else if (!refuseWithoutMemory(leader, caller, operation.key().length + effect.getItemBytes())) {
             appendWrite(leader, caller, operation.program(), freeKey, payload, effect);
         }
     }
@@ -132,6 +139,7 @@ public final class PlainWriter {
             leader.sendReply(caller, THROTTLED);
             return;
         }
+        items.appendBeforeImage(leader, effect);
         ItemChange change = effect.change();
         Result result = change == null
                 ? new Result.Cancelled(List.of(effect.reason()), -1)
@@ -168,5 +176,15 @@ public final class PlainWriter {
     private Digest computePayload(Operation operation) {
         var digested = new Operation(operation.key(), WritePrograms.clearTargetsOnlyFlag(operation.program()));
         return Operation.computeDigest(List.of(digested), services.scratch);
+    }
+
+    /** Returns whether the write was refused. The metadata group is exempt. */
+    private boolean refuseWithoutMemory(ShardLeader leader, Caller caller, int byteCount) {
+        boolean isRefused =
+                leader.shard != services.router.getShardCount() && !services.memory.canStartWrite(byteCount);
+        if (isRefused) {
+            leader.sendReply(caller, new Result.Refused(Result.Cause.OVERLOADED));
+        }
+        return isRefused;
     }
 }

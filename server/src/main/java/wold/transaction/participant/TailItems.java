@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
 import wold.expression.Evaluation;
 import wold.expression.WriteEvaluator;
 import wold.expression.WritePrograms;
+import wold.runtime.ByteBudget;
 import wold.runtime.Clock;
 import wold.runtime.Invariants;
 import wold.runtime.KeyRange;
 import wold.runtime.ShardStore;
+import wold.runtime.TimerWheel;
 import wold.transaction.contention.ContentionTracker.Contention;
 import wold.transaction.coordinator.TailTokens;
 import wold.transaction.loop.Admission;
@@ -21,10 +23,13 @@ import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Reason;
 import wold.transaction.read.CollectedReads;
+import wold.transaction.replica.LeaderLog;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.support.ChainedTable;
+import wold.transaction.support.RequestMemory;
 
 /** The items of a loop's leaders in their tail state: the stores, under the marks and the writes not yet applied. */
 @SuppressWarnings("ReferenceEquality")
@@ -34,7 +39,13 @@ public final class TailItems {
             byte[] key, @Nullable Mark writeMark, @Nullable ItemChange unappliedWrite) {}
 
     /** Exactly one of {@code change} and a reason other than NONE. */
-    record Effect(@Nullable ItemChange change, Reason reason, byte @Nullable [] oldItem) {}
+    record Effect(@Nullable ItemChange change, Reason reason, byte @Nullable [] oldItem) {
+        /** Returns the length of the larger of the item that was read and the item that is written. */
+        int getItemBytes() {
+            return Math.max(
+                    PayloadSizes.getItemBytes(oldItem), change == null ? 0 : PayloadSizes.getItemBytes(change.value()));
+        }
+    }
 
     /** The newest change to a key. Its mark's state says what it means, so resolving a mark touches no item. */
     public static final class Item extends ChainedTable.Entry<Item> {
@@ -65,10 +76,16 @@ public final class TailItems {
         }
     }
 
+    /** A store that is dropped or replaced never completes its loads, so their charges expire. */
+    private static final int LOAD_CHARGE_TIMEOUT_MILLIS = 1000;
+
     private final Clock clock;
+    private final RequestMemory memory;
+    private final TimerWheel timers;
     private final Admission admission;
     private final LoopServices services;
     private final Hasher64 hasher;
+    private final LargeItemSizes largeSizes;
     private final SharedMarks sharedMarks = new SharedMarks();
     private final WriteEvaluator evaluator = new WriteEvaluator();
     private final ChainedTable<Item> table = new ChainedTable<>();
@@ -76,8 +93,11 @@ public final class TailItems {
     public TailItems(LoopServices services) {
         this.services = services;
         clock = services.markClock;
+        memory = services.memory;
+        timers = services.timers;
         admission = services.admission;
         hasher = Hashing.xxh3_64(services.context.random().nextLong());
+        largeSizes = new LargeItemSizes(hasher);
     }
 
     public @Nullable Mark findWriteMark(ShardLeader leader, byte[] key) {
@@ -138,14 +158,23 @@ public final class TailItems {
         return hotItem != null && hotItem.pipelined.isReserved(services.timers.getNowMillis());
     }
 
+    /** Returns the length of {@link #getValue} if that is large and known without a read of the store, and else 0. */
+    public int getKnownBytes(ShardLeader leader, byte[] key) {
+        return largeSizes.isUnused() ? 0 : largeSizes.getLength(leader, key);
+    }
+
+    /** Returns a lower bound of the key and item bytes of {@code operation}, without evaluating it. */
+    int getKnownBytes(ShardLeader leader, Operation operation) {
+        return operation.key().length + (readsItem(leader, operation) ? getKnownBytes(leader, operation.key()) : 0);
+    }
+
     /** Returns the value without any pending write, null if there is none, or {@link ShardStore#NOT_CACHED}. */
     public byte @Nullable [] getValue(ShardLeader leader, byte[] key) {
         return getValue(leader, key, findItem(leader, key, hashKey(key)));
     }
 
     /**
-     * Evaluates an operation against the tail. Returns null if the item must be loaded first. While a snapshot is open, it
-     * appends the before-image of a write.
+     * Evaluates an operation against the tail. Returns null if the item must be loaded first. It changes no log or mark.
      */
     @Nullable
     Effect evaluateOperation(ShardLeader leader, Operation operation) {
@@ -158,19 +187,12 @@ public final class TailItems {
         if (findConflictingMark(leader, operation, hash, item) != null || applyReservation(operation)) {
             return new Effect(null, Reason.CONFLICT, null);
         }
-        byte[] value = WritePrograms.readsItem(operation.program()) || leader.hasOpenSnapshot
-                ? getValue(leader, key, item)
-                : null;
+        byte[] value = readsItem(leader, operation) ? getValue(leader, key, item) : null;
         if (value == ShardStore.NOT_CACHED) {
             return null;
         }
         return switch (evaluator.evaluate(operation.program(), value)) {
-            case Evaluation.Write write -> {
-                if (leader.hasOpenSnapshot) {
-                    leader.snapshot.appendBeforeImage(key, value);
-                }
-                yield new Effect(new ItemChange(key, true, write.newItem()), Reason.NONE, value);
-            }
+            case Evaluation.Write write -> new Effect(new ItemChange(key, true, write.newItem()), Reason.NONE, value);
             case Evaluation.Unchanged _ -> new Effect(new ItemChange(key, false, null), Reason.NONE, value);
             case Evaluation.ConditionFailed failed ->
                 new Effect(
@@ -186,16 +208,56 @@ public final class TailItems {
     /**
      * Runs {@code action} when {@code keys} are cached, unless the term has ended by then. Under overload it does
      * nothing, which the sender of the request handles like a lost message.
+     *
+     * @param requestBytes the size of the request that {@code action} keeps alive
      */
-    public void loadItems(ShardLeader leader, List<byte[]> keys, Runnable action) {
+    public void loadItems(ShardLeader leader, List<byte[]> keys, int requestBytes, Runnable action) {
         if (!admission.acceptsLoad()) {
             return;
         }
+        // The limit on the load delay bounds the small requests.
+        int[] reservedBytes = {requestBytes > memory.getSmallReadBytes() ? requestBytes : 0};
+        Runnable release = () -> {
+            memory.releaseWrite(reservedBytes[0]);
+            reservedBytes[0] = 0;
+        };
+        if (reservedBytes[0] > 0) {
+            if (!memory.canContinueWrite(requestBytes)) {
+                return;
+            }
+            memory.reserveWrite(requestBytes);
+            timers.scheduleTask(LOAD_CHARGE_TIMEOUT_MILLIS, release);
+        }
         leader.store.load(keys, () -> {
+            release.run();
             if (leader.isServing()) {
                 action.run();
             }
         });
+    }
+
+    static boolean readsItem(ShardLeader leader, Operation operation) {
+        return WritePrograms.readsItem(operation.program()) || leader.hasOpenSnapshot;
+    }
+
+    /** Must precede the entry that holds the change of {@code effect}. It appends nothing unless a snapshot is open. */
+    void appendBeforeImage(ShardLeader leader, Effect effect) {
+        if (!leader.hasOpenSnapshot || effect.change == null || !effect.change.isWrite()) {
+            return;
+        }
+        leader.snapshot.appendBeforeImage(effect.change.key(), effect.oldItem);
+        int imageBytes = PayloadSizes.getItemBytes(effect.oldItem);
+        if (imageBytes > memory.getSmallWriteBytes()) {
+            long index = leader.getTailPosition().index();
+            memory.reserveWrite(imageBytes);
+            timers.repeatUntil(LeaderLog.CLEANUP_MILLIS, () -> {
+                boolean isFinished = !leader.isServing() || leader.isApplied(index);
+                if (isFinished) {
+                    memory.releaseWrite(imageBytes);
+                }
+                return isFinished;
+            });
+        }
     }
 
     /** Adds a plain write, which the entry at {@code index} installs. */
@@ -211,6 +273,7 @@ public final class TailItems {
         mark.items = new Item[changes.size()];
         for (int index = 0; index < changes.size(); index++) {
             ItemChange change = changes.get(index);
+            mark.reservedBytes += change.key().length + PayloadSizes.getItemBytes(change.value());
             int hash = hashKey(change.key());
             Item earlier = findItem(leader, change.key(), hash);
             boolean isShared = !change.isWrite() && (isInherited || services.conflictModes.isPipelined(change.key()));
@@ -232,7 +295,11 @@ public final class TailItems {
             }
             mark.items[index] = new Item(hash, mark, change, earlier == null ? null : earlier.getLatestWrite());
             table.addEntry(mark.items[index]);
+            if (change.isWrite()) {
+                largeSizes.removeLength(leader, change.key());
+            }
         }
+        getBudget(mark).addBytes(mark.reservedBytes);
         leader.addMark(mark);
     }
 
@@ -273,6 +340,10 @@ public final class TailItems {
             }
         }
         mark.items = Mark.NO_ITEMS;
+        getBudget(mark).addBytes(-mark.reservedBytes);
+        mark.reservedBytes = 0;
+        // Readers remain only if the term has ended. They release their memory.
+        mark.resumeReaders();
     }
 
     /** Returns, in no order, the items of {@code range} that a read cannot take from the store alone. */
@@ -313,8 +384,19 @@ public final class TailItems {
         return item;
     }
 
-    private static byte @Nullable [] getValue(ShardLeader leader, byte[] key, @Nullable Item item) {
+    private byte @Nullable [] getValue(ShardLeader leader, byte[] key, @Nullable Item item) {
         ItemChange write = item == null ? null : item.getLatestWrite();
-        return write != null ? write.value() : leader.store.get(key);
+        if (write != null) {
+            return write.value();
+        }
+        byte[] value = leader.store.get(key);
+        if (item == null && value != null && value.length > memory.getSmallWriteBytes()) {
+            largeSizes.recordLength(leader, key, value.length);
+        }
+        return value;
+    }
+
+    private ByteBudget getBudget(Mark mark) {
+        return memory.getWriteBudget(mark.hasAllowance ? RequestMemory.MAX_TRANSACTION_BYTES : mark.reservedBytes);
     }
 }

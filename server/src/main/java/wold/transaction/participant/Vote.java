@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import wold.runtime.PeerStatus;
 import wold.transaction.contention.ContentionTracker;
 import wold.transaction.protocol.Command.Resolution;
+import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Reason;
 import wold.transaction.replica.ShardLeader;
@@ -51,6 +52,7 @@ public final class Vote extends Mark {
         this.term = term;
         this.index = index;
         this.reasons = reasons;
+        reservedBytes = PayloadSizes.getReasonBytes(reasons);
         resolution = reasons.isEmpty() ? Resolution.PENDING : Resolution.RELEASED;
     }
 

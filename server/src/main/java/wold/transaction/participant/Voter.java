@@ -3,18 +3,24 @@ package wold.transaction.participant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wold.expression.WritePrograms;
 import wold.transaction.contention.ContentionTracker.Contention;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Reason;
 import wold.transaction.read.CollectedReads;
 import wold.transaction.replica.ShardLeader;
+import wold.transaction.support.RequestMemory;
 
 /** Answers Prepare. {@link #castVote} is the only place where a vote is cast. */
 final class Voter {
+    private static final TailItems.Effect TOO_LARGE =
+            new TailItems.Effect(null, Reason.createInvalid(RequestMemory.TRANSACTION_TOO_LARGE), null);
+
     private final LoopServices services;
     private final TailItems items;
     private final VoteTable votes;
@@ -61,13 +67,10 @@ final class Voter {
                 services.sendMessage(senderId, prepare.attempt().shard(), answer);
                 return;
             }
-            vote = castVote(leader, prepare, hotItem);
+            vote = castVote(leader, senderId, prepare, hotItem);
         }
         if (vote == null) {
-            items.loadItems(
-                    leader,
-                    prepare.operations().stream().map(Operation::key).toList(),
-                    () -> resumePrepare(leader, senderId, prepare));
+
             return;
         }
         vote.coordinatorId = senderId;
@@ -110,8 +113,9 @@ final class Voter {
         return new Message.DelegationRequest(prepare.attempt(), leader.getTailPosition(), 0);
     }
 
-    /** Evaluates the operations, appends the vote and marks the items. Returns null if an item must be loaded first. */
-    private @Nullable Vote castVote(ShardLeader leader, Message.Prepare prepare, @Nullable Contention hotItem) {
+    /** Evaluates the operations, appends the vote and marks the items. Returns null if an item must be loaded first or {@link #admitVote} fails. */
+    private @Nullable Vote castVote(
+            ShardLeader leader, int senderId, Message.Prepare prepare, @Nullable Contention hotItem) {
         Message.Delegation delegation = prepare.delegation();
         if (delegation != null && delegation.epoch() != 0) {
             leader.snapshot.observeEpoch(delegation.epoch());
@@ -119,17 +123,41 @@ final class Voter {
         List<Operation> operations = prepare.operations();
         List<ItemChange> changes = new ArrayList<>(operations.size());
         List<Reason> reasons = new ArrayList<>(operations.size());
+        List<TailItems.Effect> snapshotEffects = leader.hasOpenSnapshot ? new ArrayList<>() : null;
+        int knownBytes = 0;
         for (int index = 0; index < operations.size(); index++) {
-            TailItems.Effect effect = items.evaluateOperation(leader, operations.get(index));
+            knownBytes += items.getKnownBytes(leader, operations.get(index));
+        }
+        if (prepare.allowedBytes() != Message.Prepare.TOO_LARGE
+                && !admitVote(
+                        leader, senderId, prepare, Math.min(knownBytes, RequestMemory.MAX_TRANSACTION_BYTES + 1))) {
+            return null;
+        }
+        int itemBytes = 0;
+        for (int index = 0; index < operations.size() && itemBytes <= RequestMemory.MAX_TRANSACTION_BYTES; index++) {
+            TailItems.Effect effect = prepare.allowedBytes() == Message.Prepare.TOO_LARGE
+                    ? TOO_LARGE
+                    : items.evaluateOperation(leader, operations.get(index));
             if (effect == null) {
+                loadItems(leader, senderId, prepare);
                 return null;
+            }
+            itemBytes += operations.get(index).key().length + effect.getItemBytes();
+            if (snapshotEffects != null) {
+                snapshotEffects.add(effect);
             }
             reasons.add(effect.reason());
             if (effect.change() != null) {
                 changes.add(effect.change());
             }
         }
+        if (!admitVote(leader, senderId, prepare, itemBytes)) {
+            return null;
+        }
         boolean yes = changes.size() == operations.size();
+        if (yes && snapshotEffects != null) {
+            snapshotEffects.forEach(effect -> items.appendBeforeImage(leader, effect));
+        }
         long index = yes
                 ? leader.appendYesVote(prepare.attempt(), changes)
                 : leader.appendCommand(new Command.Vote(prepare.attempt(), reasons, ItemChange.NO_CHANGES), true);
@@ -140,6 +168,7 @@ final class Voter {
                 index,
                 yes ? List.of() : reasons,
                 services.markClock.getNanos());
+        vote.hasAllowance = prepare.allowedBytes() > 0;
         items.addMark(vote, yes ? changes : List.of(), false);
         vote.hotItem = hotItem;
         votes.addVote(vote);
@@ -153,5 +182,36 @@ final class Voter {
         }
         hotItems.recordVote(vote, prepare);
         return vote;
+    }
+
+    /** Loads only the items that the evaluation reads, since a load has a size limit. */
+    private void loadItems(ShardLeader leader, int senderId, Message.Prepare prepare) {
+        List<byte[]> keys = prepare.operations().stream()
+                .filter(operation ->
+                        TailItems.readsItem(leader, operation) && items.findConflictingMark(leader, operation) == null)
+                .map(Operation::key)
+                .toList();
+        items.loadItems(
+                leader,
+                keys,
+                PayloadSizes.getOperationBytes(prepare.operations()),
+                () -> resumePrepare(leader, senderId, prepare));
+    }
+
+    /** A large vote needs an allowance from the coordinator. Without memory, the Prepare is dropped, and is repeated. */
+    private boolean admitVote(ShardLeader leader, int senderId, Message.Prepare prepare, int itemBytes) {
+        List<Operation> operations = prepare.operations();
+        int smallBytes = services.memory.getSmallVoteBytes(
+                operations.size(),
+                WritePrograms.getActionCount(operations.getFirst().program()));
+        if (itemBytes > Math.max(smallBytes, prepare.allowedBytes())) {
+            services.sendMessage(
+                    senderId,
+                    prepare.attempt().shard(),
+                    new Message.SizeReport(prepare.attempt(), leader.shard, itemBytes));
+            return false;
+        }
+        return services.memory.canContinueWrite(
+                prepare.allowedBytes() > 0 ? RequestMemory.MAX_TRANSACTION_BYTES : itemBytes);
     }
 }

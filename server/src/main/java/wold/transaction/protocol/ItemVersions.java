@@ -30,4 +30,13 @@ public record ItemVersions(
                                 reader.readNullableBytes())
                         : null);
     }
+
+    int getPendingBytes() {
+        return pending == null ? 0 : PayloadSizes.getItemBytes(pending.value);
+    }
+
+    /** Returns the length of the larger version. */
+    public int getMaxBytes() {
+        return Math.max(PayloadSizes.getItemBytes(value), getPendingBytes());
+    }
 }

@@ -67,6 +67,7 @@ public sealed interface Message {
      * @param retryTravelMillis the least time from a conflict until the client's retry is back at the participant
      * @param writerId part of the payload digest, by which the participant recognizes a retry under a new token
      * @param deferralMicros the time of the Deferral that this answers, or 0
+     * @param allowedBytes 0, the size that answers a {@link SizeReport}, or {@link #TOO_LARGE}
      * @param delegation set only in a final Prepare
      */
     record Prepare(
@@ -79,8 +80,12 @@ public sealed interface Message {
             int writerId,
             Kind kind,
             int deferralMicros,
+            int allowedBytes,
             @Nullable Delegation delegation)
             implements CoordinatorMessage {
+        /** The transaction exceeds its size limit, so the participant votes no. */
+        public static final int TOO_LARGE = Integer.MAX_VALUE;
+
         /** The answers that a participant without a vote may give instead of casting one. */
         public enum Kind {
             /** Deferral or DelegationRequest. */
@@ -145,6 +150,9 @@ public sealed interface Message {
             return tailPosition.shard();
         }
     }
+
+    /** Answers a Prepare without a vote, because its items have {@code itemBytes}, more than it allows. */
+    record SizeReport(Position attempt, int participantShard, int itemBytes) implements ParticipantMessage {}
 
     record FinalizeAcknowledgement(Position attempt, int participantShard) implements ParticipantMessage {}
 

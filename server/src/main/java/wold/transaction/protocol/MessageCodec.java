@@ -37,6 +37,7 @@ public final class MessageCodec {
         ORPHAN_RELEASE,
         WATERMARK_REPORT,
         DEFERRAL,
+        SIZE_REPORT,
         DELEGATION_REQUEST,
         CONDITIONAL_COMMIT
     }
@@ -115,7 +116,8 @@ public final class MessageCodec {
                         .writeVarint(prepare.retryTravelMillis())
                         .writeInt(prepare.writerId())
                         .writeByte(prepare.kind().ordinal())
-                        .writeVarint(prepare.deferralMicros());
+                        .writeVarint(prepare.deferralMicros())
+                        .writeVarint(prepare.allowedBytes());
                 if (delegation != null) {
                     writePosition(writer, delegation.requestPosition());
                     writer.writeVarint(delegation.epoch());
@@ -126,6 +128,10 @@ public final class MessageCodec {
                 writePosition(writer, request.tailPosition());
                 writer.writeVarint(request.weight());
             }
+            case Message.SizeReport report ->
+                beginMessage(nodeId, address, Type.SIZE_REPORT, report.attempt())
+                        .writeVarint(report.participantShard())
+                        .writeVarint(report.itemBytes());
             case Message.Deferral deferral ->
                 beginMessage(nodeId, address, Type.DEFERRAL, deferral.attempt())
                         .writeVarint(deferral.participantShard())
@@ -206,6 +212,7 @@ public final class MessageCodec {
             case PREPARE -> readPrepare(reader);
             case DELEGATION_REQUEST ->
                 new Message.DelegationRequest(readPosition(reader), readPosition(reader), reader.readVarint());
+            case SIZE_REPORT -> new Message.SizeReport(readPosition(reader), reader.readVarint(), reader.readVarint());
             case DEFERRAL -> new Message.Deferral(readPosition(reader), reader.readVarint(), reader.readVarint());
             case CONDITIONAL_COMMIT ->
                 new Message.ConditionalCommit(readPosition(reader), readPosition(reader), reader.readVarint());
@@ -274,6 +281,7 @@ public final class MessageCodec {
                 reader.readVarint(),
                 reader.readInt(),
                 reader.readEnum(PREPARE_KINDS),
+                reader.readVarint(),
                 reader.readVarint(),
                 (flags & DELEGATION_FLAG) == 0
                         ? null

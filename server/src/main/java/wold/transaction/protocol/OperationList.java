@@ -59,6 +59,11 @@ public final class OperationList extends AbstractList<Operation> implements Rand
         return readFrom(new ByteReader(scratch.getArray()));
     }
 
+    /** Returns the length of the array that this list keeps alive. */
+    public int getByteCount() {
+        return bytes.length;
+    }
+
     @Override
     public int size() {
         return bounds.length / 2;

@@ -27,8 +27,9 @@ public sealed interface Request {
      * The first pass of a multi-shard read: Versions of keys, or a Page. It is valid only if {@link Validate} succeeds.
      *
      * @param omitsReports whether new votes on the keys get no tentative report until then, so that they cannot fail it
+     * @param allowedBytes the size of items that the sender has reserved memory for; larger ones are answered with Sizes
      */
-    record Collect(long readId, Selection selection, boolean omitsReports) implements Request {}
+    record Collect(long readId, Selection selection, boolean omitsReports, int allowedBytes) implements Request {}
 
     /** Votes, once the coordinator has what is {@code awaited}. Absent if it does not know the attempt. */
     record Inspect(Position attempt, Awaited awaited) implements Request {

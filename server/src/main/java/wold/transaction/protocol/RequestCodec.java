@@ -51,7 +51,7 @@ final class RequestCodec {
             case Request.Read read -> writeSelection(writeType(writer, Type.READ), read.selection());
             case Request.Collect collect -> {
                 writeSelection(writeType(writer, Type.COLLECT).writeLong(collect.readId()), collect.selection());
-                writer.writeBoolean(collect.omitsReports());
+                writer.writeBoolean(collect.omitsReports()).writeVarint(collect.allowedBytes());
             }
             case Request.Inspect inspect -> {
                 FieldCodec.writePosition(writeType(writer, Type.INSPECT), inspect.attempt());
@@ -84,7 +84,9 @@ final class RequestCodec {
                         FieldCodec.readOperation(reader));
             case DROP_TABLE -> new Request.DropTable(reader.readVarint());
             case READ -> new Request.Read(readSelection(reader));
-            case COLLECT -> new Request.Collect(reader.readLong(), readSelection(reader), reader.readBoolean());
+            case COLLECT ->
+                new Request.Collect(
+                        reader.readLong(), readSelection(reader), reader.readBoolean(), reader.readVarint());
             case INSPECT ->
                 new Request.Inspect(FieldCodec.readPosition(reader), reader.readEnum(Request.Inspect.Awaited.values()));
             case COLLECT_FINAL_VOTE ->

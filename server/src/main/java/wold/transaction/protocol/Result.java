@@ -77,12 +77,21 @@ public sealed interface Result {
             boolean decided,
             @Nullable Position lastAgentPosition) implements Result {}
 
+    /**
+     * Between nodes only: a first pass whose items exceed its {@code allowedBytes}.
+     *
+     * @param byteCounts one for a range; else one for each of the first keys, with 0 for an unknown length
+     */
+    record Sizes(List<Integer> byteCounts) implements Result {}
+
     /** Why a request was refused. */
     enum Cause {
         OVERLOADED,
         NO_MAJORITY,
         DISK_FULL,
         TABLE_DELETED,
+        /** The items of an atomic read exceed the limit of a transaction. */
+        TOO_LARGE,
         /** The request is too old for the ledger to prove that it has not applied. */
         STALE
     }

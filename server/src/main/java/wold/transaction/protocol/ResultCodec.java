@@ -24,7 +24,8 @@ final class ResultCodec {
         REFUSED,
         UNKNOWN,
         VERSIONS,
-        VOTES
+        VOTES,
+        SIZES
     }
 
     private static final Type[] TYPES = Type.values();
@@ -65,6 +66,11 @@ final class ResultCodec {
             case Result.Unknown _ -> writeType(writer, Type.UNKNOWN);
             case Result.Versions versions ->
                 FieldCodec.writeList(writeType(writer, Type.VERSIONS), versions.items(), ItemVersions::writeVersions);
+            case Result.Sizes sizes ->
+                FieldCodec.writeList(
+                        writeType(writer, Type.SIZES),
+                        sizes.byteCounts(),
+                        (target, byteCount) -> target.writeVarint(byteCount));
             case Result.Votes votes -> {
                 FieldCodec.writeList(writeType(writer, Type.VOTES), votes.voteIds(), FieldCodec::writePosition);
                 FieldCodec.writeNullablePosition(writer.writeBoolean(votes.decided()), votes.lastAgentPosition());
@@ -94,6 +100,7 @@ final class ResultCodec {
             case REFUSED -> new Result.Refused(reader.readEnum(CAUSES));
             case UNKNOWN -> new Result.Unknown();
             case VERSIONS -> new Result.Versions(FieldCodec.readList(reader, ItemVersions::readVersions));
+            case SIZES -> new Result.Sizes(FieldCodec.readList(reader, ByteReader::readVarint));
             case VOTES ->
                 new Result.Votes(
                         FieldCodec.readList(reader, FieldCodec::readPosition),

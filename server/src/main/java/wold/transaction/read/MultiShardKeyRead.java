@@ -7,20 +7,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.item.KeyLayout;
 import wold.transaction.client.RequestRouter;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.ItemVersions;
+import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
+import wold.transaction.support.RequestMemory;
 
 /**
  * Reads keys of several shards atomically. A round collects values and write marks, waits until the marks' attempts have
  * all their votes, and validates. It needs no moment without marks, only a few in-site round trips without a new one.
+ *
+ * <p>The first round reserves memory for small items. If a shard answers with the sizes of larger ones, the next round
+ * reserves those, for as many of the first keys as fit in the limit of a transaction.
  */
 final class MultiShardKeyRead {
     /** Later rounds omit tentative reports, which costs a few writers the reply from their own site. */
@@ -31,41 +35,99 @@ final class MultiShardKeyRead {
     private final LoopServices services;
     private final RequestRouter requests;
     private final Request.Keys selection;
-    private final Consumer<Result> callback;
+    private final ReadReservation reservation;
+    /** The last known length of each item, or 0. */
+    private final int[] itemBytes;
+
     private final long lastRoundMillis;
     private final Map<Integer, List<Integer>> keyIndexesByShard = new TreeMap<>();
     private int roundCount;
+    /** The current round reads this many of the first keys. */
+    private int roundKeyCount;
 
     MultiShardKeyRead(
             LoopServices services,
             RequestRouter requests,
             Request.Keys selection,
             long deadlineMillis,
-            Consumer<Result> callback) {
+            ReadReservation reservation) {
         this.services = services;
         this.requests = requests;
         this.selection = selection;
-        this.callback = callback;
+        this.reservation = reservation;
+        itemBytes = new int[selection.keys().size()];
+
         // A subset is a useful answer and a conflict is not, so a read without subsets tries for longer.
         long retryMillis = (selection.allowSubset() ? 1L : 3L) * services.settings.markWaitMillis();
         lastRoundMillis = Math.min(deadlineMillis, services.timers.getNowMillis() + retryMillis);
-        for (int index = 0; index < selection.keys().size(); index++) {
-            int shard = KeyLayout.getShard(selection.keys().get(index), services.router.getShardCount());
-            keyIndexesByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(index);
-        }
     }
 
     void startRound() {
+        int totalBytes = 0;
+        for (roundKeyCount = 0;
+                roundKeyCount < itemBytes.length
+                        && totalBytes + itemBytes[roundKeyCount] <= RequestMemory.MAX_TRANSACTION_BYTES;
+                roundKeyCount++) {
+            totalBytes += itemBytes[roundKeyCount];
+        }
+        if (roundKeyCount < itemBytes.length && !selection.allowSubset()) {
+            reservation.finishRead(new Result.Refused(Result.Cause.TOO_LARGE));
+            return;
+        }
+
+        reservation.reserveBytes(
+                totalBytes
+                        + Math.max(
+                                services.memory.getSmallReadBytes(), (long) PayloadSizes.getSelectionBytes(selection)),
+                this::collectRound);
+    }
+
+    /** Each part may return the known size of its items, and its share of the size of a small read. */
+    private List<ReadRound.Part> createParts() {
+        keyIndexesByShard.clear();
+        for (int index = 0; index < roundKeyCount; index++) {
+            int shard = KeyLayout.getShard(selection.keys().get(index), services.router.getShardCount());
+            keyIndexesByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(index);
+        }
+        int marginBytes = services.memory.getSmallReadBytes() / roundKeyCount;
         List<ReadRound.Part> parts = new ArrayList<>();
-        keyIndexesByShard.forEach((shard, indexes) -> parts.add(new ReadRound.Part(
-                shard,
-                new Request.Keys(indexes.stream().map(selection.keys()::get).toList(), false))));
+        keyIndexesByShard.forEach((shard, indexes) -> {
+            List<byte[]> keys = new ArrayList<>(indexes.size());
+            int allowedBytes = 0;
+            for (int index : indexes) {
+                keys.add(selection.keys().get(index));
+                allowedBytes += itemBytes[index] + marginBytes;
+            }
+            parts.add(new ReadRound.Part(shard, new Request.Keys(keys, false), allowedBytes));
+        });
+        return parts;
+    }
+
+    private void recordSizes(ReadRound.Part part) {
+        List<Integer> keyIndexes = Objects.requireNonNull(keyIndexesByShard.get(part.shard));
+        List<Integer> byteCounts = part.result instanceof Result.Sizes sizes
+                ? sizes.byteCounts()
+                : ((Result.Versions) part.result)
+                        .items().stream().map(ItemVersions::getMaxBytes).toList();
+        for (int index = 0; index < byteCounts.size(); index++) {
+            itemBytes[keyIndexes.get(index)] = byteCounts.get(index);
+        }
+    }
+
+    private void collectRound() {
+        List<ReadRound.Part> parts = createParts();
         ReadRound round = new ReadRound(services, requests, roundCount++ >= ROUNDS_WITH_REPORTS);
         round.collectParts(parts, refusal -> {
             if (refusal != null) {
-                callback.accept(refusal);
+                reservation.finishRead(refusal);
                 return;
             }
+            if (parts.stream().anyMatch(part -> part.result instanceof Result.Sizes)) {
+                parts.forEach(this::recordSizes);
+                startRound();
+                return;
+            }
+            reservation.chargeResults(parts);
             MarkOutcomes marks = new MarkOutcomes(services, requests);
             parts.stream()
                     .flatMap(part -> ((Result.Versions) part.result).items().stream())
@@ -103,7 +165,7 @@ final class MultiShardKeyRead {
         BitSet unread = result.unread();
         int keyCount = selection.keys().size();
         if (unread.isEmpty() || (isLast && selection.allowSubset() && unread.cardinality() < keyCount)) {
-            callback.accept(result);
+            reservation.finishRead(result);
         } else if (!isLast) {
             // A mark is waiting for its orphan release or for a recovery.
             services.timers.scheduleTask(RETRY_DELAY_MILLIS, this::startRound);
@@ -112,7 +174,7 @@ final class MultiShardKeyRead {
         } else {
             List<Reason> reasons = new ArrayList<>(Collections.nCopies(keyCount, Reason.NONE));
             unread.stream().forEach(index -> reasons.set(index, Reason.CONFLICT));
-            callback.accept(new Result.Cancelled(reasons, -1));
+            reservation.finishRead(new Result.Cancelled(reasons, -1));
         }
     }
 
@@ -125,7 +187,7 @@ final class MultiShardKeyRead {
                 emptyResult.items().set(0, items.items().getFirst());
                 emptyResult.unread().clear(0);
             }
-            callback.accept(result instanceof Result.Items ? emptyResult : result);
+            reservation.finishRead(result instanceof Result.Items ? emptyResult : result);
         });
     }
 

@@ -2,7 +2,6 @@ package wold.transaction.read;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import wold.runtime.Row;
 import wold.transaction.client.RangeShards;
 import wold.transaction.client.RequestRouter;
@@ -20,15 +19,17 @@ import wold.transaction.protocol.Result;
 public final class MultiShardScan {
     /** A page with this many rows is worth its round trip without further shards. */
     private static final int SUFFICIENT_ROW_COUNT = 256;
+    /** How far the last row may exceed the share of a part that is collected together with others. */
+    private static final int LAST_ROW_BYTES = 1024;
 
     private final LoopServices services;
     private final RequestRouter requests;
     private final Request.Range selection;
     private final RangeShards shards;
     private final long deadlineMillis;
-    private final Consumer<Result> callback;
+    private final ReadReservation reservation;
     private final List<ReadRound.Part> parts = new ArrayList<>();
-    /** The index of the part that is collected alone. At first the second, since the first is often an empty rest. */
+    /** The index of the part that is collected alone. At first the second, since the previous page has often exhausted the first. */
     private int separateIndex = 1;
 
     private int sufficientRowCount = SUFFICIENT_ROW_COUNT;
@@ -40,12 +41,12 @@ public final class MultiShardScan {
             RequestRouter requests,
             Request.Range selection,
             long deadlineMillis,
-            Consumer<Result> callback) {
+            ReadReservation reservation) {
         this.services = services;
         this.requests = requests;
         this.selection = selection;
         this.deadlineMillis = deadlineMillis;
-        this.callback = callback;
+        this.reservation = reservation;
         shards = new RangeShards(selection.range(), services.router.getShardCount());
     }
 
@@ -53,7 +54,9 @@ public final class MultiShardScan {
         parts.clear();
         rowCount = 0;
         byteCount = 0;
-        collectWindow(new ReadRound(services, requests, false));
+        // The shares of a window add up to twice the page, and its last rows to less than another.
+        reservation.reserveBytes(
+                3L * selection.maxBytes(), () -> collectWindow(new ReadRound(services, requests, false)));
     }
 
     private void collectWindow(ReadRound round) {
@@ -67,15 +70,43 @@ public final class MultiShardScan {
         do {
             window.add(new ReadRound.Part(
                     shard,
-                    new Request.Range(shards.getPart(shard), false, selection.maxRows() - rowCount, maxBytes, false)));
+                    new Request.Range(shards.getPart(shard), false, selection.maxRows() - rowCount, maxBytes, false),
+                    windowSize == 1 ? Integer.MAX_VALUE : maxBytes + LAST_ROW_BYTES));
         } while (window.size() < windowSize && shards.continuesAfter(shard++));
-        round.collectParts(window, refusal -> {
+        collectParts(round, window, window);
+    }
+
+    /** Collects again, with a sufficient {@code allowedBytes}, the parts that answered Sizes and that the page reaches. */
+    private void collectLargeParts(ReadRound round, List<ReadRound.Part> window) {
+        List<ReadRound.Part> largeParts = new ArrayList<>();
+        int partCount = 0;
+        for (long pageBytes = byteCount;
+                partCount < window.size() && (pageBytes < selection.maxBytes() || largeParts.isEmpty());
+                partCount++) {
+            ReadRound.Part part = window.get(partCount);
+            if (part.result instanceof Result.Sizes sizes) {
+                part.allowedBytes = sizes.byteCounts().getFirst() + LAST_ROW_BYTES;
+                pageBytes += sizes.byteCounts().getFirst();
+                largeParts.add(part);
+            } else {
+                pageBytes += ShardReader.sumValueBytes(((Result.Page) part.result).rows());
+            }
+        }
+        collectParts(round, List.copyOf(window.subList(0, partCount)), largeParts);
+    }
+
+    /** Collects {@code missingParts} of {@code window}, and continues with the next window or the second pass. */
+    private void collectParts(ReadRound round, List<ReadRound.Part> window, List<ReadRound.Part> missingParts) {
+        round.collectParts(missingParts, refusal -> {
             if (refusal != null) {
-                callback.accept(refusal);
+                reservation.finishRead(refusal);
+            } else if (window.stream().anyMatch(part -> part.result instanceof Result.Sizes)) {
+                collectLargeParts(round, window);
             } else if (addParts(window) && (window.size() > 1 || rowCount < sufficientRowCount)) {
                 collectWindow(round);
             } else {
                 parts.getLast().collectedLast = window.size() == 1;
+                reservation.chargeResults(parts);
                 round.validateParts(parts, false, this::completePage);
             }
         });
@@ -87,8 +118,7 @@ public final class MultiShardScan {
             Result.Page page = (Result.Page) part.result;
             parts.add(part);
             rowCount += page.rows().size();
-            byteCount +=
-                    page.rows().stream().mapToLong(row -> row.value().length).sum();
+            byteCount += ShardReader.sumValueBytes(page.rows());
             if (!page.exhausted() || rowCount >= selection.maxRows() || byteCount >= selection.maxBytes()) {
                 return false;
             }
@@ -108,11 +138,13 @@ public final class MultiShardScan {
                 && ((Result.Page) lastPart.result).exhausted()
                 && !shards.continuesAfter(lastPart.shard);
         if (exhausted || !rows.isEmpty()) {
-            callback.accept(new Result.Page(rows, exhausted));
+            reservation.finishRead(new Result.Page(rows, exhausted));
         } else if (services.timers.getNowMillis() < deadlineMillis) {
             separateIndex = validParts.size();
             sufficientRowCount = 1;
             startRound();
+        } else {
+            reservation.finishRead(new Result.Refused(Result.Cause.OVERLOADED));
         }
     }
 }

@@ -28,8 +28,10 @@ final class ReadRound {
         boolean collectedLast;
 
         boolean valid;
+        int allowedBytes;
 
-        Part(int shard, Request.Selection selection) {
+        Part(int shard, Request.Selection selection, int allowedBytes) {
+            this.allowedBytes = allowedBytes;
             this.shard = shard;
             this.selection = selection;
         }
@@ -51,7 +53,9 @@ final class ReadRound {
         outstandingCount = parts.size();
         for (Part part : parts) {
             requests.startRequest(
-                    part.shard, new Request.Collect(readId, part.selection, omitsReports), (result, position) -> {
+                    part.shard,
+                    new Request.Collect(readId, part.selection, omitsReports, part.allowedBytes),
+                    (result, position) -> {
                         part.result = result;
                         part.position = position;
                         if (--outstandingCount == 0) {

@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import wold.runtime.ByteBudget;
 import wold.runtime.Row;
 import wold.runtime.ShardStore;
 import wold.transaction.client.RequestRouter;
@@ -21,11 +22,13 @@ import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.ItemVersions;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Outcome;
+import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
 import wold.transaction.read.CollectedReads.CollectedRead;
 import wold.transaction.replica.ShardLeader;
+import wold.transaction.support.RequestMemory;
 
 /**
  * Evaluates reads of one shard against the tail, at a moment when no covered item has a write mark: the commit behind
@@ -33,31 +36,55 @@ import wold.transaction.replica.ShardLeader;
  */
 public final class ShardReader {
     private static final int APPLY_POLL_MILLIS = 50;
-    /** A range is first read up to this size. One that holds more is read again through the {@link LargeScanQueue}. */
+    /** A range is first read up to this size. One that holds more is read again in a large scan. */
     private static final int SMALL_SCAN_BYTES = 32 << 10;
-    /** With more, a first pass waits for a mark. Two versions each of 100 large items would not fit in a frame. */
-    private static final int MAX_PENDING_BYTES = 16 << 20;
+    /** The last row of a small scan can have the maximum item size. */
+    private static final int MAX_ACTIVE_SMALL_SCANS = 32;
+
+    private static final int MAX_ACTIVE_LARGE_SCANS = 2;
+    /** The heap size of the callbacks of a waiting read. */
+    private static final int WAITING_READ_BYTES = 256;
 
     /** {@code onEvaluation} runs at each moment that the read may turn out to be evaluated at. */
     private record Read(
-            ShardLeader leader, Caller caller, long startMillis, Runnable onEvaluation, Consumer<Result> onResult) {}
+            ShardLeader leader,
+            Caller caller,
+            Request.Selection selection,
+            boolean isFirstPass,
+            long startMillis,
+            Runnable onEvaluation,
+            Consumer<Result> onResult) {}
 
     private final LoopServices services;
     private final TailItems items;
     private final RequestRouter requests;
-    private final LargeScanQueue largeScans;
+    private final ScanQueue smallScans;
+    private final ScanQueue largeScans;
+    private final ReadMemoryQueue memoryQueue;
 
     public ShardReader(LoopServices services, TailItems items, RequestRouter requests) {
         this.requests = requests;
         this.services = services;
         this.items = items;
-        largeScans = new LargeScanQueue(services.timers);
+        smallScans = new ScanQueue(services.timers, MAX_ACTIVE_SMALL_SCANS);
+        largeScans = new ScanQueue(services.timers, MAX_ACTIVE_LARGE_SCANS);
+        memoryQueue = new ReadMemoryQueue(services);
+    }
+
+    static int getWaitingBytes(Request.Selection selection) {
+        return WAITING_READ_BYTES + PayloadSizes.getSelectionBytes(selection);
+    }
+
+    static int sumValueBytes(List<Row> rows) {
+        return rows.stream().mapToInt(row -> row.value().length).sum();
     }
 
     public void handleRead(ShardLeader leader, Caller caller, Request.Selection selection) {
         Read read = new Read(
                 leader,
                 caller,
+                selection,
+                false,
                 services.timers.getNowMillis(),
                 () -> {},
                 result -> leader.replyAfterConfirmation(caller, result));
@@ -67,14 +94,15 @@ public final class ShardReader {
         }
     }
 
-    public void readInRounds(ShardLeader leader, Caller caller, Request.Keys selection) {
-        new MultiShardKeyRead(
-                        services,
-                        requests,
-                        selection,
-                        caller.deadlineMillis(),
-                        result -> leader.sendReply(caller, result))
-                .startRound();
+    public void readInRounds(ShardLeader leader, Caller caller, Request.Selection selection) {
+        var reservation =
+                new ReadReservation(services, memoryQueue, selection, result -> leader.sendReply(caller, result));
+        switch (selection) {
+            case Request.Keys keys ->
+                new MultiShardKeyRead(services, requests, keys, caller.deadlineMillis(), reservation).startRound();
+            case Request.Range range ->
+                new MultiShardScan(services, requests, range, caller.deadlineMillis(), reservation).startRound();
+        }
     }
 
     public void handleCollect(ShardLeader leader, Caller caller, Request.Collect collect) {
@@ -86,9 +114,23 @@ public final class ShardReader {
                     .addRead(new CollectedRead(collect, evaluatedAt[0], returnedMarks, null, caller.deadlineMillis()));
         };
         Consumer<Result> onResult = result -> services.sendMessage(
-                caller.nodeId(), caller.loopIndex(), new Message.Collected(caller.requestId(), result, evaluatedAt[0]));
-        Read read = new Read(leader, caller, services.timers.getNowMillis(), onEvaluation, onResult);
+                caller.nodeId(),
+                caller.loopIndex(),
+                new Message.Collected(caller.requestId(), limitResult(result, collect.allowedBytes()), evaluatedAt[0]));
+        Read read = new Read(
+                leader, caller, collect.selection(), true, services.timers.getNowMillis(), onEvaluation, onResult);
         switch (collect.selection()) {
+            case Request.Keys keys
+            when sumKnownBytes(leader, keys.keys()) > collect.allowedBytes() ->
+                services.sendMessage(
+                        caller.nodeId(),
+                        caller.loopIndex(),
+                        new Message.Collected(
+                                caller.requestId(),
+                                new Result.Sizes(keys.keys().stream()
+                                        .map(key -> items.getKnownBytes(leader, key))
+                                        .toList()),
+                                evaluatedAt[0]));
             case Request.Keys keys -> collectKeys(read, keys.keys(), returnedMarks);
             case Request.Range range -> evaluateRead(read, range);
         }
@@ -97,7 +139,7 @@ public final class ShardReader {
     public void handleCollectFinalVote(
             ShardLeader leader, Caller caller, Request.CollectFinalVote collect, boolean lacksVote) {
         if (lacksVote) {
-            var noKeys = new Request.Collect(collect.readId(), new Request.Keys(List.of(), false), false);
+            var noKeys = new Request.Collect(collect.readId(), new Request.Keys(List.of(), false), false, 0);
             getCollectedReads(leader)
                     .addRead(new CollectedRead(
                             noKeys, leader.getTailPosition(), List.of(), collect.attempt(), caller.deadlineMillis()));
@@ -136,6 +178,62 @@ public final class ShardReader {
         return leader.collectedReads;
     }
 
+    /** Returns the result of a first pass, or its Sizes if they exceed {@code allowedBytes} or the limit of a transaction. */
+    private static Result limitResult(Result result, int allowedBytes) {
+        if (result instanceof Result.Page page) {
+            int byteCount = sumValueBytes(page.rows());
+            return byteCount <= allowedBytes ? page : new Result.Sizes(List.of(byteCount));
+        }
+        List<ItemVersions> versions = ((Result.Versions) result).items();
+        int byteCount = 0;
+        for (ItemVersions item : versions) {
+            byteCount += item.getMaxBytes();
+        }
+        return byteCount <= Math.min(allowedBytes, RequestMemory.MAX_TRANSACTION_BYTES)
+                ? result
+                : new Result.Sizes(
+                        versions.stream().map(ItemVersions::getMaxBytes).toList());
+    }
+
+    /** Passes on {@code result}, or discards it and runs {@code retry} when there is memory to hold it until its reply. */
+    private void completeRead(Read read, Result result, Runnable retry) {
+
+        if (!delayWithoutMemory(read, PayloadSizes.getResultBytes(result), retry)) {
+            read.onResult.accept(result);
+        }
+    }
+
+    /** Returns whether the read must wait for {@code resultBytes}. The sender of a first pass has reserved them. */
+    private boolean delayWithoutMemory(Read read, int resultBytes, Runnable retry) {
+        if (read.isFirstPass || memoryQueue.hasRoom(resultBytes)) {
+            return false;
+        }
+        // The read is refused before its gateway resends it.
+        long waitMillis = read.startMillis + services.settings.resendMillis() / 2 - services.timers.getNowMillis();
+        memoryQueue.awaitRoom(
+                resultBytes, read.selection, waitMillis, retry, () -> refuseRead(read, Result.Cause.OVERLOADED));
+        return true;
+    }
+
+    /** A mark can be pending for as long as its coordinator is unavailable, so the reads that wait for it are charged. */
+    private void awaitMark(Read read, Mark mark, Runnable retry) {
+        int byteCount = getWaitingBytes(read.selection);
+        ByteBudget budget = services.memory.getReadBudget(byteCount);
+        if (budget.isExhausted()) {
+            refuseRead(read, Result.Cause.OVERLOADED);
+            return;
+        }
+        budget.addBytes(byteCount);
+        mark.addReader(() -> {
+            budget.addBytes(-byteCount);
+            retry.run();
+        });
+    }
+
+    private static void refuseRead(Read read, Result.Cause cause) {
+        read.leader.sendReply(read.caller, new Result.Refused(cause));
+    }
+
     /** Returns whether a write mark that the first pass did not return may belong to an attempt that has taken effect. */
     private boolean hasNewMark(ShardLeader leader, CollectedRead read) {
         return switch (read.selection) {
@@ -152,14 +250,19 @@ public final class ShardReader {
 
     private void evaluateRead(Read read, Request.Range range) {
         if (!isAbandoned(read)) {
-            evaluateRange(read, range, Math.min(range.maxBytes(), SMALL_SCAN_BYTES), () -> {});
+            submitScan(smallScans, read, range, Math.min(range.maxBytes(), SMALL_SCAN_BYTES));
         }
     }
 
     /** Waits for one mark. Several hot items may never be free of marks together, so they are then read in rounds. */
     private void readKeys(Read read, Request.Keys selection, boolean hasWaitedForMark) {
         List<byte[]> keys = selection.keys();
-        List<byte @Nullable []> values = getValues(read, keys, () -> readKeys(read, selection, hasWaitedForMark));
+        Runnable retry = () -> readKeys(read, selection, hasWaitedForMark);
+        int knownBytes = sumKnownBytes(read.leader, keys);
+        if (knownBytes > 0 && !isAbandoned(read) && delayWithoutMemory(read, knownBytes, retry)) {
+            return;
+        }
+        List<byte @Nullable []> values = getValues(read, keys, retry);
         if (values == null) {
             return;
         }
@@ -168,12 +271,36 @@ public final class ShardReader {
             mark = items.findWriteMark(read.leader, keys.get(index));
         }
         if (mark == null) {
-            read.onResult.accept(new Result.Items(values, new BitSet()));
+            completeKeys(read, selection, values, retry);
         } else if (hasWaitedForMark && keys.size() > 1) {
             readInRounds(read.leader, read.caller, selection);
         } else {
-            mark.addReader(() -> readKeys(read, selection, true));
+            awaitMark(read, mark, () -> readKeys(read, selection, true));
         }
+    }
+
+    private int sumKnownBytes(ShardLeader leader, List<byte[]> keys) {
+        int byteCount = 0;
+        for (byte[] key : keys) {
+            byteCount += items.getKnownBytes(leader, key);
+        }
+        return byteCount;
+    }
+
+    private void completeKeys(Read read, Request.Keys selection, List<byte @Nullable []> values, Runnable retry) {
+        var result = new Result.Items(values, new BitSet());
+        if (PayloadSizes.getResultBytes(result) > RequestMemory.MAX_TRANSACTION_BYTES) {
+            if (!selection.allowSubset()) {
+                refuseRead(read, Result.Cause.TOO_LARGE);
+                return;
+            }
+            values.removeLast();
+            result.unread().set(values.size(), selection.keys().size());
+            while (values.size() < selection.keys().size()) {
+                values.add(null);
+            }
+        }
+        completeRead(read, result, retry);
     }
 
     private void collectKeys(Read read, List<byte[]> keys, List<Mark> returnedMarks) {
@@ -182,17 +309,10 @@ public final class ShardReader {
             return;
         }
         List<ItemVersions> versions = new ArrayList<>(keys.size());
-        long pendingBytes = 0;
-        for (int index = 0; index < keys.size(); index++) {
+        for (int index = 0; index < values.size(); index++) {
             ItemVersions.PendingWrite pending = null;
             if (items.findWriteMark(read.leader, keys.get(index)) instanceof Vote vote) {
                 byte[] value = items.getPendingValue(read.leader, keys.get(index));
-                pendingBytes += value == null ? 0 : value.length;
-                if (pendingBytes > MAX_PENDING_BYTES) {
-                    returnedMarks.clear();
-                    vote.addReader(() -> collectKeys(read, keys, returnedMarks));
-                    return;
-                }
                 returnedMarks.add(vote);
                 pending = new ItemVersions.PendingWrite(vote.getAttempt(), vote.getId(), value);
             }
@@ -202,24 +322,30 @@ public final class ShardReader {
         read.onResult.accept(new Result.Versions(versions));
     }
 
-    /** Returns the values without pending writes; or null if the read has ended, or continues with {@code onLoaded}. */
+    /**
+     * Returns the values without pending writes, through the one with which they exceed the limit of a transaction; or
+     * null if the read has ended, or continues with {@code onLoaded}.
+     */
     @SuppressWarnings("ReferenceEquality")
     private @Nullable List<byte @Nullable []> getValues(Read read, List<byte[]> keys, Runnable onLoaded) {
         if (isAbandoned(read)) {
             return null;
         }
         List<byte @Nullable []> values = new ArrayList<>(keys.size());
-        for (int index = 0; index < keys.size(); index++) {
+        for (int index = 0, byteCount = 0;
+                index < keys.size() && byteCount <= RequestMemory.MAX_TRANSACTION_BYTES;
+                index++) {
             if (read.leader.isTableDropped(keys.get(index))) {
-                read.leader.sendReply(read.caller, new Result.Refused(Result.Cause.TABLE_DELETED));
+                refuseRead(read, Result.Cause.TABLE_DELETED);
                 return null;
             }
             byte[] value = items.getValue(read.leader, keys.get(index));
             if (value == ShardStore.NOT_CACHED) {
-                items.loadItems(read.leader, keys, onLoaded);
+                items.loadItems(read.leader, keys, PayloadSizes.getKeyBytes(keys), onLoaded);
                 return null;
             }
             values.add(value);
+            byteCount += PayloadSizes.getItemBytes(value);
         }
         return values;
     }
@@ -228,7 +354,7 @@ public final class ShardReader {
     private void evaluateRange(Read read, Request.Range selection, int scanBytes, Runnable onScanEnd) {
         ShardLeader leader = read.leader;
         if (leader.isTableDropped(selection.range().start())) {
-            leader.sendReply(read.caller, new Result.Refused(Result.Cause.TABLE_DELETED));
+            refuseRead(read, Result.Cause.TABLE_DELETED);
             onScanEnd.run();
             return;
         }
@@ -241,24 +367,27 @@ public final class ShardReader {
             if (!leader.isServing()) {
                 return;
             }
-            long byteCount = rows.stream().mapToLong(row -> row.value().length).sum();
+            long byteCount = sumValueBytes(rows);
             boolean belowLimits = rows.size() < maxRows && byteCount < selection.maxBytes();
             if (leader.isTableDropped(selection.range().start())) {
                 evaluateRead(read, selection);
             } else if (belowLimits && byteCount >= scanBytes) {
-                submitLargeScan(read, selection);
+                submitScan(largeScans, read, selection, selection.maxBytes());
             } else {
                 completePage(read, selection, rows, belowLimits, differences);
             }
         });
     }
 
-    private void submitLargeScan(Read read, Request.Range selection) {
-        largeScans.submitScan(read.caller, freeSlot -> {
-            if (isAbandoned(read)) {
+    private void submitScan(ScanQueue queue, Read read, Request.Range selection, int scanBytes) {
+        queue.submitScan(read.caller, freeSlot -> {
+            if (isAbandoned(read)
+                    || (scanBytes > SMALL_SCAN_BYTES
+                            && delayWithoutMemory(
+                                    read, scanBytes, () -> submitScan(queue, read, selection, scanBytes)))) {
                 freeSlot.run();
             } else {
-                evaluateRange(read, selection, selection.maxBytes(), freeSlot);
+                evaluateRange(read, selection, scanBytes, freeSlot);
             }
         });
     }
@@ -291,15 +420,15 @@ public final class ShardReader {
                     || !selection.waitForMarks()
                     || hasWaited(read);
             if (unmarked.isEmpty() || !mayEndEarly) {
-                firstMarked.writeMark().addReader(() -> evaluateRead(read, selection));
+                awaitMark(read, firstMarked.writeMark(), () -> evaluateRead(read, selection));
             } else {
-                read.onResult.accept(new Result.Page(unmarked, false));
+                completeRead(read, new Result.Page(unmarked, false), () -> evaluateRead(read, selection));
             }
         } else if (page.isEmpty() && !exhausted) {
             // Unapplied deletes cover every row that was read.
             services.timers.scheduleTask(APPLY_POLL_MILLIS, () -> evaluateRead(read, selection));
         } else {
-            read.onResult.accept(new Result.Page(page, exhausted));
+            completeRead(read, new Result.Page(page, exhausted), () -> evaluateRead(read, selection));
         }
     }
 

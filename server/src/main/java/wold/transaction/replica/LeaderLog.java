@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.raft.Replica;
+import wold.runtime.ByteBudget;
 import wold.runtime.ByteWriter;
 import wold.runtime.PeerStatus;
 import wold.transaction.loop.LoopServices;
@@ -12,6 +13,7 @@ import wold.transaction.protocol.Command;
 import wold.transaction.protocol.CommandCodec;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Message;
+import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Result;
 
@@ -29,6 +31,8 @@ public abstract class LeaderLog {
 
         @Nullable
         Waiter next;
+        /** The charge for the result that {@code action} sends. */
+        int resultBytes;
 
         Waiter(long index, long confirmationRound, @Nullable Caller caller, Runnable action) {
             this.index = index;
@@ -194,14 +198,14 @@ public abstract class LeaderLog {
                 waiter = firstCommitWaiter) {
             firstCommitWaiter = waiter.next;
             waiter.next = null;
-            waiter.action.run();
+            runWaiter(waiter);
         }
         while (confirmationWaiters != null && isDue(confirmationWaiters.getFirst())) {
             Waiter waiter = confirmationWaiters.removeFirst();
             if (confirmationWaiters.isEmpty()) {
                 confirmationWaiters = null;
             }
-            waiter.action.run();
+            runWaiter(waiter);
         }
         firstAwaitedIndex = Math.min(
                 firstCommitWaiter == null ? Long.MAX_VALUE : firstCommitWaiter.index,
@@ -220,6 +224,7 @@ public abstract class LeaderLog {
 
     private void abandonWaiter(Waiter waiter) {
         if (waiter.caller != null) {
+            getBudget(waiter).addBytes(-waiter.resultBytes);
             requestRetry(waiter.caller, true);
         }
     }
@@ -227,16 +232,20 @@ public abstract class LeaderLog {
     private void replyLater(Caller caller, Result result, boolean confirmsTerm) {
         long index = replica.getLastIndex();
         replica.expediteEntries();
-        if (canUseNotice(caller) && getItemBytes(result) <= MAX_NOTICE_ITEM_BYTES) {
+        int resultBytes = PayloadSizes.getResultBytes(result);
+        if (canUseNotice(caller) && resultBytes <= MAX_NOTICE_ITEM_BYTES) {
             sendNotice(caller, result, List.of(getPosition(index)), confirmsTerm);
         }
-        addWaiter(new Waiter(
-                index, confirmsTerm ? replica.requestConfirmation() : 0, caller, () -> sendReply(caller, result)));
+        var waiter = new Waiter(
+                index, confirmsTerm ? replica.requestConfirmation() : 0, caller, () -> sendReply(caller, result));
+        waiter.resultBytes = resultBytes;
+        getBudget(waiter).addBytes(resultBytes);
+        addWaiter(waiter);
     }
 
     private void addWaiter(Waiter waiter) {
         if (isDue(waiter)) {
-            waiter.action.run();
+            runWaiter(waiter);
             return;
         }
         firstAwaitedIndex = Math.min(firstAwaitedIndex, waiter.index);
@@ -260,18 +269,16 @@ public abstract class LeaderLog {
                 && (waiter.confirmationRound == 0 || waiter.confirmationRound <= replica.getConfirmedRound());
     }
 
-    private static long getItemBytes(Result result) {
-        long bytes = 0;
-        if (result instanceof Result.Page page) {
-            for (var row : page.rows()) {
-                bytes += row.value().length;
-            }
-        } else if (result instanceof Result.Items items) {
-            for (int index = 0; index < items.items().size(); index++) {
-                byte[] item = items.items().get(index);
-                bytes += item == null ? 0 : item.length;
-            }
+    private void runWaiter(Waiter waiter) {
+        if (waiter.resultBytes > 0) {
+            getBudget(waiter).addBytes(-waiter.resultBytes);
         }
-        return bytes;
+        waiter.action.run();
+    }
+
+    private ByteBudget getBudget(Waiter waiter) {
+        return waiter.confirmationRound > 0
+                ? services.memory.getReadBudget(waiter.resultBytes)
+                : services.memory.getWriteBudget(waiter.resultBytes);
     }
 }

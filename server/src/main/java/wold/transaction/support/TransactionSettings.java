@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
  * @param markWaitMillis how long a resent token waits for its outcome, and a read for all its items to be unmarked
  * @param maxAttempts the bound on undecided attempts, and separately on requests that wait for a leader
  * @param maxLedgerBytes the off-heap ledger memory above which new writes are refused
+ * @param maxRequestBytes for the whole node, the total of the {@link RequestMemory} budgets
  */
 public record TransactionSettings(
         long tokenRetentionMillis,
@@ -23,10 +24,11 @@ public record TransactionSettings(
         int voteTimeoutMillis,
         int markWaitMillis,
         int maxAttempts,
-        long maxLedgerBytes) {
+        long maxLedgerBytes,
+        long maxRequestBytes) {
 
     public static final TransactionSettings DEFAULT =
-            new TransactionSettings(615_000, 1_000, 2_000, 400, 700, 200, 30_000, 1L << 30);
+            new TransactionSettings(615_000, 1_000, 2_000, 400, 700, 200, 30_000, 1L << 30, 48L << 20);
 
     /** Returns the longest wait for admission. It ends before the gateway sends the request again. */
     public long getMaxQueueNanos() {
@@ -64,7 +66,8 @@ public record TransactionSettings(
                         voteTimeoutMillis * newResendMillis / resendMillis,
                         markWaitMillis,
                         maxAttempts,
-                        maxLedgerBytes);
+                        maxLedgerBytes,
+                        maxRequestBytes);
     }
 
     public TransactionSettings withRetentionAndAttempts(long newTokenRetentionMillis, int newMaxAttempts) {
@@ -76,10 +79,11 @@ public record TransactionSettings(
                 voteTimeoutMillis,
                 markWaitMillis,
                 newMaxAttempts,
-                maxLedgerBytes);
+                maxLedgerBytes,
+                maxRequestBytes);
     }
 
-    public TransactionSettings withMaxLedgerBytes(long bytes) {
+    public TransactionSettings withMemoryLimits(long newMaxLedgerBytes, long newMaxRequestBytes) {
         return new TransactionSettings(
                 tokenRetentionMillis,
                 clientTimeoutMillis,
@@ -88,6 +92,7 @@ public record TransactionSettings(
                 voteTimeoutMillis,
                 markWaitMillis,
                 maxAttempts,
-                bytes);
+                newMaxLedgerBytes,
+                newMaxRequestBytes);
     }
 }

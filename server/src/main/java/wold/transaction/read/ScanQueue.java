@@ -9,11 +9,11 @@ import wold.runtime.TimerWheel;
 import wold.transaction.protocol.Caller;
 
 /**
- * Limits the large store scans that one loop has in progress. Read threads produce pages faster than a loop consumes
+ * Limits the store scans that one loop has in progress. Read threads produce pages faster than a loop consumes
  * them, so without a limit parallel scans fill the heap and occupy the threads that load items for transactions.
  */
-final class LargeScanQueue {
-    static final int MAX_ACTIVE_SCANS = 2;
+final class ScanQueue {
+
     /** A store that is dropped or replaced never completes its scans, so their slots expire. */
     static final int SLOT_TIMEOUT_MILLIS = 1000;
 
@@ -21,12 +21,14 @@ final class LargeScanQueue {
     private record RequestKey(int nodeId, int loopIndex, long requestId) {}
 
     private final TimerWheel timers;
+    private final int maxActiveCount;
     private final SequencedMap<RequestKey, Consumer<Runnable>> waitingScans = new LinkedHashMap<>();
     private final Set<Long> activeScanIds = new HashSet<>();
     private long nextScanId;
     private boolean startingScans;
 
-    LargeScanQueue(TimerWheel timers) {
+    ScanQueue(TimerWheel timers, int maxActiveCount) {
+        this.maxActiveCount = maxActiveCount;
         this.timers = timers;
     }
 
@@ -45,7 +47,7 @@ final class LargeScanQueue {
             return;
         }
         startingScans = true;
-        while (activeScanIds.size() < MAX_ACTIVE_SCANS && !waitingScans.isEmpty()) {
+        while (activeScanIds.size() < maxActiveCount && !waitingScans.isEmpty()) {
             long scanId = nextScanId++;
             activeScanIds.add(scanId);
             Runnable freeSlot = () -> {

@@ -9,10 +9,10 @@ import wold.runtime.ManualClock;
 import wold.runtime.TimerWheel;
 import wold.transaction.protocol.Caller;
 
-class LargeScanQueueTest {
+class ScanQueueTest {
     private final ManualClock clock = new ManualClock();
     private final TimerWheel timers = new TimerWheel(clock);
-    private final LargeScanQueue queue = new LargeScanQueue(timers);
+    private final ScanQueue queue = new ScanQueue(timers, 2);
     private final List<String> startedScans = new ArrayList<>();
     private final List<Runnable> freeActions = new ArrayList<>();
 
@@ -37,7 +37,7 @@ class LargeScanQueueTest {
     @Test
     void reclaimsTheSlotsOfScansThatNeverEnd() {
         submitScans("a", "b", "c", "d", "e");
-        clock.nowNanos += LargeScanQueue.SLOT_TIMEOUT_MILLIS * 1_000_000L;
+        clock.nowNanos += ScanQueue.SLOT_TIMEOUT_MILLIS * 1_000_000L;
         timers.tick();
         assertThat(startedScans).containsExactly("a", "b", "c", "d");
     }

@@ -1,0 +1,92 @@
+package wold.transaction.read;
+
+import java.util.ArrayDeque;
+import wold.runtime.ByteBudget;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.Request;
+
+/** Delays the reads of one loop, in arrival order for each size class, while their memory budget is exhausted. */
+final class ReadMemoryQueue {
+    private static final int POLL_MILLIS = 5;
+
+    private record WaitingRead(int requestBytes, long timeoutMillis, Runnable onRoom, Runnable onRefusal) {}
+
+    private final LoopServices services;
+    private final SizeClass smallReads;
+    private final SizeClass largeReads;
+
+    ReadMemoryQueue(LoopServices services) {
+        this.services = services;
+        smallReads = new SizeClass(services.memory.getReadBudget(0));
+        largeReads = new SizeClass(services.memory.getReadBudget(Integer.MAX_VALUE));
+    }
+
+    /** Returns whether a read of {@code byteCount} may be charged now. The last one admitted can exceed the budget. */
+    boolean hasRoom(long byteCount) {
+        return getSizeClass(byteCount).hasRoom();
+    }
+
+    /**
+     * Runs {@code onRoom} at a time when {@link #hasRoom} is true, or else {@code onRefusal} after {@code waitMillis}
+     * or at once if the queue is full. The caller must hold nothing but {@code selection} until then.
+     */
+    void awaitRoom(long byteCount, Request.Selection selection, long waitMillis, Runnable onRoom, Runnable onRefusal) {
+        if (hasRoom(byteCount)) {
+            onRoom.run();
+            return;
+        }
+        getSizeClass(byteCount)
+                .addRead(new WaitingRead(
+                        ShardReader.getWaitingBytes(selection),
+                        services.timers.getNowMillis() + waitMillis,
+                        onRoom,
+                        onRefusal));
+    }
+
+    private SizeClass getSizeClass(long byteCount) {
+        return byteCount <= services.memory.getSmallReadBytes() ? smallReads : largeReads;
+    }
+
+    private final class SizeClass {
+        private final ByteBudget budget;
+        private final ArrayDeque<WaitingRead> reads = new ArrayDeque<>();
+        private long waitingBytes;
+        private boolean isResuming;
+
+        SizeClass(ByteBudget budget) {
+            this.budget = budget;
+        }
+
+        boolean hasRoom() {
+            return (reads.isEmpty() || isResuming) && !budget.isExhausted();
+        }
+
+        void addRead(WaitingRead read) {
+            if (waitingBytes > budget.getMaxBytes() / 8 / services.context.loopCount()) {
+                read.onRefusal.run();
+                return;
+            }
+            if (reads.isEmpty() && !isResuming) {
+                services.timers.repeatUntil(POLL_MILLIS, this::resumeReads);
+            }
+            reads.add(read);
+            waitingBytes += read.requestBytes;
+        }
+
+        /** Returns whether the queue is empty. */
+        private boolean resumeReads() {
+            isResuming = true;
+            for (int remaining = reads.size(); remaining > 0; remaining--) {
+                boolean hasRoom = hasRoom();
+                if (!hasRoom && services.timers.getNowMillis() < reads.getFirst().timeoutMillis) {
+                    break;
+                }
+                WaitingRead read = reads.removeFirst();
+                waitingBytes -= read.requestBytes;
+                (hasRoom ? read.onRoom : read.onRefusal).run();
+            }
+            isResuming = false;
+            return reads.isEmpty();
+        }
+    }
+}

@@ -1,0 +1,235 @@
+package wold.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scenario.SITE_A;
+import static wold.simulation.Scenario.selectSite;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wold.expression.ExpressionCompiler;
+import wold.expression.WriteAction;
+import wold.item.Digest;
+import wold.item.Items;
+import wold.item.KeyLayout;
+import wold.item.KeySchema;
+import wold.item.TableDefinition;
+import wold.runtime.KeyRange;
+import wold.transaction.client.Database;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.Result;
+import wold.transaction.support.TransactionSettings;
+
+/** Size limits and memory budgets with items of 400,000 bytes, in a table outside the recorded history. */
+class LargeItemTest {
+    private static final int ITEM_BYTES = 400_000;
+    private static final int SHARD_COUNT = 3;
+    private static final long MAX_REQUEST_BYTES = TransactionSettings.DEFAULT.maxRequestBytes();
+
+    private final Scenario scenario = new Scenario();
+    private final ExpressionCompiler compiler = new ExpressionCompiler();
+    private final KeySchema schema = new KeySchema(new TableDefinition(
+            1000,
+            "large",
+            new TableDefinition.KeyAttribute("id", TableDefinition.KeyType.N),
+            null,
+            0,
+            false,
+            null,
+            false));
+    private long lastTokenIndex;
+
+    @AfterEach
+    void auditCluster() {
+        scenario.simulation.waitUntilQuiescent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, SHARD_COUNT})
+    void endsPageWithItemThatReachesOneMegabyteDirectlyAfterCommit(int shardCount) {
+        assertThat(commitTransaction(
+                        listIds(10, shardCount).stream().map(this::createPut).toList()))
+                .isInstanceOf(Result.Committed.class);
+        var range = new KeyRange(
+                KeyLayout.createBound(1000, 0, SHARD_COUNT), KeyLayout.createBound(1000, shardCount, SHARD_COUNT));
+
+        var page = (Result.Page) callDatabase((database, answer) -> database.readRange(range, false, 100, answer));
+
+        assertThat(page.rows().size()).isBetween(shardCount == 1 ? 3 : 1, 3);
+        assertThat(page.exhausted()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, SHARD_COUNT})
+    void cancelsTransactionAboveFourMegabytesOfStoredItems(int shardCount) {
+        List<Integer> ids = putItems(11, shardCount);
+        List<Operation> updates = ids.stream().map(this::createIncrement).toList();
+
+        assertThat(commitTransaction(updates))
+                .isInstanceOfSatisfying(
+                        Result.Cancelled.class,
+                        cancelled -> assertThat(cancelled.reasons())
+                                .extracting(Reason::code)
+                                .containsOnly(
+                                        shardCount == 1
+                                                ? new Reason.Code[] {Reason.Code.INVALID}
+                                                : new Reason.Code[] {Reason.Code.INVALID, Reason.Code.NONE}));
+        scenario.simulation.waitUntilQuiescent();
+        assertThat(commitTransaction(updates.subList(0, 10))).isInstanceOf(Result.Committed.class);
+
+        assertThat(((Result.Items) readItems(ids.subList(0, 10), false)).items())
+                .extracting(item -> Items.getLong(item, "n"))
+                .containsOnly(1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, SHARD_COUNT})
+    void readsAtMostFourMegabytes(int shardCount) {
+        List<Integer> ids = putItems(13, shardCount);
+
+        var batch = (Result.Items) readItems(ids, true);
+
+        assertThat(batch.unread().stream()).containsExactly(10, 11, 12);
+        assertThat(batch.items().subList(0, 10))
+                .extracting(item -> (int) Items.getLong(item, "id"))
+                .isEqualTo(ids.subList(0, 10));
+        assertThat(readItems(ids, false)).isEqualTo(new Result.Refused(Result.Cause.TOO_LARGE));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, SHARD_COUNT})
+    void delaysLargeReadsBeyondTheirBudget(int shardCount) {
+        List<byte[]> keys =
+                putItems(10, shardCount).stream().map(this::encodeKey).toList();
+
+        Burst burst = runBurst(12, (database, answer) -> database.readItems(keys, true, answer));
+
+        assertThat(burst.resultTypes()).containsOnly(Result.Items.class);
+        assertThat(burst.peakBytes()).isBetween(MAX_REQUEST_BYTES / 4, MAX_REQUEST_BYTES / 8 * 3 + (8 << 20));
+    }
+
+    @Test
+    void throttlesLargeUpdatesBeyondTheirBudget() {
+
+        List<Operation> updates =
+                putItems(9, SHARD_COUNT).stream().map(this::createIncrement).toList();
+
+        Burst burst = runBurst(
+                60, (database, answer) -> database.writeTransaction(createToken(), createToken(), updates, answer));
+
+        assertThat(burst.resultTypes()).contains(Result.InProgress.class);
+        assertThat(burst.peakBytes()).isBetween(MAX_REQUEST_BYTES / 8, MAX_REQUEST_BYTES / 4 + (4 << 20));
+    }
+
+    @Test
+    void throttlesLargePlainWritesBeyondTheirBudget() {
+        List<Integer> ids = putItems(1, 1);
+        Operation update = createIncrement(ids.getFirst());
+
+        Burst burst = runBurst(200, (database, answer) -> database.writeItem(null, update, answer));
+
+        assertThat(burst.peakBytes()).isBetween(MAX_REQUEST_BYTES / 8, MAX_REQUEST_BYTES / 8 + 2 * ITEM_BYTES);
+        assertThat(burst.resultTypes()).containsOnly(Result.Written.class, Result.Refused.class);
+        assertThat(Items.getLong(((Result.Items) readItems(ids, false)).items().getFirst(), "n"))
+                .isEqualTo(Collections.frequency(burst.resultTypes(), Result.Written.class));
+    }
+
+    /** {@code peakBytes} is the highest charge of one node. */
+    private record Burst(List<Class<?>> resultTypes, long peakBytes) {}
+
+    private Burst runBurst(int callCount, BiConsumer<Database, Consumer<Result>> call) {
+        scenario.simulation.waitUntilQuiescent();
+        List<Class<?>> resultTypes = new ArrayList<>();
+        for (int index = 0; index < callCount; index++) {
+            scenario.cluster.connectClient(
+                    0,
+                    selectSite(SITE_A),
+                    loop -> call.accept(
+                            loop.getNodeLoop().getDatabase(), result -> resultTypes.add(result.getClass())));
+        }
+        var peakBytes = new AtomicLong();
+        scenario.waitUntil("every call is answered", () -> {
+            scenario.cluster.listLoops().stream()
+                    .collect(Collectors.groupingBy(
+                            loop -> loop.process,
+                            Collectors.summingLong(
+                                    loop -> loop.getNodeLoop().getTransactions().getRequestBytes())))
+                    .values()
+                    .forEach(nodeBytes -> peakBytes.accumulateAndGet(nodeBytes, Math::max));
+            return resultTypes.size() == callCount;
+        });
+        return new Burst(resultTypes, peakBytes.get());
+    }
+
+    /** Returns ids that alternate between the first {@code shardCount} shards. */
+    private List<Integer> listIds(int count, int shardCount) {
+        List<Integer> ids = new ArrayList<>();
+        for (int id = 0; ids.size() < count; id++) {
+            if (KeyLayout.getShard(encodeKey(id), SHARD_COUNT) == ids.size() % shardCount) {
+                ids.add(id);
+            }
+        }
+        return ids;
+    }
+
+    private List<Integer> putItems(int count, int shardCount) {
+        List<Integer> ids = listIds(count, shardCount);
+        ids.forEach(id -> assertThat(commitTransaction(List.of(createPut(id)))).isInstanceOf(Result.Committed.class));
+        scenario.simulation.waitUntilQuiescent();
+        return ids;
+    }
+
+    private byte[] encodeKey(int id) {
+        return schema.encodeKey(Items.encode(Map.of("id", id)));
+    }
+
+    private Operation createPut(int id) {
+        return compileAction(WriteAction.createPut(Items.encode(Map.of("id", id, "padding", new byte[ITEM_BYTES]))));
+    }
+
+    private Operation createIncrement(int id) {
+        return compileAction(WriteAction.createUpdate(Items.encode(Map.of("id", id)))
+                .setUpdate("ADD n :one")
+                .setValues(Items.encode(Map.of(":one", 1))));
+    }
+
+    private Operation compileAction(WriteAction action) {
+        return new Operation(action.encodeKey(schema), compiler.compileWrite(schema, action));
+    }
+
+    private Digest createToken() {
+        return new Digest(0, ++lastTokenIndex);
+    }
+
+    private Result commitTransaction(List<Operation> operations) {
+        Digest token = createToken();
+        return callDatabase((database, answer) -> database.writeTransaction(token, token, operations, answer));
+    }
+
+    private Result readItems(List<Integer> ids, boolean allowSubset) {
+        return callDatabase((database, answer) ->
+                database.readItems(ids.stream().map(this::encodeKey).toList(), allowSubset, answer));
+    }
+
+    /** Repeats the call while it is throttled or in progress. */
+    private Result callDatabase(BiConsumer<Database, Consumer<Result>> call) {
+        return scenario.cluster.awaitResult(
+                () -> "no final result",
+                callback -> scenario.cluster.<Result>repeatCall(
+                        selectSite(SITE_A),
+                        (loop, answer) -> call.accept(loop.getNodeLoop().getDatabase(), answer),
+                        result -> !(result instanceof Result.InProgress
+                                || result.equals(new Result.Refused(Result.Cause.OVERLOADED))),
+                        callback));
+    }
+}
