@@ -1,5 +1,6 @@
 package wold.placement;
 
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,7 +37,7 @@ final class JoinProtocol {
     void handleJoin(Member member) {
         metadata.updateMap(map -> MembershipChanges.addNode(map, member), status -> {
             switch (status) {
-                case OK -> context.sendMessage(member.id(), context.cache().getEncodedMap());
+                case OK -> context.sendMessage(member.id(), context.cache().getEncodedMap(List.of()));
                 case UNAVAILABLE -> {}
                 case ALREADY_EXISTS, NOT_FOUND, PROTECTED, LIMIT_EXCEEDED -> refuseJoin(member);
             }

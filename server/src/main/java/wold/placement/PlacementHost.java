@@ -11,10 +11,11 @@ import wold.placement.catalog.ItemExpiry;
 import wold.placement.catalog.MapCatalog;
 import wold.placement.catalog.TableDropper;
 import wold.placement.controller.Controller;
+import wold.placement.controller.LeaderShedder;
 import wold.placement.controller.LivenessTracker;
+import wold.placement.health.HealthMonitor;
 import wold.placement.health.HeartbeatCollector;
-import wold.placement.health.ReadinessMonitor;
-import wold.placement.health.Reporter;
+import wold.placement.health.HeartbeatReporter;
 import wold.placement.map.ClusterMap;
 import wold.placement.map.ControlContext;
 import wold.placement.map.ControlMessage;
@@ -33,6 +34,7 @@ import wold.runtime.LoopContext;
 import wold.runtime.MessageHandler;
 import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
+import wold.runtime.ResourceMeter;
 import wold.runtime.TimerWheel;
 import wold.transaction.client.Database;
 
@@ -63,10 +65,11 @@ public final class PlacementHost implements MessageHandler, Membership {
     private final Catalog catalog;
     private final ItemExpiry expiry;
     private final HeartbeatCollector collector;
-    private final ReadinessMonitor readiness;
+    private final HealthMonitor health;
     private @Nullable MapGossip gossip;
     private @Nullable JoinProtocol join;
     private @Nullable LivenessTracker liveness;
+    private @Nullable LeaderShedder shedder;
     private @Nullable Controller controller;
     private long appliedVersion = -1;
 
@@ -90,9 +93,9 @@ public final class PlacementHost implements MessageHandler, Membership {
                 compiler,
                 shard -> collaborators.getLeaderStatus().apply(shard) != null);
         collector = new HeartbeatCollector(context);
-        readiness = new ReadinessMonitor(context, collaborators.getLeaderStatus());
-        Reporter reporter =
-                new Reporter(context, collaborators.peers(), collaborators.router(), collaborators.getLeaderStatus());
+        health = new HealthMonitor(context, collaborators.getLeaderStatus());
+        HeartbeatReporter reporter = new HeartbeatReporter(
+                context, collaborators.peers(), collaborators.router(), collaborators.getLeaderStatus());
         if (context.getTopology().getShardCount() % loop.loopCount() == loop.loopIndex()) {
             int[] seedIds = IntStream.concat(
                             seeds.stream().mapToInt(Seed::nodeId),
@@ -103,7 +106,7 @@ public final class PlacementHost implements MessageHandler, Membership {
                     .toArray();
             gossip = new MapGossip(context, seedIds);
             join = new JoinProtocol(context, metadata, seedIds);
-            reporter.startHeartbeats(collector, readiness);
+            reporter.startHeartbeats(collector, health);
             context.schedulePeriodic(settings.controlIntervalNanos(), this::runController);
             context.schedulePeriodic(2 * settings.heartbeatIntervalNanos(), this::sendReplacementTimers);
         }
@@ -132,7 +135,12 @@ public final class PlacementHost implements MessageHandler, Membership {
         metadata.updateMap(map -> MembershipChanges.drainNode(map, name), callback);
     }
 
-    public void tick() {
+    public void setResourceMeter(ResourceMeter meter) {
+        health.setMeter(meter);
+    }
+
+    /** {@code isSaturated} is whether the loop queues or refuses new work for lack of its own resources. */
+    public void tick(boolean isSaturated) {
         ClusterMap map = context.getMap();
         if (map.version() != appliedVersion) {
             appliedVersion = map.version();
@@ -143,7 +151,7 @@ public final class PlacementHost implements MessageHandler, Membership {
             }
         }
         collaborators.router().tick();
-        readiness.tick();
+        health.tick(isSaturated);
         context.timers().tick();
         expiry.tick();
     }
@@ -161,7 +169,7 @@ public final class PlacementHost implements MessageHandler, Membership {
             case ControlMessage.Join request -> join.handleJoin(request.member());
             case ControlMessage.JoinRefusal refusal -> join.handleRefusal(refusal);
             case ControlMessage.Heartbeat heartbeat -> collector.handleHeartbeat(senderId, heartbeat);
-            case ControlMessage.LoopReadiness report -> readiness.handleReport(report);
+            case ControlMessage.LoopHealth report -> health.handleReport(report);
             case ControlMessage.CollectedHeartbeats collected -> {
                 if (liveness != null) {
                     for (var entry : collected.heartbeatByNodeId().entrySet()) {
@@ -196,15 +204,17 @@ public final class PlacementHost implements MessageHandler, Membership {
             controller = null;
             return;
         }
-        if (liveness == null) {
+        if (liveness == null || shedder == null) {
             liveness = new LivenessTracker(context.settings(), context.getNanos());
+            shedder = new LeaderShedder(context.settings(), liveness::getHealth);
         }
+        shedder.observeTopology(topology, context.getNanos());
         liveness.advanceTime(topology, context.getNanos());
         ReplicaStatus status = collaborators.getLeaderStatus().apply(metadataShard);
         if (status == null) {
             controller = null;
         } else if (controller == null || controller.getTerm() != status.term()) {
-            controller = new Controller(context, metadata, dropper, liveness, status.term());
+            controller = new Controller(context, metadata, dropper, liveness, shedder, status.term());
         } else {
             controller.runStep();
         }

@@ -1,7 +1,17 @@
 package wold.routing;
 
-/** A node as the cluster map lists it. */
-public record NodeEntry(Member member, State state) {
+/**
+ * A node as the cluster map lists it.
+ *
+ * @param weight the node's share of its site's replicas, relative to the weights of the site's other ACTIVE nodes
+ */
+public record NodeEntry(Member member, State state, int weight) {
+    public static final int DEFAULT_WEIGHT = 1000;
+
+    public NodeEntry(Member member, State state) {
+        this(member, state, DEFAULT_WEIGHT);
+    }
+
     public int getId() {
         return member.id();
     }
@@ -11,7 +21,11 @@ public record NodeEntry(Member member, State state) {
     }
 
     public NodeEntry withState(State newState) {
-        return new NodeEntry(member, newState);
+        return new NodeEntry(member, newState, weight);
+    }
+
+    public NodeEntry withWeight(int newWeight) {
+        return new NodeEntry(member, state, newWeight);
     }
 
     /** ACTIVE and DEAD alternate; either leads to DRAINING, and that to REMOVED. The ordinals are stored. */

@@ -7,7 +7,9 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,7 +36,7 @@ public final class Topology {
     private final List<NodeEntry> nodes;
     private final int[][] replicasByShard;
     private final List<Move> moves;
-    private final List<String> leaderSites;
+    private final LeaderPlacement leaders;
     private final List<String> sites;
     private final Int2ObjectHashMap<NodeEntry> nodeById = new Int2ObjectHashMap<>();
     private final int[][] candidatesByShard;
@@ -45,15 +47,14 @@ public final class Topology {
      * Creates a topology that takes ownership of {@code replicasByShard}.
      *
      * @param replicasByShard for each data shard and then the metadata group, the node id in each slot
-     * @param leaderSites the three sites, in the order in which they should lead
      */
-    public Topology(Collection<NodeEntry> nodes, int[][] replicasByShard, List<Move> moves, List<String> leaderSites) {
+    public Topology(Collection<NodeEntry> nodes, int[][] replicasByShard, List<Move> moves, LeaderPlacement leaders) {
         this.nodes =
                 nodes.stream().sorted(Comparator.comparingInt(NodeEntry::getId)).toList();
         this.replicasByShard = replicasByShard;
         this.moves = List.copyOf(moves);
-        this.leaderSites = List.copyOf(leaderSites);
-        this.sites = leaderSites.stream().sorted().toList();
+        this.leaders = leaders;
+        this.sites = leaders.sites().stream().sorted().toList();
         nodes.forEach(node -> nodeById.put(node.getId(), node));
         this.candidatesByShard = computeCandidates();
         Predicate<NodeEntry> isActive = node -> node.state() == NodeEntry.State.ACTIVE;
@@ -107,7 +108,7 @@ public final class Topology {
         List<NodeEntry> nodes = founders.stream()
                 .map(founder -> new NodeEntry(founder, NodeEntry.State.ACTIVE))
                 .toList();
-        return new Topology(nodes, replicasByShard, List.of(), sites);
+        return new Topology(nodes, replicasByShard, List.of(), new LeaderPlacement(sites, 1));
     }
 
     /** Returns the number of data shards, which is also the number of the metadata group. */
@@ -129,7 +130,18 @@ public final class Topology {
     }
 
     public List<String> getLeaderSites() {
-        return leaderSites;
+        return leaders.sites();
+    }
+
+    public LeaderPlacement getLeaderPlacement() {
+        return leaders;
+    }
+
+    /** Returns, by node name, the number of shards that each node would lead if they were not shed. */
+    public Map<String, Long> countShedLeaders() {
+        return leaders.shedShards().stream()
+                .mapToObj(shard -> Objects.requireNonNull(getNode(getFirstReplica(shard, leaders.getHomeSite(shard)))))
+                .collect(Collectors.groupingBy(node -> node.member().name(), TreeMap::new, Collectors.counting()));
     }
 
     /** Returns all entries, removed nodes included, in id order. */
@@ -207,6 +219,11 @@ public final class Topology {
         return replicasByShard[shard];
     }
 
+    /** Returns the voter of {@code shard} that should lead it while {@code site} does. */
+    public int getFirstReplica(int shard, String site) {
+        return replicasByShard[shard][sites.indexOf(site)];
+    }
+
     /** Returns the desired voters of {@code shard} and the sources of its moves, in order of preference as leader. */
     public int[] getCandidates(int shard) {
         return candidatesByShard[shard];
@@ -240,7 +257,7 @@ public final class Topology {
     }
 
     public Topology withAssignment(int[][] newReplicasByShard, List<Move> newMoves) {
-        return new Topology(nodes, newReplicasByShard, newMoves, leaderSites);
+        return new Topology(nodes, newReplicasByShard, newMoves, leaders);
     }
 
     public Topology withMoves(List<Move> newMoves) {
@@ -248,7 +265,7 @@ public final class Topology {
     }
 
     public Topology withNodes(Collection<NodeEntry> newNodes) {
-        return new Topology(newNodes, replicasByShard, moves, leaderSites);
+        return new Topology(newNodes, replicasByShard, moves, leaders);
     }
 
     /** Adds {@code node}, or replaces the entry that has its id. */
@@ -259,8 +276,8 @@ public final class Topology {
         return withNodes(newNodes);
     }
 
-    public Topology withLeaderSites(List<String> newLeaderSites) {
-        return new Topology(nodes, replicasByShard, moves, newLeaderSites);
+    public Topology withLeaderPlacement(LeaderPlacement newLeaders) {
+        return new Topology(nodes, replicasByShard, moves, newLeaders);
     }
 
     private Map<String, int[]> groupIds(Predicate<NodeEntry> isIncluded) {
@@ -284,7 +301,7 @@ public final class Topology {
         IntArrayList candidates = new IntArrayList();
         for (int shard = 0; shard < result.length; shard++) {
             candidates.clear();
-            for (String site : leaderSites) {
+            for (String site : leaders.getSiteOrder(shard)) {
                 int siteIndex = sites.indexOf(site);
                 for (int slot = siteIndex; slot < getSlotCount(); slot += SITE_COUNT) {
                     candidates.addInt(replicasByShard[shard][slot]);

@@ -64,7 +64,8 @@ class CatalogTest {
         cluster.startNode(Topologies.createMember("c", 1));
         assertThat(cluster.getHost(6).getMap().tables()).containsOnlyKeys("first", "second");
 
-        cluster.diskByNodeId.get(6).contentByName.get("cluster-map-1")[40] ^= 1;
+        cluster.diskByNodeId.get(6).contentByName.get("cluster-map-1")[20] ^=
+                1; // Compressed data of the first section.
         cluster.startNode(Topologies.createMember("c", 1));
         assertThat(cluster.getHost(6).getMap().tables()).containsOnlyKeys("first");
         cluster.runUntil(500, () -> cluster.getHost(6).getMap().tables().size() == 2);

@@ -6,6 +6,7 @@ import static wold.routing.Topologies.createMember;
 import static wold.routing.Topologies.createTopology;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +21,8 @@ import wold.placement.map.ClusterMap;
 import wold.placement.map.ClusterMapCodec;
 import wold.placement.map.MapChange;
 import wold.placement.map.MapGossip;
+import wold.placement.map.MapSections;
+import wold.routing.LeaderPlacement;
 import wold.routing.Member;
 import wold.routing.Move;
 import wold.routing.NodeEntry;
@@ -53,10 +56,28 @@ class ClusterMapTest {
                         .withConflictMode(ConflictMode.PIPELINED))
                 .withTopology(Topologies.setState(map.topology(), 5, State.DRAINING)
                         .withMoves(List.of(new Move(0, 1, 5, 8)))
-                        .withLeaderSites(List.of("b", "c", "a")));
+                        .withNode(map.topology().getNode(1).withWeight(700))
+                        .withLeaderPlacement(
+                                new LeaderPlacement(List.of("b", "c", "a"), 2, BitSet.valueOf(new long[] {0x105}))));
         assertThat(ClusterMapCodec.decode(ClusterMapCodec.encode(changed)))
                 .usingRecursiveComparison()
                 .isEqualTo(changed);
+    }
+
+    @Test
+    void failureAmongThreeThousandNodesIsSentAsSmallDifference() {
+        ClusterMap before = ClusterMap.createFounding(createTopology(1000, 1024, 3), KEY);
+        byte[] encoded = ClusterMapCodec.encode(
+                before.withVersion(1).withTopology(Topologies.setState(before.topology(), 5, State.DEAD)));
+        MapSections known = MapSections.splitMap(ClusterMapCodec.encode(before));
+        MapSections difference = MapSections.splitMap(encoded).omitSections(known.hashes());
+        assertThat(difference.sections().stream()
+                        .mapToInt(section -> section.length)
+                        .sum())
+                .isLessThan(encoded.length / 100);
+        assertThat(difference.assembleMap(known)).isEqualTo(encoded);
+        assertThat(difference.assembleMap(MapSections.splitMap(ClusterMapCodec.encode(map))))
+                .isNull();
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import wold.placement.catalog.Catalog;
 import wold.placement.map.AccessKey;
 import wold.placement.map.ClusterMap;
@@ -37,6 +38,7 @@ import wold.runtime.LoopContext;
 import wold.runtime.Network;
 import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
+import wold.runtime.ResourceMeter;
 
 /**
  * Real {@link PlacementHost}s over a fake data plane: the first running candidate leads each shard, its configuration
@@ -50,6 +52,17 @@ final class ControlPlaneCluster implements Clock {
     final FakeDatabase database = new FakeDatabase(this::runLater);
     final Map<Integer, FakeDisk> diskByNodeId = new HashMap<>();
     Map<String, Integer> roundTripMillisByPair = Map.of("ab", 40, "ac", 60, "bc", 80);
+    PlacementSettings settings = PlacementSettings.DEFAULT;
+
+    /** The fraction of a core that a follower needs. A leader needs twice as much. */
+    double cpuPerReplica;
+
+    /** The fraction of a core that a node gets; 1 by default. */
+    final Map<Integer, Double> cpuShareByNodeId = new HashMap<>();
+
+    /** In replicas, each of which stores one byte. */
+    final Map<Integer, Long> diskCapacityByNodeId = new HashMap<>();
+
     long messageCount;
     final Set<Integer> metadataSenderIds = new HashSet<>();
 
@@ -79,6 +92,19 @@ final class ControlPlaneCluster implements Clock {
         return runningNodes.values().stream().map(node -> node.host.getMap()).toList();
     }
 
+    int countReplicas(int nodeId) {
+        return countShards(nodeId, Topology.SITE_COUNT);
+    }
+
+    /** Above 1, the node is saturated. */
+    double getUtilization(int nodeId) {
+        return cpuPerReplica == 0
+                ? 0
+                : cpuPerReplica
+                        * (countReplicas(nodeId) + countShards(nodeId, 1))
+                        / cpuShareByNodeId.getOrDefault(nodeId, 1.0);
+    }
+
     void runFor(long millis) {
         long endMillis = nowMillis + millis;
         runUntil(millis, () -> nowMillis >= endMillis);
@@ -93,7 +119,7 @@ final class ControlPlaneCluster implements Clock {
             List<Runnable> dueTasks = tasks;
             tasks = new ArrayList<>();
             dueTasks.forEach(Runnable::run);
-            runningNodes.values().forEach(node -> node.host.tick());
+            runningNodes.values().forEach(FakeNode::tick);
         }
     }
 
@@ -114,13 +140,23 @@ final class ControlPlaneCluster implements Clock {
         return START_WALL_MILLIS + nowMillis;
     }
 
+    /** Counts the shards for which the node is among the first {@code rankCount} candidates. */
+    private int countShards(int nodeId, int rankCount) {
+        Topology topology = getHost(runningNodes.firstKey()).getMap().topology();
+        return (int) IntStream.rangeClosed(0, topology.getShardCount())
+                .filter(shard -> topology.getCandidateRank(shard, nodeId) < rankCount)
+                .count();
+    }
+
     private void runLater(Runnable task) {
         tasks.add(task);
     }
 
-    private final class FakeNode implements Outbox, Network, LocalReplicas, PeerStatus {
+    private final class FakeNode implements Outbox, Network, LocalReplicas, PeerStatus, ResourceMeter {
         private final Member self;
         private final PlacementHost host;
+        private long cpuNanos;
+        private long busyNanos;
 
         FakeNode(Member self, List<Seed> seeds) {
             this.self = self;
@@ -137,7 +173,28 @@ final class ControlPlaneCluster implements Clock {
             var cache = new MapCache(foundingMap, seeds, files, this);
             var router = new ShardRouter(self, cache.getMap().topology(), clock, this::isSuspected, this);
             var collaborators = new PlacementHost.Collaborators(this, this, router, database, this::getLeaderStatus);
-            host = new PlacementHost(self, seeds, loop, cache, collaborators, PlacementSettings.DEFAULT);
+            host = new PlacementHost(self, seeds, loop, cache, collaborators, settings);
+            host.setResourceMeter(this);
+        }
+
+        void tick() {
+            double utilization = getUtilization(self.id());
+            double stepBusyNanos = Math.min(1, utilization) * MILLISECONDS.toNanos(STEP_MILLIS);
+            busyNanos += (long) stepBusyNanos;
+            cpuNanos += (long) (stepBusyNanos * cpuShareByNodeId.getOrDefault(self.id(), 1.0));
+            host.tick(utilization > 1);
+        }
+
+        @Override
+        public ThreadTimes readThreadTimes() {
+            return new ThreadTimes(cpuNanos, busyNanos);
+        }
+
+        @Override
+        public DiskUsage getDiskUsage() {
+            Long capacity = diskCapacityByNodeId.get(self.id());
+            int replicaCount = countReplicas(self.id());
+            return new DiskUsage(replicaCount, capacity == null ? Integer.MAX_VALUE : capacity - replicaCount);
         }
 
         private ReplicaStatus getLeaderStatus(int shard) {

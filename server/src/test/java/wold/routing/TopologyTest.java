@@ -43,12 +43,45 @@ class TopologyTest {
 
     @Test
     void candidatesFollowLeaderSitesWithSourceAfterTarget() {
-        Topology topology = createTopology(2, 4, 3).withLeaderSites(List.of("c", "a", "b"));
+        Topology topology = createTopology(2, 4, 3).withLeaderPlacement(new LeaderPlacement(List.of("c", "a", "b"), 1));
         int[][] replicas = topology.copyReplicas();
         replicas[0][0] = 4;
         assertThat(topology.withAssignment(replicas, List.of(new Move(0, 0, 1, 1)))
                         .getCandidates(0))
                 .containsExactly(3, 4, 1, 2);
+    }
+
+    @Test
+    void twoLeaderSitesDivideTheShardsOfEachLoopEvenly() {
+        Topology topology = createTopology(2, 1024, 3).withLeaderPlacement(new LeaderPlacement(Topologies.SITES, 2));
+        for (int loopCount : List.of(1, 2, 3, 4, 5, 8)) {
+            for (int nodeId : List.of(1, 2, 4, 5)) {
+                assertThat(IntStream.range(0, 1024)
+                                .filter(shard -> shard % loopCount == 0 && topology.getCandidates(shard)[0] == nodeId))
+                        .hasSizeBetween(256 / loopCount - 4, 256 / loopCount + 4);
+            }
+        }
+    }
+
+    @Test
+    void sitesOfUnequalSizeHaveEvenSharesAndFewReplicaPeers() {
+        List<Member> members = createMembers(10);
+        members.removeIf(member -> member.site().equals("c") && member.id() > 12);
+        Topology topology = Topology.createFounding(members, 1024, 3);
+        for (Member member : members) {
+            boolean isSmallSite = member.site().equals("c");
+            List<int[]> replicaSets = IntStream.rangeClosed(0, 1024)
+                    .filter(shard -> topology.isCandidate(shard, member.id()))
+                    .mapToObj(topology::getReplicas)
+                    .toList();
+            assertThat(replicaSets).hasSizeBetween(isSmallSite ? 256 : 102, isSmallSite ? 257 : 103);
+            assertThat(replicaSets.stream()
+                                    .flatMapToInt(Arrays::stream)
+                                    .distinct()
+                                    .count()
+                            - 1)
+                    .isLessThanOrEqualTo(isSmallSite ? 6 : 3);
+        }
     }
 
     @Test

@@ -4,13 +4,14 @@ import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import wold.node.NodeLoop;
+import wold.runtime.ResourceMeter;
 import wold.transaction.client.Database;
 
 /**
  * Drives one {@link NodeLoop} as its thread does in production: tasks, a tick when one is due, then the flush. The CPU time
  * that an iteration is charged delays the next iteration, and the tick reports that lag.
  */
-final class SimulatedLoop implements Executor {
+final class SimulatedLoop implements Executor, ResourceMeter {
     final SimulatedProcess process;
 
     private final Scheduler scheduler;
@@ -20,6 +21,7 @@ final class SimulatedLoop implements Executor {
     private boolean iterationScheduled;
     private long tickDueNanos;
     private long chargedNanos;
+    private long totalChargedNanos;
     private long busyUntilNanos;
     private int startedTaskCount = Integer.MAX_VALUE;
 
@@ -43,12 +45,24 @@ final class SimulatedLoop implements Executor {
     }
 
     void startLoop() {
+        getNodeLoop().setResourceMeter(this);
         getNodeLoop().start();
         scheduleTick(scheduler.random.nextLong(settings.tickNanos()));
     }
 
     void chargeCpu(long nanos) {
         chargedNanos += nanos;
+        totalChargedNanos += nanos;
+    }
+
+    @Override
+    public ThreadTimes readThreadTimes() {
+        return new ThreadTimes(totalChargedNanos, totalChargedNanos);
+    }
+
+    @Override
+    public DiskUsage getDiskUsage() {
+        return ResourceMeter.NONE.getDiskUsage();
     }
 
     /** The fault points of coordinators and participants mark the steps of the commit protocol. */
@@ -134,6 +148,7 @@ final class SimulatedLoop implements Executor {
         startedTaskCount = maxIterationNanos == 0 ? Integer.MAX_VALUE : tasks.size();
         long delayNanos = maxIterationNanos == 0 ? 0 : scheduler.random.nextLong(maxIterationNanos);
         scheduleTick(settings.tickNanos() + delayNanos);
+        tickDueNanos -= delayNanos;
     }
 
     private void runTasks(int taskCount) {

@@ -158,7 +158,7 @@ record SimulationSettings(
                         placement.updateTimeoutNanos(),
                         replacementDelayNanos,
                         scheduler.drawLogUniform(500 * MILLISECOND, placement.leaderSiteDelayNanos()),
-                        placement.avoidsSlowNodes(),
+                        shardCount == 6 ? 2 : 1,
                         scheduler.random.nextInt(1, 4),
                         placement.expiryRowsPerSecond(),
                         placement.expiryPassIntervalNanos()));

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import wold.placement.map.ClusterMap;
 import wold.raft.RaftHost;
 import wold.simulation.RecordingClient.Write;
 import wold.simulation.SimulatedNetwork.MessageFilter;
@@ -57,10 +58,63 @@ class SlowNodeTest {
     }
 
     @Test
-    void slownessAloneMovesNoLeader() {
+    void leadersLeaveASlowNodeWithinSecondsAndReturnOnceItRecovers() {
+        scheduler.runFor(5 * SECOND);
+        firstLeader.maxIterationNanos = 50 * MILLISECOND;
+        scheduler.runUntil(6 * SECOND, this::hasFirstLeaderShedAll, () -> "the slow node still leads");
+        assertThat(scenario.getLeader(Scenario.REMOTE_SHARD)).isEqualTo(secondLeader);
+        long electionCount = scenario.countElections();
+        scheduler.runFor(270 * SECOND);
+        // The slow node's lower weight moves one of its two replicas, and that shard's leader with it.
+        assertThat(scenario.getLeader(Scenario.NEIGHBOR_SHARD)).isEqualTo(secondLeader);
+        assertThat(scenario.countElections()).isEqualTo(electionCount + 1);
+        firstLeader.maxIterationNanos = 0;
+        scheduler.runUntil(8 * SECOND, () -> isEveryShardLedFrom(SITE_A), () -> "site a does not lead");
+    }
+
+    @Test
+    void leadersReturnEverLaterToANodeThatIsSlowOnlyWhileItLeads() {
+        scheduler.runFor(5 * SECOND);
+        for (long delaySeconds : new long[] {5, 20, 80, 320}) {
+            firstLeader.maxIterationNanos = 150 * MILLISECOND;
+            scheduler.runUntil(8 * SECOND, this::hasFirstLeaderShedAll, () -> "the slow node still leads");
+            firstLeader.maxIterationNanos = 0;
+            scheduler.runFor((delaySeconds - 2) * SECOND);
+            assertThat(hasFirstLeaderShedAll()).isTrue();
+            scheduler.runUntil(4 * SECOND, () -> isEveryShardLedFrom(SITE_A), () -> "site a does not lead");
+        }
+    }
+
+    @Test
+    void slowControllerShedsItsOwnLeaders() {
+        scheduler.runFor(5 * SECOND);
+        secondLeader.maxIterationNanos = 150 * MILLISECOND;
+        scheduler.runFor(10 * SECOND);
+        assertThat(IntStream.range(0, GROUP_COUNT).map(shard -> scenario.getLeader(shard).site))
+                .containsExactly(SITE_A, SITE_A, SITE_B, SITE_B);
+    }
+
+    @Test
+    void leadersDoNotReturnToANodeThatIsSlowAsAFollower() {
+        Scenario.killMachine(firstLeader);
+        scenario.waitUntil("site b leads", () -> isEveryShardLedFrom(SITE_B));
+        firstLeader.maxIterationNanos = 50 * MILLISECOND;
+        firstLeader.startProcess();
+        scheduler.runFor(5 * SECOND);
+        long electionCount = scenario.countElections();
+        scheduler.runFor(60 * SECOND);
+        assertThat(scenario.countElections()).isEqualTo(electionCount);
+        assertThat(isEveryShardLedFrom(SITE_B)).isTrue();
+        firstLeader.maxIterationNanos = 0;
+        scheduler.runUntil(8 * SECOND, () -> isEveryShardLedFrom(SITE_A), () -> "site a does not lead");
+    }
+
+    @Test
+    void leadersStayWhenOverloadSlowsTheirWholeSite() {
         scheduler.runFor(5 * SECOND);
         long electionCount = scenario.countElections();
         firstLeader.maxIterationNanos = 150 * MILLISECOND;
+        secondLeader.maxIterationNanos = 80 * MILLISECOND;
         scheduler.runFor(60 * SECOND);
         assertThat(scenario.countElections()).isEqualTo(electionCount);
     }
@@ -68,15 +122,19 @@ class SlowNodeTest {
     @Test
     void siteOrderStaysWhileLeadingMakesTheMachinesSlow() {
         scheduler.runFor(10 * SECOND);
-        long mapVersion = secondLeader.getProcess().getNode().getMap().version();
         for (int round = 0; round < 10; round++) {
             for (SimulatedMachine machine : cluster.machines) {
                 machine.maxIterationNanos = scheduler.drawLogUniform(10 * MILLISECOND, 600 * MILLISECOND)
                         / (machine.site == SITE_A ? 1 : 3);
             }
-            scheduler.runFor(20 * SECOND);
+            long mapVersion = getMap().version();
+            for (int second = 0; second < 20; second++) {
+                scheduler.runFor(SECOND);
+                assertThat(getMap().topology().getLeaderSites()).containsExactly("a", "b", "c");
+            }
+            // One node may take its leaders back, the other may shed its own in two steps, and weights may change.
+            assertThat(getMap().version() - mapVersion).isLessThanOrEqualTo(5);
         }
-        assertThat(secondLeader.getProcess().getNode().getMap().version()).isEqualTo(mapVersion);
     }
 
     @Test
@@ -130,6 +188,16 @@ class SlowNodeTest {
         assertThat(isEveryShardLedFrom(SITE_B)).isTrue();
         passAppends.run();
         scheduler.runUntil(6 * SECOND, () -> isEveryShardLedFrom(SITE_A), () -> "site a does not lead");
+    }
+
+    private ClusterMap getMap() {
+        return secondLeader.getProcess().getNode().getMap();
+    }
+
+    private boolean hasFirstLeaderShedAll() {
+        return IntStream.range(0, GROUP_COUNT)
+                .mapToObj(scenario.simulation.inspector::findLeader)
+                .allMatch(leader -> leader != null && !leader.equals(firstLeader));
     }
 
     private boolean isEveryShardLedFrom(int site) {

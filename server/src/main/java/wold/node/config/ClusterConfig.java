@@ -25,11 +25,13 @@ public record ClusterConfig(
         AccessKey initialKey,
         List<Member> founders,
         int replacementDelaySeconds,
-        boolean avoidsSlowNodes,
+        int leaderSiteCount,
         List<InjectedDelay> injectedDelays,
         @Nullable Path isolationFile) {
     public static final int DEFAULT_REPLACEMENT_DELAY_SECONDS =
             (int) TimeUnit.NANOSECONDS.toSeconds(PlacementSettings.DEFAULT.replacementDelayNanos());
+
+    public static final int DEFAULT_LEADER_SITE_COUNT = PlacementSettings.DEFAULT.leaderSiteCount();
 
     private static final List<String> KEYS = List.of(
             "cluster_id",
@@ -41,6 +43,8 @@ public record ClusterConfig(
             "founders",
             "founders_file",
             "replacement_delay_seconds",
+            "leader_sites",
+            // Ignored. Version 0.1.0 wrote it into every file.
             "avoid_slow_nodes",
             "injected_delays",
             "isolation_file");
@@ -74,7 +78,7 @@ public record ClusterConfig(
                         true),
                 founders,
                 table.getInt("replacement_delay_seconds", 5, 86_400, DEFAULT_REPLACEMENT_DELAY_SECONDS),
-                table.getBoolean("avoid_slow_nodes"),
+                table.getInt("leader_sites", 1, 2, DEFAULT_LEADER_SITE_COUNT),
                 table.getTables("injected_delays", List.of("from_site", "to_site", "round_trip_millis")).stream()
                         .map(delay -> new InjectedDelay(
                                 readSite(delay, "from_site", sites),

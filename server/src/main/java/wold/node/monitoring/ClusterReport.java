@@ -1,6 +1,7 @@
 package wold.node.monitoring;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import wold.routing.NodeEntry;
 import wold.routing.Topology;
@@ -12,13 +13,15 @@ import wold.routing.Topology;
  * @param preferredLeaderIds by shard; the last shard is the metadata group
  * @param followerIds by shard, the other replicas
  * @param moveCount the replicas that are moving to another node
+ * @param shedLeaderCountByNode by name, the nodes whose leaders are in another site because they were saturated
  */
 public record ClusterReport(
         List<Node> nodes,
         List<String> leaderSites,
         List<Integer> preferredLeaderIds,
         List<List<Integer>> followerIds,
-        int moveCount) {
+        int moveCount,
+        Map<String, Long> shedLeaderCountByNode) {
 
     /** A current or removed member. */
     public record Node(int id, String name, String site, String endpoint, NodeEntry.State state) {}
@@ -43,6 +46,7 @@ public record ClusterReport(
                                 .boxed()
                                 .toList())
                         .toList(),
-                topology.getMoves().size());
+                topology.getMoves().size(),
+                topology.countShedLeaders());
     }
 }

@@ -2,6 +2,7 @@ package wold.placement.controller;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +16,7 @@ import wold.placement.map.ControlContext;
 import wold.placement.map.ControlMessage.FinishedMoves;
 import wold.placement.map.MapChange;
 import wold.placement.map.MetadataClient;
+import wold.routing.LeaderPlacement;
 import wold.routing.Move;
 import wold.routing.NodeEntry;
 import wold.routing.NodeEntry.State;
@@ -37,6 +39,8 @@ public final class Controller {
     private final long term;
     private final LivenessTracker liveness;
     private final LeaderSiteSelector siteSelector;
+    private final LeaderShedder shedder;
+    private final WeightBalancer weightBalancer;
     private final Set<Move> finishedMoves = new HashSet<>();
     private long nextStepNanos = Long.MIN_VALUE;
     private boolean updating;
@@ -47,12 +51,15 @@ public final class Controller {
             MetadataClient metadata,
             TableDropper dropper,
             LivenessTracker liveness,
+            LeaderShedder shedder,
             long term) {
         this.context = context;
         this.metadata = metadata;
         this.dropper = dropper;
         this.term = term;
         this.liveness = liveness;
+        this.shedder = shedder;
+        weightBalancer = new WeightBalancer(liveness::getHeartbeat);
         // A report stands until the next heartbeat, so one report alone must not outlast the delay.
         long heartbeatNanos = context.settings()
                 .getHeartbeatIntervalNanos(context.getTopology().getNodes().size());
@@ -78,6 +85,7 @@ public final class Controller {
                 + context.settings()
                         .getMapIntervalNanos(context.getTopology().getNodes().size());
         ClusterMap map = context.getMap();
+        weightBalancer.recordSamples(map.topology(), context.getNanos());
         finishedMoves.retainAll(new HashSet<>(map.topology().getMoves()));
         if (!updating
                 && (map.version() < getMinMapVersion() || !planTopology(map).equals(map.topology()))) {
@@ -105,17 +113,31 @@ public final class Controller {
     }
 
     private Topology planTopology(ClusterMap map) {
-        long nowNanos = context.getNanos();
-        Topology current = liveness.updateStates(removeFinishedMoves(map.topology()));
+        BitSet shedShards = shedder.planShedShards(map.topology(), context.getNanos());
+        Topology current = weightBalancer.applyWeights(liveness.updateStates(removeFinishedMoves(map.topology())));
         Topology topology = removeDrainedNodes(Rebalancer.startMoves(
-                current, liveness::isLive, context.settings().maxMovesPerNode(), map.version() + 1));
-        List<String> leaderSites = siteSelector.selectOrder(
-                topology.getLeaderSites(),
+                current,
+                liveness::isLive,
+                new DiskBudget(current, liveness::getHeartbeat)::getAvailableReplicaCount,
+                context.settings().maxMovesPerNode(),
+                map.version() + 1));
+        LeaderPlacement leaders = planLeaders(topology, shedShards);
+        return leaders.equals(topology.getLeaderPlacement()) ? topology : topology.withLeaderPlacement(leaders);
+    }
+
+    /** Other home sites end all shedding. Leaders that are spread over two sites never gather in one. */
+    private LeaderPlacement planLeaders(Topology topology, BitSet shedShards) {
+        LeaderPlacement current = topology.getLeaderPlacement();
+        int siteCount = context.settings().leaderSiteCount();
+        List<String> sites = siteSelector.selectOrder(
+                current.sites(),
                 (site, otherSite) -> liveness.getRoundTripNanos(topology, site, otherSite),
                 site -> liveness.getUnavailableFraction(topology, site),
-                liveness.isSwapAllowed(),
-                nowNanos);
-        return leaderSites.equals(topology.getLeaderSites()) ? topology : topology.withLeaderSites(leaderSites);
+                siteCount == 1 && liveness.isSwapAllowed(),
+                context.getNanos());
+        return sites.equals(current.sites()) && siteCount == current.siteCount()
+                ? current.withShedShards(shedShards)
+                : new LeaderPlacement(sites, siteCount);
     }
 
     private Topology removeFinishedMoves(Topology topology) {
@@ -157,6 +179,15 @@ public final class Controller {
             if (!before.hasState(node.getId(), node.state())) {
                 LOGGER.info("node={} is {}", node.member().name(), node.state());
             }
+            NodeEntry previous = before.getNode(node.getId());
+            if (previous != null && previous.weight() != node.weight()) {
+                LOGGER.info("node={} has weight={}", node.member().name(), node.weight());
+            }
+        }
+        if (!before.getLeaderPlacement()
+                .shedShards()
+                .equals(after.getLeaderPlacement().shedShards())) {
+            LOGGER.info("leaders shed by saturated nodes: {}", after.countShedLeaders());
         }
         if (!before.getLeaderSites().equals(after.getLeaderSites())) {
             LOGGER.info("leader site order is {}", after.getLeaderSites());

@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import wold.placement.map.ControlMessage.Heartbeat;
 import wold.placement.map.ControlMessage.ReplacementTimers;
+import wold.placement.map.Health;
 import wold.placement.map.PlacementSettings;
 import wold.routing.Move;
 import wold.routing.NodeEntry;
@@ -29,7 +31,7 @@ public final class LivenessTracker {
     private record Arrival(long firstNanos, long nanos, Heartbeat heartbeat) {}
 
     private final PlacementSettings settings;
-    private final SlowNodeDetector slowNodes = new SlowNodeDetector();
+
     private final SwapBackoff swapBackoff = new SwapBackoff();
     private final Map<Integer, Arrival> arrivalByNodeId = new HashMap<>();
 
@@ -47,8 +49,8 @@ public final class LivenessTracker {
     }
 
     /**
-     * Returns the share of the shards that {@code site} could not lead. Missing heartbeats can keep leaders from moving
-     * to a site, but only a slow node or the reports of the shards' leaders make them leave one: a node whose
+     * Returns the share of the shards that {@code site} could not lead. Saturation or missing heartbeats can keep leaders from moving
+     * to a site, but only the reports of the shards' leaders make them leave one: a node whose
      * heartbeats are lost on the way here may be serving normally.
      */
     double getUnavailableFraction(Topology topology, String site) {
@@ -56,10 +58,10 @@ public final class LivenessTracker {
         int unreadyCount = arrivalByNodeId.values().stream()
                 .filter(arrival -> arrival.nanos() >= liveThresholdNanos)
                 .mapToInt(arrival ->
-                        arrival.heartbeat().readiness().unreadyCountBySite().get(siteIndex))
+                        arrival.heartbeat().health().unreadyCountBySite().get(siteIndex))
                 .sum();
         boolean isFirstSite = site.equals(topology.getLeaderSites().getFirst());
-        int unfitCount = countShardsWithout(topology, site, id -> !slowNodes.isSlow(id) && (isFirstSite || isLive(id)));
+        int unfitCount = isFirstSite ? 0 : countShardsWithout(topology, site, this::isResponsive);
         return (double) Math.max(unreadyCount, unfitCount) / (topology.getShardCount() + 1);
     }
 
@@ -123,9 +125,7 @@ public final class LivenessTracker {
         long elapsedNanos = Math.min(nowNanos - lastAdvanceNanos, silenceNanos / 2);
         lastAdvanceNanos = nowNanos;
         observedNanos += elapsedNanos;
-        if (settings.avoidsSlowNodes()) {
-            slowNodes.advanceTime(topology, this::getTickMillis, nowNanos, elapsedNanos);
-        }
+
         String firstSite = topology.getLeaderSites().getFirst();
         double silentFraction =
                 (double) countShardsWithout(topology, firstSite, this::isLive) / (topology.getShardCount() + 1);
@@ -152,11 +152,23 @@ public final class LivenessTracker {
         }
     }
 
-    private int getTickMillis(int nodeId) {
+    /** Returns null unless the node is live. */
+    @Nullable
+    Heartbeat getHeartbeat(int nodeId) {
         Arrival arrival = arrivalByNodeId.get(nodeId);
-        return arrival != null && isLive(nodeId)
-                ? arrival.heartbeat().readiness().tickMillis()
-                : 0;
+        return arrival != null && isLive(nodeId) ? arrival.heartbeat() : null;
+    }
+
+    /** Returns null unless the node is live. */
+    public @Nullable Health getHealth(int nodeId) {
+        Heartbeat heartbeat = getHeartbeat(nodeId);
+        return heartbeat == null ? null : heartbeat.health();
+    }
+
+    /** A node that leads may be saturated by a failover's backlog, which is no reason to keep the leaders split. */
+    private boolean isResponsive(int nodeId) {
+        Health health = getHealth(nodeId);
+        return health != null && (health.isResponsive() || health.leaderCount() > 0);
     }
 
     /** Marks silent nodes DEAD and returned nodes ACTIVE. Returns {@code topology} itself if no state changes. */

@@ -4,17 +4,22 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.IntHashSet;
+import org.agrona.collections.LongHashSet;
 import wold.routing.Move;
 import wold.routing.NodeEntry.State;
 import wold.routing.Topology;
 
 /**
- * Starts the moves that empty the nodes that are not ACTIVE and give the others equal shares of each slot. It moves
- * only a node's excess, from one end of its range, so ranges stay contiguous and nodes keep few replica peers.
+ * Starts the moves that empty the nodes that are not ACTIVE and give the others shares of each slot in proportion to their weights. It moves
+ * only a node's excess, from one end of its range, and to as few nodes as possible, because each replica peer costs packets.
  */
 final class Rebalancer {
     /** Bounds the size of the map. */
@@ -37,7 +42,11 @@ final class Rebalancer {
 
     private final List<Reassignment> reassignments = new ArrayList<>();
 
-    private Rebalancer(Topology topology) {
+    private final IntUnaryOperator getAvailableReplicaCount;
+    private final Int2IntCounterMap plannedCountByTargetId = new Int2IntCounterMap(0);
+
+    private Rebalancer(Topology topology, IntUnaryOperator getAvailableReplicaCount) {
+        this.getAvailableReplicaCount = getAvailableReplicaCount;
         this.topology = topology;
         this.plannedReplicas = topology.copyReplicas();
     }
@@ -46,10 +55,16 @@ final class Rebalancer {
      * Returns {@code topology} itself if there is nothing to change.
      *
      * @param isLive whether a node can be the target of a new move
+     * @param getAvailableReplicaCount how many more replicas fit a node's disk
      * @param mapVersion the version of the map that will hold the result
      */
-    static Topology startMoves(Topology topology, IntPredicate isLive, int maxMovesPerNode, long mapVersion) {
-        Rebalancer rebalancer = new Rebalancer(topology);
+    static Topology startMoves(
+            Topology topology,
+            IntPredicate isLive,
+            IntUnaryOperator getAvailableReplicaCount,
+            int maxMovesPerNode,
+            long mapVersion) {
+        Rebalancer rebalancer = new Rebalancer(topology, getAvailableReplicaCount);
         for (int slot = 0; slot < topology.getSlotCount(); slot++) {
             rebalancer.planSlot(slot);
         }
@@ -87,6 +102,10 @@ final class Rebalancer {
         int[] receiverIds =
                 Arrays.stream(nodeIds).filter(id -> excessByNodeId.get(id) < 0).toArray();
         int groupCount = plannedReplicas.length;
+        LongHashSet links = new LongHashSet();
+        for (int shard = 0; receiverIds.length > 0 && shard < groupCount; shard++) {
+            listLinks(shard, slot, plannedReplicas[shard][slot]).forEach(links::add);
+        }
         for (int index = 0; index < groupCount; index++) {
             // A site's two slots give up opposite ends, because a receiver cannot hold both replicas of a shard.
             int shard = slot < Topology.SITE_COUNT ? groupCount - 1 - index : index;
@@ -95,10 +114,16 @@ final class Rebalancer {
             if (excessByNodeId.get(ownerId) <= 0 || (!isRepair && needsRepair(shard, slot))) {
                 continue;
             }
-            IntPredicate isEligible = id -> canHold(shard, slot, id);
+            IntPredicate isEligible = id -> canHold(shard, slot, id)
+                    && (topology.isCandidate(shard, id)
+                            || plannedCountByTargetId.get(id) < getAvailableReplicaCount.applyAsInt(id));
             int targetId = Arrays.stream(receiverIds)
                     .filter(id -> excessByNodeId.get(id) < 0 && isEligible.test(id))
-                    .findFirst()
+                    .boxed()
+                    .min(Comparator.<Integer>comparingLong(id -> listLinks(shard, slot, id)
+                                    .filter(link -> !links.contains(link))
+                                    .count())
+                            .thenComparingInt(id -> Math.abs(excessByNodeId.get(ownerId) + excessByNodeId.get(id))))
                     .orElse(ownerId);
             if (targetId == ownerId && isRepair) {
                 targetId = Arrays.stream(nodeIds)
@@ -110,29 +135,46 @@ final class Rebalancer {
             if (targetId != ownerId) {
                 excessByNodeId.decrementAndGet(ownerId);
                 excessByNodeId.incrementAndGet(targetId);
+                plannedCountByTargetId.incrementAndGet(targetId);
                 plannedReplicas[shard][slot] = targetId;
+                listLinks(shard, slot, targetId).forEach(links::add);
                 reassignments.add(new Reassignment(shard, slot, targetId, isRepair));
             }
         }
     }
 
-    /** Returns each node's replicas above its share. The fullest nodes get the larger shares, which saves moves. */
+    /** Returns the pairs of {@code nodeId}, as the holder of {@code slot}, with the other replicas of {@code shard}. */
+    private LongStream listLinks(int shard, int slot, int nodeId) {
+        return IntStream.range(0, topology.getSlotCount())
+                .filter(otherSlot -> otherSlot != slot)
+                .mapToLong(otherSlot -> Hashing.compoundKey(nodeId, plannedReplicas[shard][otherSlot]));
+    }
+
+    /** Returns each node's replicas above its share. The shares of the fullest nodes are rounded up, which saves moves. */
     private Int2IntCounterMap computeExcess(int slot, int[] nodeIds) {
         Int2IntCounterMap excessByNodeId = new Int2IntCounterMap(0);
         for (int[] replicas : plannedReplicas) {
             excessByNodeId.incrementAndGet(replicas[slot]);
         }
-        List<Integer> fullestFirst = Arrays.stream(nodeIds)
+        long totalWeight = Arrays.stream(nodeIds).mapToLong(this::getWeight).sum();
+        int remainderCount = plannedReplicas.length;
+        for (int nodeId : nodeIds) {
+            int shareCount = (int) (plannedReplicas.length * getWeight(nodeId) / totalWeight);
+            excessByNodeId.addAndGet(nodeId, -shareCount);
+            remainderCount -= shareCount;
+        }
+        Arrays.stream(nodeIds)
                 .boxed()
                 .sorted(Comparator.<Integer>comparingInt(id -> -excessByNodeId.get(id))
                         // Consecutive ids share a machine, which must not receive all the replicas of a dead one.
                         .thenComparingInt(id -> id * GOLDEN_RATIO_MULTIPLIER))
-                .toList();
-        for (int rank = 0; rank < nodeIds.length; rank++) {
-            int remainder = rank < plannedReplicas.length % nodeIds.length ? 1 : 0;
-            excessByNodeId.addAndGet(fullestFirst.get(rank), -(plannedReplicas.length / nodeIds.length + remainder));
-        }
+                .limit(remainderCount)
+                .forEach(excessByNodeId::decrementAndGet);
         return excessByNodeId;
+    }
+
+    private long getWeight(int nodeId) {
+        return Objects.requireNonNull(topology.getNode(nodeId)).weight();
     }
 
     /** Returns whether the site's other replica awaits a repair, whose only target a balancing move could take. */

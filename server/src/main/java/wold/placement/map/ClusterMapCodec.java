@@ -1,12 +1,9 @@
 package wold.placement.map;
 
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -14,11 +11,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 import wold.item.ConflictMode;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
+import wold.routing.LeaderPlacement;
 import wold.routing.Member;
 import wold.routing.Move;
 import wold.routing.NodeEntry;
@@ -27,9 +23,10 @@ import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.DecodingException;
 
-/** The one encoding of the map, for its item, its file and gossip. Gzip supplies the compression and the checksum. */
+/** The one encoding of the map, for its item, its file and gossip. {@link MapSections} compresses it. */
 public final class ClusterMapCodec {
-    private static final int FORMAT_VERSION = 1;
+    /** Format 1 has no weights, one leader site and no shed shards. */
+    private static final int FORMAT_VERSION = 2;
 
     // The flags of a table.
     private static final int DELETING_FLAG = 1;
@@ -57,19 +54,17 @@ public final class ClusterMapCodec {
     }
 
     public static byte[] encode(ClusterMap map) {
-        ByteWriter writer = new ByteWriter(4096).writeByte(FORMAT_VERSION);
-        writer.writeLong(map.clusterId()).writeVarint(map.version());
-        writeTopology(writer, map.topology());
-        writer.writeVarint(map.nextTableId());
-        writeList(writer, map.tables().values(), ClusterMapCodec::writeTable);
-        writeList(writer, map.accessKeys().values(), ClusterMapCodec::writeAccessKey);
-        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
-        try (GZIPOutputStream output = new GZIPOutputStream(compressed)) {
-            output.write(writer.getArray(), 0, writer.getLength());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return compressed.toByteArray();
+        Topology topology = map.topology();
+        return MapSections.compressSections(List.of(
+                new ByteWriter(0)
+                        .writeByte(FORMAT_VERSION)
+                        .writeLong(map.clusterId())
+                        .writeVarint(map.version()),
+                new ByteWriter(0).writeBytes(MemberList.createFrom(topology).encoded()),
+                encodeNodeStates(topology),
+                encodeReplicas(topology),
+                encodeMovesAndLeaders(topology),
+                encodeCatalog(map)));
     }
 
     public static ClusterMap decode(byte[] encoded) {
@@ -78,39 +73,56 @@ public final class ClusterMapCodec {
 
     /** Reuses {@code known} if the map has those members. Decoding thousands would stall a loop at every version. */
     static ClusterMap decode(byte[] encoded, MemberList known) {
-        ByteReader reader;
-        try (GZIPInputStream input = new GZIPInputStream(new ByteArrayInputStream(encoded))) {
-            reader = new ByteReader(input.readAllBytes());
-        } catch (IOException e) {
-            throw new DecodingException("cannot decompress the cluster map: " + e);
-        }
+        ByteReader reader = new ByteReader(MapSections.decompressSections(encoded));
         int formatVersion = reader.readByte();
-        if (formatVersion != FORMAT_VERSION) {
-            throw new DecodingException("cluster map has format=" + formatVersion + ", expected " + FORMAT_VERSION);
+        if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
+            throw new DecodingException(
+                    "cluster map has format=" + formatVersion + ", expected 1 to " + FORMAT_VERSION);
         }
         return new ClusterMap(
                 reader.readLong(),
                 reader.readVarlong(),
-                readTopology(reader, known),
+                readTopology(reader, known, formatVersion),
                 reader.readVarint(),
                 indexBy(readList(reader, ClusterMapCodec::readTable), TableDefinition::name),
                 indexBy(readList(reader, ClusterMapCodec::readAccessKey), AccessKey::id));
     }
 
-    private static void writeTopology(ByteWriter writer, Topology topology) {
-        writer.writeBytes(MemberList.createFrom(topology).encoded());
-        topology.getNodes().forEach(node -> writer.writeByte(node.state().ordinal()));
-        writer.writeVarint(topology.getShardCount()).writeByte(topology.getSlotCount());
+    private static ByteWriter encodeCatalog(ClusterMap map) {
+        ByteWriter writer = new ByteWriter(0).writeVarint(map.nextTableId());
+        writeList(writer, map.tables().values(), ClusterMapCodec::writeTable);
+        writeList(writer, map.accessKeys().values(), ClusterMapCodec::writeAccessKey);
+        return writer;
+    }
+
+    private static ByteWriter encodeNodeStates(Topology topology) {
+        ByteWriter writer = new ByteWriter(0);
+        topology.getNodes()
+                .forEach(node -> writer.writeByte(node.state().ordinal()).writeVarint(node.weight()));
+        return writer;
+    }
+
+    private static ByteWriter encodeReplicas(Topology topology) {
+        ByteWriter writer =
+                new ByteWriter(0).writeVarint(topology.getShardCount()).writeByte(topology.getSlotCount());
         for (int slot = 0; slot < topology.getSlotCount(); slot++) {
             for (int shard = 0; shard <= topology.getShardCount(); shard++) {
                 writer.writeVarint(topology.getReplicas(shard)[slot]);
             }
         }
-        writeList(writer, topology.getMoves(), ClusterMapCodec::writeMove);
-        writeList(writer, topology.getLeaderSites(), ClusterMapCodec::writeString);
+        return writer;
     }
 
-    private static Topology readTopology(ByteReader reader, MemberList known) {
+    private static ByteWriter encodeMovesAndLeaders(Topology topology) {
+        ByteWriter writer = new ByteWriter(0);
+        writeList(writer, topology.getMoves(), ClusterMapCodec::writeMove);
+        LeaderPlacement leaders = topology.getLeaderPlacement();
+        writeList(writer, leaders.sites(), ClusterMapCodec::writeString);
+        writer.writeByte(leaders.siteCount()).writeBytes(leaders.shedShards().toByteArray());
+        return writer;
+    }
+
+    private static Topology readTopology(ByteReader reader, MemberList known, int formatVersion) {
         byte[] encodedMembers = reader.readBytes();
         List<Member> members = Arrays.equals(encodedMembers, known.encoded())
                 ? known.members()
@@ -118,7 +130,10 @@ public final class ClusterMapCodec {
         NodeEntry.State[] states = NodeEntry.State.values();
         List<NodeEntry> nodes = new ArrayList<>(members.size());
         for (Member member : members) {
-            nodes.add(new NodeEntry(member, reader.readEnum(states)));
+            nodes.add(new NodeEntry(
+                    member,
+                    reader.readEnum(states),
+                    formatVersion == 1 ? NodeEntry.DEFAULT_WEIGHT : reader.readVarint()));
         }
         int[][] replicasByShard = new int[reader.readCount() + 1][reader.readByte()];
         for (int slot = 0; slot < replicasByShard[0].length; slot++) {
@@ -126,11 +141,12 @@ public final class ClusterMapCodec {
                 replicas[slot] = reader.readVarint();
             }
         }
-        return new Topology(
-                nodes,
-                replicasByShard,
-                readList(reader, ClusterMapCodec::readMove),
-                readList(reader, ClusterMapCodec::readString));
+        List<Move> moves = readList(reader, ClusterMapCodec::readMove);
+        List<String> leaderSites = readList(reader, ClusterMapCodec::readString);
+        LeaderPlacement leaders = formatVersion == 1
+                ? new LeaderPlacement(leaderSites, 1)
+                : new LeaderPlacement(leaderSites, reader.readByte(), BitSet.valueOf(reader.readBytes()));
+        return new Topology(nodes, replicasByShard, moves, leaders);
     }
 
     static void writeMember(ByteWriter writer, Member member) {

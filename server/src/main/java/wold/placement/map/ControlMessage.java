@@ -8,6 +8,7 @@ import wold.routing.Move;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.DecodingException;
+import wold.runtime.ResourceMeter.DiskUsage;
 
 /** A message of the control plane. All are idempotent, and their senders repeat them for as long as they matter. */
 public sealed interface ControlMessage {
@@ -18,7 +19,7 @@ public sealed interface ControlMessage {
     int HEARTBEAT = 84;
     int FINISHED_MOVES = 85;
     int COLLECTED_HEARTBEATS = 86;
-    int LOOP_READINESS = 87;
+    int LOOP_HEALTH = 87;
     int REPLACEMENT_TIMERS = 88;
 
     int getType();
@@ -27,21 +28,22 @@ public sealed interface ControlMessage {
 
     static ControlMessage readFrom(int type, ByteReader reader) {
         return switch (type) {
-            case MAP_VERSION -> new MapVersion(reader.readVarlong());
-            case MAP -> new EncodedMap(reader.readVarlong(), reader.readBytes());
+            case MAP_VERSION ->
+                new MapVersion(reader.readVarlong(), ClusterMapCodec.readList(reader, ByteReader::readLong));
+            case MAP -> new EncodedMap(reader.readVarlong(), MapSections.readFrom(reader));
             case JOIN -> new Join(ClusterMapCodec.readMember(reader));
             case JOIN_REFUSAL -> new JoinRefusal(ClusterMapCodec.readString(reader));
             case HEARTBEAT -> Heartbeat.readFrom(reader);
             case COLLECTED_HEARTBEATS -> CollectedHeartbeats.readFrom(reader);
-            case LOOP_READINESS -> new LoopReadiness(reader.readVarint(), Readiness.readFrom(reader));
+            case LOOP_HEALTH -> new LoopHealth(reader.readVarint(), Health.readFrom(reader));
             case REPLACEMENT_TIMERS -> ReplacementTimers.readFrom(reader);
             case FINISHED_MOVES -> new FinishedMoves(ClusterMapCodec.readList(reader, ClusterMapCodec::readMove));
             default -> throw new DecodingException("unknown control message type=" + type);
         };
     }
 
-    /** The sender's version. A receiver with a newer map sends it; one with an older map sends its own version. */
-    record MapVersion(long version) implements ControlMessage {
+    /** The sender's version. A receiver with a newer map sends the sections that differ; one with an older map sends its own version. */
+    record MapVersion(long version, List<Long> sectionHashes) implements ControlMessage {
         @Override
         public int getType() {
             return MAP_VERSION;
@@ -49,11 +51,11 @@ public sealed interface ControlMessage {
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeVarint(version);
+            ClusterMapCodec.writeList(writer.writeVarint(version), sectionHashes, ByteWriter::writeLong);
         }
     }
 
-    record EncodedMap(long version, byte[] bytes) implements ControlMessage {
+    record EncodedMap(long version, MapSections sections) implements ControlMessage {
         @Override
         public int getType() {
             return MAP;
@@ -61,7 +63,7 @@ public sealed interface ControlMessage {
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeVarint(version).writeBytes(bytes);
+            sections.writeTo(writer.writeVarint(version));
         }
     }
 
@@ -91,9 +93,12 @@ public sealed interface ControlMessage {
     }
 
     /** The sender is alive. Carries its round trip to each site, in name order; 0 if it is not known. */
-    record Heartbeat(List<Long> roundTripNanosBySite, Readiness readiness) implements ControlMessage {
+    record Heartbeat(List<Long> roundTripNanosBySite, Health health, DiskUsage disk) implements ControlMessage {
         static Heartbeat readFrom(ByteReader reader) {
-            return new Heartbeat(ClusterMapCodec.readList(reader, ByteReader::readVarlong), Readiness.readFrom(reader));
+            return new Heartbeat(
+                    ClusterMapCodec.readList(reader, ByteReader::readVarlong),
+                    Health.readFrom(reader),
+                    new DiskUsage(reader.readVarlong(), reader.readVarlong()));
         }
 
         @Override
@@ -104,20 +109,21 @@ public sealed interface ControlMessage {
         @Override
         public void writeTo(ByteWriter writer) {
             ClusterMapCodec.writeList(writer, roundTripNanosBySite, ByteWriter::writeVarint);
-            readiness.writeTo(writer);
+            health.writeTo(writer);
+            writer.writeVarint(disk.storedBytes()).writeVarint(disk.freeBytes());
         }
     }
 
     /** One loop's part of the {@link Heartbeat}, sent to the control loop of its own node. */
-    record LoopReadiness(int loopIndex, Readiness readiness) implements ControlMessage {
+    record LoopHealth(int loopIndex, Health health) implements ControlMessage {
         @Override
         public int getType() {
-            return LOOP_READINESS;
+            return LOOP_HEALTH;
         }
 
         @Override
         public void writeTo(ByteWriter writer) {
-            readiness.writeTo(writer.writeVarint(loopIndex));
+            health.writeTo(writer.writeVarint(loopIndex));
         }
     }
 

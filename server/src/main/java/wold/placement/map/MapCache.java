@@ -12,7 +12,7 @@ public final class MapCache {
     private final MapFiles files;
     private final Network network;
     private volatile ClusterMap map;
-    private byte[] encodedMap;
+    private MapSections sections;
     private ClusterMapCodec.MemberList memberList;
 
     /** Starts from the saved map, or from the founding map if there is none. Blocks. */
@@ -21,7 +21,7 @@ public final class MapCache {
         this.files = files;
         this.network = network;
         map = files.loadMap(foundingMap);
-        encodedMap = ClusterMapCodec.encode(map);
+        sections = MapSections.splitMap(ClusterMapCodec.encode(map));
         memberList = ClusterMapCodec.MemberList.createFrom(map.topology());
         for (NodeEntry node : map.topology().getNodes()) {
             network.registerPeer(node.getId(), node.member().peerAddress());
@@ -41,8 +41,21 @@ public final class MapCache {
         return foundingMap;
     }
 
-    public synchronized ControlMessage.EncodedMap getEncodedMap() {
-        return new ControlMessage.EncodedMap(map.version(), encodedMap);
+    /** Omits the sections that have one of {@code knownHashes}. */
+    public synchronized ControlMessage.EncodedMap getEncodedMap(List<Long> knownHashes) {
+        return new ControlMessage.EncodedMap(map.version(), sections.omitSections(knownHashes));
+    }
+
+    synchronized ControlMessage.MapVersion getMapVersion() {
+        return new ControlMessage.MapVersion(map.version(), sections.hashes());
+    }
+
+    /** Ignores {@code message} if the cache has replaced an omitted section since it announced its version. */
+    synchronized void offerMap(ControlMessage.EncodedMap message) {
+        byte[] encoded = message.sections().assembleMap(sections);
+        if (encoded != null) {
+            offerMap(message.version(), encoded);
+        }
     }
 
     /** Adopts a committed map if {@code version} is newer than the cached one. */
@@ -65,7 +78,7 @@ public final class MapCache {
                 }
             }
         }
-        encodedMap = encoded;
+        sections = MapSections.splitMap(encoded);
         map = newMap;
         files.saveMap(encoded);
     }

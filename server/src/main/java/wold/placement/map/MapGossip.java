@@ -68,7 +68,7 @@ public final class MapGossip {
         silentIntervalCount = 0;
         long ownVersion = context.getMap().version();
         if (announcement.version() < ownVersion) {
-            context.sendMessage(senderId, context.cache().getEncodedMap());
+            context.sendMessage(senderId, context.cache().getEncodedMap(announcement.sectionHashes()));
         } else if (announcement.version() > Math.max(ownVersion, requestedVersion)) {
             // Several neighbors announce the same version, and one copy of the map is enough.
             requestedVersion = announcement.version();
@@ -78,7 +78,7 @@ public final class MapGossip {
 
     public void handleMap(EncodedMap map) {
         silentIntervalCount = 0;
-        context.cache().offerMap(map.version(), map.bytes());
+        context.cache().offerMap(map);
     }
 
     private void announceToNext() {
@@ -95,6 +95,6 @@ public final class MapGossip {
     }
 
     private void announceTo(int nodeId) {
-        context.sendMessage(nodeId, new MapVersion(context.getMap().version()));
+        context.sendMessage(nodeId, context.cache().getMapVersion());
     }
 }

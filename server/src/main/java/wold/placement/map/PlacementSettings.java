@@ -12,10 +12,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param updateTimeoutNanos for how long a change of the map, or the deletion of a table, is retried
  * @param replacementDelayNanos the silence after which a node's replicas move to other nodes of its site
  * @param leaderSiteDelayNanos for how long, beyond two heartbeats, another site order must be better before leaders move
- * @param avoidsSlowNodes whether all leaders leave a site in which one node stays far slower than the others. With one
- *     starved machine that raised goodput from 100/s to 1,490/s. It is off because a node with hot shards looks the same,
- *     and moving every leader disturbs a busy cluster; turn it on where machines can lose their CPU to other tenants
- *     and nodes have similar loads (journal/stable-leadership.md)
+ * @param leaderSiteCount over how many of the two nearest sites the leaders are spread. 2 halves each leader's load and a
+ *     failover's backlog. The default is 1, because a transaction with leaders in two sites takes a further round trip; use 2
+ *     where the leaders' CPU limits throughput and no item is hot (journal/leader-shedding.md)
  * @param maxMovesPerNode the unfinished moves toward one node; a move from a live node has a lower limit
  * @param expiryRowsPerSecond per loop, the unexpired rows that item expiry may scan
  * @param expiryPassIntervalNanos the shortest interval between the starts of two expiry scans of a shard
@@ -27,7 +26,7 @@ public record PlacementSettings(
         long updateTimeoutNanos,
         long replacementDelayNanos,
         long leaderSiteDelayNanos,
-        boolean avoidsSlowNodes,
+        int leaderSiteCount,
         int maxMovesPerNode,
         int expiryRowsPerSecond,
         long expiryPassIntervalNanos) {
@@ -39,7 +38,7 @@ public record PlacementSettings(
             SECONDS.toNanos(5),
             SECONDS.toNanos(30),
             SECONDS.toNanos(1),
-            false,
+            1,
             64,
             5_000,
             SECONDS.toNanos(10));
@@ -55,10 +54,10 @@ public record PlacementSettings(
     }
 
     public PlacementSettings withReplacementDelayNanos(long newReplacementDelayNanos) {
-        return withPolicies(newReplacementDelayNanos, avoidsSlowNodes);
+        return withPolicies(newReplacementDelayNanos, leaderSiteCount);
     }
 
-    public PlacementSettings withPolicies(long newReplacementDelayNanos, boolean newAvoidsSlowNodes) {
+    public PlacementSettings withPolicies(long newReplacementDelayNanos, int newLeaderSiteCount) {
         return new PlacementSettings(
                 gossipIntervalNanos,
                 heartbeatIntervalNanos,
@@ -66,7 +65,7 @@ public record PlacementSettings(
                 updateTimeoutNanos,
                 newReplacementDelayNanos,
                 leaderSiteDelayNanos,
-                newAvoidsSlowNodes,
+                newLeaderSiteCount,
                 maxMovesPerNode,
                 expiryRowsPerSecond,
                 expiryPassIntervalNanos);

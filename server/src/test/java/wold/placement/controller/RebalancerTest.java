@@ -76,7 +76,7 @@ class RebalancerTest {
     void startsFewerMovesFromLiveSourceThanFromSilentSource() {
         Topology topology = setState(createTopology(2, 1024, 3), 1, State.DRAINING);
         assertThat(startMoves(topology).getMoves()).hasSize(4);
-        assertThat(Rebalancer.startMoves(topology, id -> id != 1, MAX_MOVES_PER_NODE, 1)
+        assertThat(Rebalancer.startMoves(topology, id -> id != 1, _ -> Integer.MAX_VALUE, MAX_MOVES_PER_NODE, 1)
                         .getMoves())
                 .hasSize(MAX_MOVES_PER_NODE);
     }
@@ -84,7 +84,7 @@ class RebalancerTest {
     @Test
     void startsNoMoveTowardSilentNodeOrAnotherSite() {
         Topology topology = addNode(setState(createTopology(1, 16, 3), 2, State.DEAD), "a", 1);
-        assertThat(Rebalancer.startMoves(topology, id -> id != 4, MAX_MOVES_PER_NODE, 1))
+        assertThat(Rebalancer.startMoves(topology, id -> id != 4, _ -> Integer.MAX_VALUE, MAX_MOVES_PER_NODE, 1))
                 .isSameAs(topology);
     }
 
@@ -128,7 +128,11 @@ class RebalancerTest {
 
     private Topology startMoves(Topology topology) {
         Topology result = Rebalancer.startMoves(
-                topology, id -> !topology.hasState(id, State.DEAD), MAX_MOVES_PER_NODE, ++mapVersion);
+                topology,
+                id -> !topology.hasState(id, State.DEAD),
+                _ -> Integer.MAX_VALUE,
+                MAX_MOVES_PER_NODE,
+                ++mapVersion);
         for (int shard = 0; shard <= result.getShardCount(); shard++) {
             int[] replicas = result.getReplicas(shard);
             assertThat(replicas).doesNotHaveDuplicates();

@@ -83,7 +83,7 @@ public final class ClusterDirectory {
                         key,
                         founders,
                         ClusterConfig.DEFAULT_REPLACEMENT_DELAY_SECONDS,
-                        false,
+                        ClusterConfig.DEFAULT_LEADER_SITE_COUNT,
                         profile.listDelays(),
                         isolationFile)));
         if (file.caFile() != null) {

@@ -21,7 +21,7 @@ final class ConfigFiles {
         appendEntry(text, "replicas", config.replicaCount());
         appendEntry(text, "founders_file", ClusterDirectory.FOUNDERS_FILE);
         appendEntry(text, "replacement_delay_seconds", config.replacementDelaySeconds());
-        appendEntry(text, "avoid_slow_nodes", config.avoidsSlowNodes());
+        appendEntry(text, "leader_sites", config.leaderSiteCount());
         appendEntry(text, "access_key_id", config.initialKey().id());
         appendEntry(text, "secret_access_key", config.initialKey().secret());
         if (config.isolationFile() != null) {

@@ -21,7 +21,7 @@ import wold.runtime.PeerStatus;
  * Tells the controller what it cannot see itself. Reports go to every replica of the metadata group, so they need no
  * redirect, and a failure adds no traffic: the reports of a dead node just stop.
  */
-public final class Reporter {
+public final class HeartbeatReporter {
     private final ControlContext context;
     private final PeerStatus peers;
     private final ShardRouter router;
@@ -29,7 +29,7 @@ public final class Reporter {
     private final Map<String, RoundTripWindow> windowBySite = new HashMap<>();
 
     /** {@code getLeaderStatus} returns null unless this loop has the serving leader of the shard. */
-    public Reporter(
+    public HeartbeatReporter(
             ControlContext context,
             PeerStatus peers,
             ShardRouter router,
@@ -42,23 +42,23 @@ public final class Reporter {
     }
 
     /** Called on one loop of the node. */
-    public void startHeartbeats(HeartbeatCollector collector, ReadinessMonitor readiness) {
-        context.scheduleWithJitter(
-                context.settings().heartbeatIntervalNanos(), () -> sendHeartbeat(collector, readiness));
+    public void startHeartbeats(HeartbeatCollector collector, HealthMonitor health) {
+        context.scheduleWithJitter(context.settings().heartbeatIntervalNanos(), () -> sendHeartbeat(collector, health));
     }
 
-    private void sendHeartbeat(HeartbeatCollector collector, ReadinessMonitor readiness) {
+    private void sendHeartbeat(HeartbeatCollector collector, HealthMonitor health) {
         Topology topology = context.getTopology();
         long intervalNanos =
                 context.settings().getHeartbeatIntervalNanos(topology.getNodes().size());
-        context.scheduleOnce(intervalNanos, () -> sendHeartbeat(collector, readiness));
+        context.scheduleOnce(intervalNanos, () -> sendHeartbeat(collector, health));
         if (topology.hasMember(context.self())
                 && !topology.hasState(context.self().id(), NodeEntry.State.REMOVED)) {
             collector.sendOwnHeartbeat(new Heartbeat(
                     topology.getSites().stream()
                             .map(site -> measureRoundTripNanos(topology, site))
                             .toList(),
-                    readiness.getNodeReadiness()));
+                    health.getNodeHealth(),
+                    health.getDiskUsage()));
         }
     }
 

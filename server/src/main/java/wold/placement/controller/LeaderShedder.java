@@ -1,0 +1,171 @@
+package wold.placement.controller;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import wold.placement.map.Health;
+import wold.placement.map.PlacementSettings;
+import wold.routing.LeaderPlacement;
+import wold.routing.Topology;
+
+/**
+ * Moves leaders from a saturated node to their replicas in the alternate site, and back as far as the node has headroom
+ * (journal/leader-shedding.md). Every replica of the metadata group derives the timers from the maps that it sees, so
+ * they survive an election.
+ */
+public final class LeaderShedder {
+    /** A node sheds its leaders in this many steps. */
+    private static final int SHED_STEP_COUNT = 2;
+
+    /** A loop that is busier has no headroom, although it may not be saturated. */
+    private static final int MAX_BUSY_PERCENT = 85;
+
+    /** A saturated loop is starved if it gets less than this fraction of the CPU that an equally busy peer would get. */
+    private static final double STARVED_CPU_FRACTION = 0.65;
+
+    /** Following all of its shards costs a node at least as much as leading one in this many. */
+    private static final int MIN_LED_DIVISOR = 4;
+
+    /** The transfers of one step end within this time. */
+    private static final long TRANSFER_NANOS = SECONDS.toNanos(1);
+
+    private static final long MIN_RETURN_DELAY_NANOS = SECONDS.toNanos(5);
+    private static final long MAX_RETURN_DELAY_NANOS = MINUTES.toNanos(16);
+    private static final int RETURN_BACKOFF_FACTOR = 4;
+
+    /** If a node sheds within this time after leaders returned to it, the next return waits longer. */
+    private static final long BACKOFF_MEMORY_NANOS = MINUTES.toNanos(1);
+
+    /** A node that leads some shards unless they are shed. */
+    private static final class HomeNode {
+        /** In the order in which they are shed. */
+        final List<Integer> shards = new ArrayList<>();
+
+        long shedCount;
+        long nextStepNanos = Long.MIN_VALUE;
+        long earliestReturnNanos = Long.MIN_VALUE;
+        long backoffUntilNanos = Long.MIN_VALUE;
+        long returnDelayNanos = MIN_RETURN_DELAY_NANOS;
+    }
+
+    private final PlacementSettings settings;
+    private final IntFunction<@Nullable Health> getHealth;
+    private final Map<Integer, HomeNode> homeByNodeId = new TreeMap<>();
+    private @Nullable Topology observedTopology;
+
+    /** {@code getHealth} returns null for a node that is not live. */
+    public LeaderShedder(PlacementSettings settings, IntFunction<@Nullable Health> getHealth) {
+        this.settings = settings;
+        this.getHealth = getHealth;
+    }
+
+    /** Starts the timers of the nodes whose shed shards differ from those of the previous call. */
+    public void observeTopology(Topology topology, long nowNanos) {
+        if (topology.equals(observedTopology)) {
+            return;
+        }
+        BitSet newlyShed = (BitSet) topology.getLeaderPlacement().shedShards().clone();
+        if (observedTopology != null) {
+            newlyShed.andNot(observedTopology.getLeaderPlacement().shedShards());
+        }
+        observedTopology = topology;
+        LeaderPlacement leaders = topology.getLeaderPlacement();
+        int metadataShard = topology.getShardCount();
+        homeByNodeId.values().forEach(home -> home.shards.clear());
+        for (int shard = 0; shard <= metadataShard; shard++) {
+            int nodeId = topology.getFirstReplica(shard, leaders.getHomeSite(shard));
+            homeByNodeId.computeIfAbsent(nodeId, _ -> new HomeNode()).shards.add(shard);
+        }
+        homeByNodeId.values().removeIf(home -> home.shards.isEmpty());
+        long stepNanos = TRANSFER_NANOS
+                + 2 * settings.getHeartbeatIntervalNanos(topology.getNodes().size());
+        for (HomeNode home : homeByNodeId.values()) {
+            // The metadata group is last, because its transfer restarts the controller.
+            home.shards.sort(Comparator.<Integer, Boolean>comparing(shard -> shard == metadataShard)
+                    .thenComparingInt(LeaderPlacement::hashShard));
+            long shedCount =
+                    home.shards.stream().filter(leaders.shedShards()::get).count();
+            if (home.shards.stream().anyMatch(newlyShed::get)) {
+                delayReturn(home, nowNanos);
+            } else if (shedCount < home.shedCount) {
+                home.backoffUntilNanos = nowNanos + BACKOFF_MEMORY_NANOS;
+            }
+            if (shedCount != home.shedCount) {
+                home.shedCount = shedCount;
+                home.nextStepNanos = nowNanos + stepNanos;
+            }
+        }
+    }
+
+    /** Returns the shards that should be shed in the map that follows the committed {@code topology}. */
+    BitSet planShedShards(Topology topology, long nowNanos) {
+        observeTopology(topology, nowNanos);
+        BitSet current = topology.getLeaderPlacement().shedShards();
+        BitSet planned = (BitSet) current.clone();
+        List<Health> leaderHealths = homeByNodeId.keySet().stream()
+                .map(getHealth::apply)
+                .filter(Objects::nonNull)
+                .filter(health -> health.leaderCount() > 0)
+                .toList();
+        // Under general overload only the slowest leader is saturated, because its refusals relieve the others.
+        long headroomCount =
+                leaderHealths.stream().filter(LeaderShedder::hasHeadroom).count();
+        boolean isSaturationLocal = headroomCount > 0 && 2 * headroomCount >= leaderHealths.size() - 1;
+        homeByNodeId.forEach((nodeId, home) -> {
+            Health health = getHealth.apply(nodeId);
+            if (health == null || nowNanos < home.nextStepNanos) {
+                return;
+            }
+            if (health.isSaturated() && health.leaderCount() > 0) {
+                home.shards.stream()
+                        .filter(shard -> !current.get(shard) && canShed(topology, shard, health, isSaturationLocal))
+                        .limit(Math.ceilDiv(home.shards.size(), SHED_STEP_COUNT))
+                        .forEach(planned::set);
+            } else if (home.shedCount > 0 && hasHeadroom(health) && nowNanos >= home.earliestReturnNanos) {
+                // Attributing all of the load to the remaining leaders underestimates the headroom.
+                long ledCount = Math.max(
+                        home.shards.size() - home.shedCount, Math.ceilDiv(home.shards.size(), MIN_LED_DIVISOR));
+                long returnCount =
+                        ledCount * (MAX_BUSY_PERCENT - health.busyPercent()) / Math.max(1, health.busyPercent());
+                home.shards.reversed().stream()
+                        .filter(current::get)
+                        .limit(returnCount)
+                        .forEach(planned::clear);
+            }
+        });
+        return planned;
+    }
+
+    private boolean canShed(Topology topology, int shard, Health source, boolean isSaturationLocal) {
+        Health target = getHealth.apply(
+                topology.getFirstReplica(shard, topology.getLeaderPlacement().getAlternateSite(shard)));
+        return target != null
+                && target.isResponsive()
+                && (isSaturationLocal
+                        || source.cpuPercent() * target.busyPercent()
+                                < STARVED_CPU_FRACTION * 100 * target.cpuPercent());
+    }
+
+    private static void delayReturn(HomeNode home, long nowNanos) {
+        if (nowNanos < home.backoffUntilNanos) {
+            home.returnDelayNanos = Math.min(RETURN_BACKOFF_FACTOR * home.returnDelayNanos, MAX_RETURN_DELAY_NANOS);
+        } else if (home.shedCount == 0) {
+            home.returnDelayNanos = MIN_RETURN_DELAY_NANOS;
+        }
+        home.backoffUntilNanos = Long.MIN_VALUE;
+        home.earliestReturnNanos = nowNanos + home.returnDelayNanos;
+    }
+
+    private static boolean hasHeadroom(Health health) {
+        return health.isResponsive() && health.busyPercent() < MAX_BUSY_PERCENT;
+    }
+}

@@ -1,0 +1,125 @@
+package wold.placement.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import wold.placement.map.ControlContext;
+import wold.placement.map.ControlMessage.LoopHealth;
+import wold.placement.map.Health;
+import wold.raft.ReplicaStatus;
+import wold.routing.NodeEntry;
+import wold.routing.Topology;
+import wold.runtime.ResourceMeter;
+import wold.runtime.ResourceMeter.DiskUsage;
+import wold.runtime.ResourceMeter.ThreadTimes;
+
+/**
+ * Measures one loop's {@link Health} and tells the node's control loop, whose heartbeat carries that of all loops.
+ * Only a shard's leader knows which sites could take over, and a broken link between other nodes does not change that.
+ */
+public final class HealthMonitor {
+    /** Bounds the effect of a single pause. */
+    private static final long MAX_COUNTED_TICK_NANOS = MILLISECONDS.toNanos(250);
+
+    private final ControlContext context;
+    private final IntFunction<@Nullable ReplicaStatus> getLeaderStatus;
+
+    private final Map<Integer, Health> healthByLoopIndex = new HashMap<>();
+    private Health sentHealth = Health.IDLE;
+    private ResourceMeter meter = ResourceMeter.NONE;
+    private ThreadTimes reportedTimes = new ThreadTimes(0, 0);
+    private long reportNanos;
+    private long tickNanos;
+    private long saturatedNanos;
+
+    public HealthMonitor(ControlContext context, IntFunction<@Nullable ReplicaStatus> getLeaderStatus) {
+        this.context = context;
+        this.getLeaderStatus = getLeaderStatus;
+        tickNanos = context.getNanos();
+        reportNanos = tickNanos;
+        context.schedulePeriodic(context.settings().heartbeatIntervalNanos(), this::reportChange);
+    }
+
+    public void setMeter(ResourceMeter newMeter) {
+        meter = newMeter;
+    }
+
+    DiskUsage getDiskUsage() {
+        return meter.getDiskUsage();
+    }
+
+    /** {@code isSaturated} is whether the loop queues or refuses new work for lack of its own resources. */
+    public void tick(boolean isSaturated) {
+        long nowNanos = context.getNanos();
+        long elapsedNanos = Math.min(nowNanos - tickNanos, MAX_COUNTED_TICK_NANOS);
+        saturatedNanos = Math.clamp(
+                saturatedNanos + (isSaturated ? elapsedNanos : -elapsedNanos),
+                0,
+                MILLISECONDS.toNanos(Health.MAX_SATURATED_MILLIS));
+        tickNanos = nowNanos;
+    }
+
+    public void handleReport(LoopHealth report) {
+        healthByLoopIndex.put(report.loopIndex(), report.health());
+    }
+
+    /** Only the control loop knows it. */
+    Health getNodeHealth() {
+        return healthByLoopIndex.values().stream().reduce(Health.IDLE, Health::mergeWith);
+    }
+
+    private void reportChange() {
+        Health health = measureHealth();
+        // A message within the node is never lost.
+        if (!health.equals(sentHealth)) {
+            sentHealth = health;
+            context.sendMessage(
+                    context.self().id(), new LoopHealth(context.loop().loopIndex(), health));
+        }
+    }
+
+    private Health measureHealth() {
+        Topology topology = context.getTopology();
+        List<Integer> countBySite = new ArrayList<>(Health.IDLE.unreadyCountBySite());
+        int leaderCount = 0;
+        for (int shard = 0; shard <= topology.getShardCount(); shard++) {
+            ReplicaStatus status = getLeaderStatus.apply(shard);
+            leaderCount += status == null ? 0 : 1;
+            for (int siteIndex = 0; status != null && siteIndex < Topology.SITE_COUNT; siteIndex++) {
+                if (!isSiteReady(topology, topology.getSites().get(siteIndex), status)) {
+                    countBySite.set(siteIndex, countBySite.get(siteIndex) + 1);
+                }
+            }
+        }
+        ThreadTimes times = meter.readThreadTimes();
+        long elapsedNanos = Math.max(1, context.getNanos() - reportNanos);
+        long cpuNanos = times.cpuNanos() - reportedTimes.cpuNanos();
+        long busyNanos = Math.max(cpuNanos, times.busyNanos() - reportedTimes.busyNanos());
+        reportedTimes = times;
+        reportNanos += elapsedNanos;
+        return new Health(
+                countBySite,
+                leaderCount,
+                (int) NANOSECONDS.toMillis(saturatedNanos),
+                Math.clamp(100 * cpuNanos / elapsedNanos, 0, 100),
+                Math.clamp(100 * busyNanos / elapsedNanos, 0, 100));
+    }
+
+    /** A node that is busy or warms up delays the return of its site, but is no reason to leave it. */
+    private boolean isSiteReady(Topology topology, String site, ReplicaStatus status) {
+        boolean isFirstSite = site.equals(topology.getLeaderSites().getFirst());
+        for (int nodeId : isFirstSite ? status.caughtUpIds() : status.successorIds()) {
+            NodeEntry node = topology.getNode(nodeId);
+            if (node != null && node.getSite().equals(site)) {
+                return true;
+            }
+        }
+        return site.equals(context.self().site());
+    }
+}

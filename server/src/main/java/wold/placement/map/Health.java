@@ -1,0 +1,70 @@
+package wold.placement.map;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import wold.routing.Topology;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+
+/**
+ * The load of one loop, or of a node's busiest loop, and what its leaders know about their followers.
+ *
+ * @param unreadyCountBySite in the name order of the sites, the shards that it leads and the site could not take over
+ * @param leaderCount the shards that it serves as leader
+ * @param saturatedMillis rises with the time during which new work queues or is refused, and falls as fast otherwise
+ * @param cpuPercent the share of the time in which it ran
+ * @param busyPercent the share of the time in which it ran or was prevented from running
+ */
+public record Health(
+        List<Integer> unreadyCountBySite, int leaderCount, int saturatedMillis, int cpuPercent, int busyPercent) {
+    public static final Health IDLE = new Health(Collections.nCopies(Topology.SITE_COUNT, 0), 0, 0, 0, 0);
+
+    /** The bound of {@code saturatedMillis}. */
+    public static final int MAX_SATURATED_MILLIS = 1_750;
+
+    /** Longer than a loop at 80% of its capacity needs for the backlog of a pause of 200 ms. */
+    private static final int SUSTAINED_SATURATION_MILLIS = 1_500;
+
+    private static final int NEGLIGIBLE_SATURATION_MILLIS = 250;
+
+    /** Returns whether the saturation has lasted longer than the backlog of a pause does. */
+    public boolean isSaturated() {
+        return saturatedMillis >= SUSTAINED_SATURATION_MILLIS;
+    }
+
+    /** Returns whether new work starts without a delay. After a short saturation, neither this nor the former holds. */
+    public boolean isResponsive() {
+        return saturatedMillis <= NEGLIGIBLE_SATURATION_MILLIS;
+    }
+
+    static Health readFrom(ByteReader reader) {
+        return new Health(
+                IntStream.range(0, Topology.SITE_COUNT)
+                        .mapToObj(_ -> reader.readVarint())
+                        .toList(),
+                reader.readVarint(),
+                reader.readVarint(),
+                reader.readVarint(),
+                reader.readVarint());
+    }
+
+    void writeTo(ByteWriter writer) {
+        for (int unreadyCount : unreadyCountBySite) {
+            writer.writeVarint(unreadyCount);
+        }
+        writer.writeVarint(leaderCount).writeVarint(saturatedMillis);
+        writer.writeVarint(cpuPercent).writeVarint(busyPercent);
+    }
+
+    public Health mergeWith(Health other) {
+        return new Health(
+                IntStream.range(0, Topology.SITE_COUNT)
+                        .mapToObj(index -> unreadyCountBySite.get(index) + other.unreadyCountBySite.get(index))
+                        .toList(),
+                leaderCount + other.leaderCount,
+                Math.max(saturatedMillis, other.saturatedMillis),
+                Math.max(cpuPercent, other.cpuPercent),
+                Math.max(busyPercent, other.busyPercent));
+    }
+}

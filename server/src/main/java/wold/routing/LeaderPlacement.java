@@ -1,0 +1,52 @@
+package wold.routing;
+
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The site that should lead each shard. A shard has a home site among the first two sites, and leads from the other of
+ * the two while it is shed. Callers must not modify {@code shedShards}.
+ *
+ * @param sites the three sites, in order of preference
+ * @param siteCount 1 if the first site is the home of all shards; 2 if the second is the home of half of them
+ */
+public record LeaderPlacement(List<String> sites, int siteCount, BitSet shedShards) {
+    private static final int GOLDEN_RATIO_MULTIPLIER = 0x9E3779B9;
+
+    public LeaderPlacement {
+        sites = List.copyOf(sites);
+    }
+
+    /** Creates a placement without shed shards. */
+    public LeaderPlacement(List<String> sites, int siteCount) {
+        this(sites, siteCount, new BitSet());
+    }
+
+    /** Returns a value that is evenly distributed over the shards of each node, and over those of each of its loops. */
+    public static int hashShard(int shard) {
+        return shard * GOLDEN_RATIO_MULTIPLIER;
+    }
+
+    public String getHomeSite(int shard) {
+        return sites.get(getHomeIndex(shard));
+    }
+
+    /** Returns the site that leads {@code shard} while it is shed. */
+    public String getAlternateSite(int shard) {
+        return sites.get(1 - getHomeIndex(shard));
+    }
+
+    public LeaderPlacement withShedShards(BitSet newShedShards) {
+        return new LeaderPlacement(sites, siteCount, newShedShards);
+    }
+
+    List<String> getSiteOrder(int shard) {
+        return shedShards.get(shard) == (getHomeIndex(shard) == 1)
+                ? sites
+                : List.of(sites.get(1), sites.get(0), sites.get(2));
+    }
+
+    private int getHomeIndex(int shard) {
+        return siteCount > 1 && hashShard(shard) < 0 ? 1 : 0;
+    }
+}
