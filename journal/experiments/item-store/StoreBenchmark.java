@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import wold.runtime.*;
 import wold.storage.*;
+import wold.storage.environment.StorageSettings;
 
 /**
  * Drives one loop's production storage with the rows of the purchase workload, without the log, and prints the CPU of

@@ -2,8 +2,9 @@ package wold.runtime;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** A node's data directory: flat files and one engine. Any method may block or throw {@link StorageException}. */
+/** A node's data directory of flat files. Any method may block or throw {@link StorageException}. */
 public interface Disk extends AutoCloseable {
     /** The alignment of uncached writes. */
     int BLOCK_BYTES = 4096;
@@ -17,10 +18,13 @@ public interface Disk extends AutoCloseable {
     /** Durably deletes a file if it exists. */
     void deleteFile(String name);
 
-    /** Opens the engine, after creating it empty if it does not exist. */
-    KeyValueEngine openEngine();
+    /** Passes the rows of the RocksDB store of data format 1 to {@code consumer}, in key order. */
+    default void readFormat1Store(Consumer<Row> consumer) {}
 
-    /** Durably moves all files and the engine, none of which is open, out of sight. The disk is then empty. */
+    /** Deletes that store if it exists. */
+    default void deleteFormat1Store() {}
+
+    /** Durably moves all files, none of which is open, to another directory. The disk is then empty. */
     void quarantineContents();
 
     long getFreeBytes();
@@ -45,6 +49,13 @@ public interface Disk extends AutoCloseable {
         default void writeUncached(ByteBuffer source, long offset) {
             write(source, offset);
         }
+
+        /** Like {@link #read}, but past the page cache under the same condition as {@link #writeUncached}. */
+        default void readUncached(ByteBuffer target, long offset) {
+            read(target, offset);
+        }
+
+        void truncate(long size);
 
         void sync();
 

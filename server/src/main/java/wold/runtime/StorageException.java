@@ -2,14 +2,16 @@ package wold.runtime;
 
 import org.jspecify.annotations.Nullable;
 
-/** A {@link Disk} or {@link KeyValueEngine} operation failed. One that escapes from a task stops the node. */
+/** A {@link Disk} operation failed. One that escapes from a task stops the node. */
 public final class StorageException extends RuntimeException {
     /** What the caller may conclude. */
     public enum Kind {
         /** No space is left. Part of the write may have happened, and it can be repeated later. */
         FULL,
-        /** Stored bytes are missing or fail their checksum. */
+        /** Stored bytes are missing, unreadable or fail their checksum. */
         CORRUPT,
+        /** The device or the file system reported an error, such as EIO, in an operation other than a read. */
+        DEVICE_ERROR,
         /** Any other failure. */
         FAILED
     }
@@ -23,6 +25,10 @@ public final class StorageException extends RuntimeException {
     public StorageException(Kind kind, String message, @Nullable Throwable cause) {
         super(message, cause);
         this.kind = kind;
+    }
+
+    public static StorageException createDamage(String message) {
+        return new StorageException(Kind.CORRUPT, message);
     }
 
     public Kind getKind() {

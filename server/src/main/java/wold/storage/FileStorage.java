@@ -18,7 +18,7 @@ import wold.storage.file.FileDisk;
 import wold.storage.file.Libc;
 import wold.storage.file.MarkerSeal;
 
-/** Builds the production {@link StorageEnvironment}: files, RocksDB and threads. */
+/** Builds the production {@link StorageEnvironment}: files and threads. */
 public final class FileStorage {
     /** A sync costs the same CPU whatever it carries, so a busy log waits this long between the starts of two. */
     private static final long MIN_SYNC_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1000);
@@ -44,7 +44,7 @@ public final class FileStorage {
             LongSupplier syncIntervalNanos,
             Thread.UncaughtExceptionHandler onFailure) {
         Libc.limitFreeMemory();
-        FileDisk disk = FileDisk.open(dataDirectory, settings.getEngineBytes());
+        FileDisk disk = FileDisk.open(dataDirectory);
         Arena arena = Arena.ofShared();
         Marker marker;
         try {
@@ -58,7 +58,7 @@ public final class FileStorage {
         ThreadPoolExecutor checkpoint = createPool("wold-checkpoint", 1, onFailure);
         ExecutorService maintenance = createPool("wold-maintenance", 1, onFailure);
         ExecutorService read = createPool("wold-read", READ_THREAD_COUNT, onFailure);
-        // A checkpoint keeps one core busy for seconds, and must not take that time from an event loop.
+        // Checkpoints and compactions must yield the core to an event loop.
         checkpoint.allowCoreThreadTimeOut(false);
         checkpoint.execute(() -> Libc.lowerThreadPriority(CHECKPOINT_NICENESS));
         Runnable shutdown = () -> {

@@ -3,7 +3,6 @@ package wold.storage;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import wold.runtime.KeyValueEngine;
 import wold.runtime.LoopContext;
 import wold.storage.buffer.LookupKey;
 import wold.storage.buffer.PagePool;
@@ -11,6 +10,7 @@ import wold.storage.buffer.WriteBuffer;
 import wold.storage.cache.FilteredCache;
 import wold.storage.cache.KeyFilter;
 import wold.storage.cache.RowCache;
+import wold.storage.engine.Engine;
 import wold.storage.environment.StorageContext;
 import wold.storage.environment.TaskBarrier;
 
@@ -25,7 +25,7 @@ import wold.storage.environment.TaskBarrier;
 public final class LoopRows {
     public final StorageContext context;
     public final Executor loopExecutor;
-    public final KeyValueEngine engine;
+    public final Engine engine;
     public final KeyFilter filter;
     public final FilteredCache cache;
     public final LookupKey lookupKey;
@@ -39,7 +39,7 @@ public final class LoopRows {
 
     long diskReadCount;
 
-    LoopRows(StorageContext context, LoopContext loop, KeyValueEngine engine, KeyFilter filter, PagePool pool) {
+    LoopRows(StorageContext context, LoopContext loop, Engine engine, KeyFilter filter, PagePool pool) {
         this.context = context;
         this.loopExecutor = loop.executor();
         this.engine = engine;

@@ -9,13 +9,13 @@ import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.storage.buffer.PagePool;
 import wold.storage.cache.KeyFilter;
+import wold.storage.cache.KeyFilterStore;
 import wold.storage.checkpoint.Checkpointer;
 import wold.storage.checkpoint.InstallCommitter;
 import wold.storage.environment.DiskMonitor;
 import wold.storage.environment.StorageContext;
 import wold.storage.environment.StorageEnvironment;
 import wold.storage.environment.StorageSettings;
-import wold.storage.format.EngineLayout;
 import wold.storage.wal.WriteAheadLog;
 
 /** One node's write-ahead log and item store. It starts no threads; see {@link StorageEnvironment}. */
@@ -26,6 +26,7 @@ public final class NodeStorage implements AutoCloseable {
     private final RecoveredDisk disk;
 
     private final PagePool pool;
+    private final KeyFilterStore filterStore;
     private final Checkpointer checkpointer;
     private final InstallCommitter committer;
     private final List<StorageLoop> loops;
@@ -39,8 +40,7 @@ public final class NodeStorage implements AutoCloseable {
         this.disk = disk;
         this.pool = new PagePool(
                 context.environment().allocator(), context.settings().getWriteBufferBytes());
-        KeyFilter filter = new KeyFilter(
-                context, disk.engine(), loopContexts.getFirst().random().nextLong());
+        KeyFilter filter = new KeyFilter(context, disk.engine().getMetadata().lineage());
         this.checkpointer = new Checkpointer(
                 context, disk, pool, loopContexts.getFirst().random().nextLong());
         this.committer = new InstallCommitter(context, disk);
@@ -48,7 +48,7 @@ public final class NodeStorage implements AutoCloseable {
                 .map(loop -> new StorageLoop(
                         loop, disk, checkpointer, committer, new LoopRows(context, loop, disk.engine(), filter, pool)))
                 .toList();
-        filter.scheduleScan(EngineLayout.createPrefix(0, 0));
+        this.filterStore = new KeyFilterStore(context, disk.engine(), filter);
     }
 
     /**
@@ -94,6 +94,8 @@ public final class NodeStorage implements AutoCloseable {
             submitExclusiveTask(isFillingReserve, context.environment().readExecutor(), pool::fillReserve);
         }
         long nowNanos = context.clock().getNanos();
+        disk.engine().tick(nowNanos);
+        filterStore.tick(nowNanos);
         if (nowNanos >= nextPollNanos) {
             nextPollNanos = nowNanos + DISK_POLL_INTERVAL_NANOS;
             submitExclusiveTask(isPolling, context.environment().maintenanceExecutor(), context.monitor()::pollDisk);

@@ -2,21 +2,21 @@ package wold.storage;
 
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.runtime.Disk;
 import wold.runtime.DiskTrust;
-import wold.runtime.KeyValueEngine;
 import wold.runtime.LoopContext;
 import wold.runtime.Marker;
 import wold.runtime.StorageException;
+import wold.storage.engine.Engine;
+import wold.storage.engine.Format1Converter;
+import wold.storage.engine.StoreMetadata;
+import wold.storage.engine.StoreMetadata.Checkpoint;
 import wold.storage.environment.OwnerFile;
 import wold.storage.environment.StorageContext;
 import wold.storage.environment.StorageSettings;
-import wold.storage.format.EngineLayout;
-import wold.storage.format.EngineLayout.Checkpoint;
 import wold.storage.format.FrameHeader;
 import wold.storage.wal.FrameWriter;
 import wold.storage.wal.LogSegments;
@@ -25,7 +25,7 @@ import wold.storage.wal.WriteAheadLog;
 
 /** A store and a log that belong together, under an identity that the marker covers. */
 public record RecoveredDisk(
-        KeyValueEngine engine,
+        Engine engine,
         LogSegments segments,
         RecoveredLog recoveredLog,
         WriteAheadLog log,
@@ -37,18 +37,25 @@ public record RecoveredDisk(
     /** Opens the disk. If it is empty or damaged, quarantines what it holds and formats it first. */
     static RecoveredDisk open(StorageContext context, String clusterId, LoopContext loop) {
         Disk disk = context.environment().disk();
-        OptionalLong lineage = OwnerFile.readLineage(disk, clusterId, loop.nodeId());
-        if (lineage.isPresent()) {
-            try {
-                return recover(context, lineage.getAsLong(), loop.random(), false);
-            } catch (StorageException e) {
-                if (e.getKind() != StorageException.Kind.CORRUPT) {
-                    throw e;
+        try {
+            OwnerFile.Content owner = OwnerFile.readContent(disk, clusterId, loop.nodeId());
+            if (owner != null) {
+                if (owner.dataFormat() == 1) {
+                    Format1Converter.convertStore(context);
+                    // From here on, a release that reads only format 1 refuses the directory.
+                    OwnerFile.write(disk, clusterId, loop.nodeId(), owner.lineage());
                 }
-                LOGGER.error("The disk is damaged; quarantining its data to catch up from peers: {}", e.getMessage());
+                disk.deleteFormat1Store();
+                return recover(context, owner.lineage(), loop.random(), false);
             }
-        } else if (!disk.listFiles().isEmpty()) {
-            LOGGER.error("The disk has no valid owner file; quarantining its data to catch up from peers");
+            if (!disk.listFiles().isEmpty()) {
+                LOGGER.error("The disk has no valid owner file; quarantining its data to catch up from peers");
+            }
+        } catch (StorageException e) {
+            if (!isDamage(e)) {
+                throw e;
+            }
+            LOGGER.error("The disk is damaged; quarantining its data to catch up from peers: {}", e.getMessage());
         }
         disk.quarantineContents();
         long newLineage = createRandomId(loop.random());
@@ -58,10 +65,18 @@ public record RecoveredDisk(
         return recover(context, newLineage, loop.random(), true);
     }
 
+    /** A device error during a start would otherwise recur at every start. */
+    private static boolean isDamage(StorageException failure) {
+        return switch (failure.getKind()) {
+            case CORRUPT, DEVICE_ERROR -> true;
+            case FULL -> false;
+            case FAILED -> failure.getCause() instanceof StorageException cause && isDamage(cause);
+        };
+    }
+
     private static void formatDisk(StorageContext context, long lineage, long diskIdentity) {
-        Disk disk = context.environment().disk();
-        try (KeyValueEngine engine = disk.openEngine()) {
-            EngineLayout.formatStore(engine, lineage, new Checkpoint(1, 1));
+        try (Engine engine = Engine.createStore(context, StoreMetadata.createInitial(lineage))) {
+            engine.completeRecovery(engine.getMetadata());
         }
         LogSegments segments = new LogSegments(context);
         try {
@@ -75,24 +90,27 @@ public record RecoveredDisk(
 
     private static RecoveredDisk recover(
             StorageContext context, long lineage, RandomGenerator random, boolean isFormatted) {
-        Disk disk = context.environment().disk();
-        KeyValueEngine engine = disk.openEngine();
         LogSegments segments = new LogSegments(context);
+        Engine engine = null;
         try {
-            if (EngineLayout.readLineage(engine) != lineage) {
-                throw RecoveredLog.createDamage("the store was not created with lineage=" + lineage);
+            engine = Engine.openStore(context);
+            StoreMetadata metadata = engine.getMetadata();
+            if (metadata.lineage() != lineage) {
+                throw StorageException.createDamage("the store was not created with lineage=" + lineage);
             }
-            Checkpoint checkpoint = EngineLayout.readCheckpoint(engine);
-            long installCount = EngineLayout.readInstallCount(engine);
+            Checkpoint checkpoint = metadata.checkpoint();
+            long installCount = metadata.installCount();
             RecoveredLog recoveredLog = RecoveredLog.recover(segments, lineage, checkpoint.replaySequence());
             FrameHeader last = recoveredLog.lastHeader();
             if (last.sequence() < checkpoint.requiredSequence() || installCount < last.installCount()) {
-                throw RecoveredLog.createDamage(
+                throw StorageException.createDamage(
                         "the log ends at sequence=%d with installCount=%d, but the store has %s and installCount=%d"
                                 .formatted(last.sequence(), last.installCount(), checkpoint, installCount));
             }
-            updateReplayLimit(engine, context.settings(), recoveredLog.totalBytes());
-            Map<Integer, Integer> liveGenerations = EngineLayout.recoverGenerations(engine);
+            checkReplayLimit(metadata.maxReplayBytes(), context.settings(), recoveredLog.totalBytes());
+            engine.completeRecovery(
+                    metadata.withMaxReplayBytes(context.settings().maxReplayBytes()));
+            Map<Integer, Integer> liveGenerations = metadata.liveGenerations();
 
             long diskIdentity = chooseIdentity(context, last, random);
             DiskTrust trust = isFormatted ? DiskTrust.BY_IDENTITY : decideTrust(context, last, diskIdentity);
@@ -105,23 +123,21 @@ public record RecoveredDisk(
             return new RecoveredDisk(engine, segments, recoveredLog, log, liveGenerations, installCount, trust);
         } catch (StorageException | IllegalStateException e) {
             segments.close();
-            engine.close();
+            if (engine != null) {
+                engine.close();
+            }
             throw e;
         }
     }
 
     /** The log is replayed into the heap, so a log that a larger heap has written may not fit. */
-    private static void updateReplayLimit(KeyValueEngine engine, StorageSettings settings, long logBytes) {
-        long previousLimitBytes = EngineLayout.readReplayLimit(engine);
+    private static void checkReplayLimit(long previousLimitBytes, StorageSettings settings, long logBytes) {
         if (settings.maxReplayBytes() < previousLimitBytes && logBytes > settings.maxReplayBytes()) {
             throw new IllegalStateException(
                     ("memory_mib was lowered, and the heap can now replay maxReplayBytes=%d, but "
                                     + "the log has logBytes=%d. Start with the previous memory_mib, stop writes for two "
                                     + "minutes, and then lower it.")
                             .formatted(settings.maxReplayBytes(), logBytes));
-        }
-        if (settings.maxReplayBytes() != previousLimitBytes) {
-            EngineLayout.writeReplayLimit(engine, settings.maxReplayBytes());
         }
     }
 

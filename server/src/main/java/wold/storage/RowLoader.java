@@ -134,7 +134,7 @@ final class RowLoader {
             int loadBytes = 0;
             for (LoadedRow row : queued.load.rows()) {
                 if (row.value == ShardStore.NOT_CACHED && loadBytes <= ShardStore.MAX_LOAD_BYTES) {
-                    row.value = rows.engine.get(EngineLayout.prependPrefix(queued.load.prefix(), row.key));
+                    row.value = rows.engine.readValue(EngineLayout.prependPrefix(queued.load.prefix(), row.key));
                     queued.readBytes += getValueBytes(row);
                 }
                 loadBytes += getValueBytes(row);

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import wold.runtime.Disk;
-import wold.runtime.KeyValueEngine;
 
 /** Files that are written from offset 0, in memory. */
 final class FakeDisk implements Disk {
@@ -39,6 +38,11 @@ final class FakeDisk implements Disk {
             }
 
             @Override
+            public void truncate(long size) {
+                throw new UnsupportedOperationException();
+            }
+
+            @Override
             public void sync() {}
 
             @Override
@@ -48,11 +52,6 @@ final class FakeDisk implements Disk {
 
     @Override
     public void deleteFile(String name) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public KeyValueEngine openEngine() {
         throw new UnsupportedOperationException();
     }
 

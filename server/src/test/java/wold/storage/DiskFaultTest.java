@@ -23,13 +23,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 import wold.runtime.DecodingException;
 import wold.runtime.DiskTrust;
 import wold.runtime.KeyRange;
-import wold.runtime.KeyValueEngine;
 import wold.runtime.LoopStorage.Pressure;
 import wold.runtime.Row;
 import wold.runtime.ShardStore;
 import wold.runtime.StorageException;
+import wold.runtime.Versions;
+import wold.storage.engine.RowCursor;
 import wold.storage.environment.StorageSettings;
-import wold.storage.file.FileDisk;
+import wold.storage.format.EngineLayout;
+import wold.storage.format.Envelope;
 
 class DiskFaultTest {
     private static final byte[] KEY = {0, 0, 0, 2, 7};
@@ -141,31 +143,36 @@ class DiskFaultTest {
     @Test
     void quarantinesMissingStore() throws IOException {
         runNode(node -> node.commitRecords("first"));
-        Files.move(root.resolve("data/state/store"), root.resolve("removed"));
+        deleteStore();
         assertQuarantined();
     }
 
     @Test
     void quarantinesStoreOlderThanRecycledLog() throws IOException {
         runNode(node -> node.commitRecords("first"));
-        saveCopy("data/state/store");
+        copyStore("data/state", "copy");
         runNode(node -> {
             for (int i = 0; i < 30; i++) {
                 node.commitRecords(LARGE_RECORD, LARGE_RECORD);
                 node.completeCheckpoint();
             }
-            assertThat(node.disk.listFiles()).as("segments are recycled").hasSizeLessThan(7);
+            assertThat(node.disk.listFiles())
+                    .filteredOn(name -> name.startsWith("log-"))
+                    .as("segments are recycled")
+                    .hasSizeLessThan(6);
         });
-        restoreCopy("data/state/store");
+        deleteStore();
+        copyStore("copy", "data/state");
         assertQuarantined();
     }
 
     @Test
     void quarantinesStoreThatLacksInstall() throws IOException {
         runNode(node -> node.commitRecords("first"));
-        saveCopy("data/state/store");
+        copyStore("data/state", "copy");
         runNode(node -> installSnapshot(node, 0, 1));
-        restoreCopy("data/state/store");
+        deleteStore();
+        copyStore("copy", "data/state");
         assertQuarantined();
     }
 
@@ -361,6 +368,32 @@ class DiskFaultTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"owner", "manifest-", "log-"})
+    void quarantinesDiskWithDeviceErrorAtStart(String filePrefix) {
+        runNode(node -> node.commitRecords("first"));
+        try (TestNode node =
+                new TestNode(root, TestNode.SETTINGS, "cluster", 1, 100, disk -> disk.unreadablePrefix = filePrefix)) {
+            assertThat(node.getDiskIdentity()).isNotEqualTo(diskIdentity);
+            assertThat(node.getReplayedTexts()).isEmpty();
+        }
+        assertThat(root.resolve("data/damaged/log-000000")).exists();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.MIN_DATA_FORMAT - 1, Versions.DATA_FORMAT + 1})
+    void refusesUnknownDataFormatWithoutChangingTheDisk(int dataFormat) throws IOException {
+        runNode(node -> node.commitRecords("first"));
+        Path ownerFile = root.resolve("data/state/owner");
+        byte[] original = Files.readAllBytes(ownerFile);
+        assertThat((int) original[0]).isEqualTo(Versions.DATA_FORMAT);
+        Files.write(ownerFile, Envelope.appendChecksum(Envelope.begin(dataFormat)));
+        assertThatThrownBy(() -> new TestNode(root, 0))
+                .hasMessageContainingAll("data format=" + dataFormat, Versions.RELEASE);
+        Files.write(ownerFile, original);
+        assertIdentityKept("first");
+    }
+
     @Test
     void refusesLockedOrForeignDirectory() {
         runNode(_ ->
@@ -435,15 +468,39 @@ class DiskFaultTest {
         assertThat(countShardRows()).isZero();
     }
 
-    private int countShardRows() {
-        try (FileDisk disk = FileDisk.open(root.resolve("data"), 0);
-                KeyValueEngine engine = disk.openEngine();
-                KeyValueEngine.Cursor cursor =
-                        engine.openCursor(new KeyRange(new byte[] {0, 1}, new byte[] {1}), false)) {
-            return (int) Stream.generate(cursor::readRow)
-                    .takeWhile(row -> row != null)
-                    .count();
+    /** Counts the rows of all generations. */
+    private long countShardRows() {
+        try (TestNode node = new TestNode(root, 0)) {
+            long rowCount = 0;
+            for (int shard = 0; shard < 3; shard++) {
+                KeyRange range =
+                        new KeyRange(EngineLayout.createPrefix(shard, 0), EngineLayout.createPrefix(shard + 1, 0));
+                try (RowCursor cursor = node.getEngine().openCursor(range, false)) {
+                    rowCount += Stream.generate(cursor::readRow)
+                            .takeWhile(row -> row != null)
+                            .count();
+                }
+            }
+            return rowCount;
         }
+    }
+
+    private void copyStore(String source, String target) throws IOException {
+        for (Path file : listStoreFiles(source)) {
+            Files.copy(file, Files.createDirectories(root.resolve(target)).resolve(file.getFileName()));
+        }
+    }
+
+    private void deleteStore() throws IOException {
+        for (Path file : listStoreFiles("data/state")) {
+            Files.delete(file);
+        }
+    }
+
+    private List<Path> listStoreFiles(String directory) throws IOException {
+        return listTree(root.resolve(directory)).stream()
+                .filter(path -> path.getFileName().toString().matches("(rows|manifest)-.*"))
+                .toList();
     }
 
     private static byte[] readChunk(TestNode node, int shard) {

@@ -3,8 +3,6 @@ package wold.storage;
 import java.nio.ByteBuffer;
 import java.util.List;
 import wold.runtime.Disk;
-import wold.runtime.KeyRange;
-import wold.runtime.KeyValueEngine;
 import wold.runtime.StorageException;
 
 /** A real disk whose writes and syncs fail on demand. */
@@ -13,6 +11,11 @@ final class FaultyDisk implements Disk {
     boolean areFilesFull;
     boolean isEngineFull;
     boolean isSyncFailing;
+    long rowFileReadCount;
+
+    /** Reads of the files whose names start with this fail with a device error, until the disk is quarantined. */
+    String unreadablePrefix = "none";
+
     long freeBytes = Long.MAX_VALUE;
 
     FaultyDisk(Disk delegate) {
@@ -41,13 +44,21 @@ final class FaultyDisk implements Disk {
 
             @Override
             public void read(ByteBuffer target, long offset) {
+                failIf(name.startsWith(unreadablePrefix), StorageException.Kind.DEVICE_ERROR);
+                rowFileReadCount += name.startsWith("rows-") ? 1 : 0;
                 file.read(target, offset);
             }
 
             @Override
             public void write(ByteBuffer source, long offset) {
+                failIf(isEngineFull && !name.startsWith("log-"), StorageException.Kind.FULL);
                 file.write(areFilesFull ? source.slice(source.position(), source.remaining() / 2) : source, offset);
                 failIf(areFilesFull, StorageException.Kind.FULL);
+            }
+
+            @Override
+            public void truncate(long size) {
+                file.truncate(size);
             }
 
             @Override
@@ -69,55 +80,8 @@ final class FaultyDisk implements Disk {
     }
 
     @Override
-    public KeyValueEngine openEngine() {
-        KeyValueEngine engine = delegate.openEngine();
-        return new KeyValueEngine() {
-            @Override
-            public boolean mayContain(byte[] key, int keyLength) {
-                return engine.mayContain(key, keyLength);
-            }
-
-            @Override
-            public byte[] get(byte[] key) {
-                return engine.get(key);
-            }
-
-            @Override
-            public Cursor openCursor(KeyRange range, boolean descending) {
-                return engine.openCursor(range, descending);
-            }
-
-            @Override
-            public void put(byte[] key, byte[] value) {
-                engine.put(key, value);
-            }
-
-            @Override
-            public void deleteRange(KeyRange range) {
-                engine.deleteRange(range);
-            }
-
-            @Override
-            public void sync() {
-                failIf(isEngineFull, StorageException.Kind.FULL);
-                engine.sync();
-            }
-
-            @Override
-            public BulkWriter beginBulkWrite() {
-                failIf(isEngineFull, StorageException.Kind.FULL);
-                return engine.beginBulkWrite();
-            }
-
-            @Override
-            public void close() {
-                engine.close();
-            }
-        };
-    }
-
-    @Override
     public void quarantineContents() {
+        unreadablePrefix = "none";
         delegate.quarantineContents();
     }
 

@@ -1,10 +1,7 @@
 package wold.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,15 +17,11 @@ import org.junit.jupiter.api.io.TempDir;
 import wold.runtime.ByteReader;
 import wold.runtime.Clock;
 import wold.runtime.FaultInjector;
-import wold.runtime.KeyRange;
-import wold.runtime.KeyValueEngine;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.ShardStore;
-import wold.runtime.StorageException;
 import wold.storage.environment.StorageEnvironment;
 import wold.storage.environment.StorageSettings;
-import wold.storage.file.FileDisk;
 
 /** Runs the production environment, with its threads and native memory; the test's thread is the loop. */
 class FileStorageTest implements Clock, LoopStorage.Listener {
@@ -40,22 +33,6 @@ class FileStorageTest implements Clock, LoopStorage.Listener {
     private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
     private final List<Integer> replayedRows = new ArrayList<>();
     private long syncedBatch;
-
-    @Test
-    void deletesRowsThatFollowManyDeletedOnes(@TempDir Path root) {
-        try (FileDisk disk = FileDisk.open(root, 1 << 20);
-                KeyValueEngine engine = disk.openEngine()) {
-            engine.put(new byte[] {(byte) 200}, createValue(0));
-            try (KeyValueEngine.BulkWriter writer = engine.beginBulkWrite()) {
-                for (int row = 0; row < 200; row++) {
-                    writer.put(MemorySegment.ofArray(new byte[] {(byte) row}), 0, 1, -1);
-                }
-                writer.commit();
-            }
-            engine.deleteRange(new KeyRange(new byte[] {0}, new byte[] {-1}));
-            assertThat(engine.get(new byte[] {(byte) 200})).isNull();
-        }
-    }
 
     @Test
     @Timeout(120)
@@ -99,20 +76,6 @@ class FileStorageTest implements Clock, LoopStorage.Listener {
                 absentCount += loop.getStore(0).get(createKey(row)) == null ? 1 : 0;
             }
             assertThat(absentCount).as("new keys need no disk read").isGreaterThan(ROW_COUNT * 95 / 100);
-        }
-    }
-
-    @Test
-    void reportsFailureOfPutFromNativeMemory(@TempDir Path root) {
-        try (Arena arena = Arena.ofConfined();
-                FileDisk disk = FileDisk.open(root, 0);
-                KeyValueEngine engine = disk.openEngine();
-                KeyValueEngine.BulkWriter writer = engine.beginBulkWrite()) {
-            MemorySegment rows = arena.allocateFrom("b1a2");
-            writer.put(rows, 0, 1, 1);
-            assertThatThrownBy(() -> writer.put(rows, 2, 1, 1))
-                    .isInstanceOf(StorageException.class)
-                    .hasMessageContaining("ascending order");
         }
     }
 

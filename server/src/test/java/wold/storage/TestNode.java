@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import wold.runtime.ByteReader;
 import wold.runtime.Clock;
 import wold.runtime.KeyRange;
@@ -19,12 +20,13 @@ import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.Row;
 import wold.runtime.ShardStore;
+import wold.storage.engine.Engine;
 import wold.storage.environment.StorageEnvironment;
 import wold.storage.environment.StorageSettings;
 import wold.storage.file.FileDisk;
 import wold.storage.file.MappedMarker;
 
-/** Storage on real files and RocksDB, whose tasks run on the test's thread in a seeded order. Closing it is a crash. */
+/** Storage on real files, whose tasks run on the test's thread in a seeded order. Closing it is a crash. */
 public final class TestNode implements AutoCloseable, Clock {
     static final StorageSettings SETTINGS =
             new StorageSettings(1 << 20, 1 << 20, TimeUnit.HOURS.toNanos(1), 1 << 16, 64, 1 << 20, false);
@@ -51,11 +53,22 @@ public final class TestNode implements AutoCloseable, Clock {
     }
 
     TestNode(Path root, StorageSettings settings, String clusterId, int loopCount, long seed) {
+        this(root, settings, clusterId, loopCount, seed, _ -> {});
+    }
+
+    TestNode(
+            Path root,
+            StorageSettings settings,
+            String clusterId,
+            int loopCount,
+            long seed,
+            Consumer<FaultyDisk> prepareDisk) {
         random = new SplittableRandom(seed);
         writtenBatches = new long[loopCount];
         syncedBatches = new long[loopCount];
         queues.add(unorderedQueue);
-        disk = new FaultyDisk(FileDisk.open(root.resolve("data"), settings.getEngineBytes()));
+        disk = new FaultyDisk(FileDisk.open(root.resolve("data")));
+        prepareDisk.accept(disk);
         List<LoopContext> loops = new ArrayList<>();
         for (int i = 0; i < loopCount; i++) {
             loops.add(new LoopContext(1, i, loopCount, this, random.split(), createExecutor(), this::reachPoint));
@@ -118,6 +131,10 @@ public final class TestNode implements AutoCloseable, Clock {
 
     boolean isSynced() {
         return Arrays.equals(writtenBatches, syncedBatches);
+    }
+
+    public Engine getEngine() {
+        return ((StorageLoop) getLoop(0)).getRows().engine;
     }
 
     void advanceClock(long durationNanos) {

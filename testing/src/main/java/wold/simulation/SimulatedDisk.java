@@ -3,10 +3,10 @@ package wold.simulation;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import wold.runtime.Disk;
-import wold.runtime.KeyValueEngine;
 import wold.runtime.StorageException;
 
 /** One machine's data directory. It outlives the processes that use it. */
@@ -22,7 +22,7 @@ final class SimulatedDisk implements Disk {
     }
 
     /** The contents as a power loss at the time of the copy would have left them. */
-    record Image(Map<String, SimulatedFile> files, SimulatedEngine engine, boolean isFormatted) {}
+    record Image(Map<String, SimulatedFile> files, boolean isFormatted) {}
 
     Space space = Space.AMPLE;
     boolean failNextSync;
@@ -33,14 +33,13 @@ final class SimulatedDisk implements Disk {
     private final Scheduler scheduler;
     private final Consumer<String> operationListener;
     private final Map<String, SimulatedFile> files = new TreeMap<>();
-    private SimulatedEngine engine;
+
     private boolean damaged;
 
     /** {@code operationListener} runs before or after each blocking operation, and may crash or block the caller. */
     SimulatedDisk(Scheduler scheduler, Consumer<String> operationListener) {
         this.scheduler = scheduler;
         this.operationListener = operationListener;
-        this.engine = new SimulatedEngine(this, scheduler.random);
     }
 
     @Override
@@ -64,11 +63,6 @@ final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public KeyValueEngine openEngine() {
-        return engine;
-    }
-
-    @Override
     public void quarantineContents() {
         if (isFormatted && !damaged) {
             throw new SimulationFailure("the node discarded a disk that was never damaged");
@@ -85,11 +79,6 @@ final class SimulatedDisk implements Disk {
     @Override
     public void close() {}
 
-    /** A process crash loses the engine's buffers, but not the page cache. */
-    void handleProcessCrash() {
-        engine.loseUnsyncedChanges();
-    }
-
     void handlePowerLoss() {
         for (SimulatedFile file : files.values()) {
             scheduler.addCoverage("disk.tornFile", file.tearUnsyncedWrites(scheduler.random) ? 1 : 0);
@@ -98,38 +87,43 @@ final class SimulatedDisk implements Disk {
 
     void eraseContents() {
         files.clear();
-        engine = new SimulatedEngine(this, scheduler.random);
+
         damaged = false;
         isFormatted = false;
     }
 
     Image createImage() {
-        var image = new Image(new TreeMap<>(), engine.createCopy(), isFormatted);
+        var image = new Image(new TreeMap<>(), isFormatted);
         files.forEach((name, file) -> image.files().put(name, file.createCopy()));
         image.files().values().forEach(file -> file.tearUnsyncedWrites(scheduler.random));
-        image.engine().loseUnsyncedChanges();
+
         return image;
     }
 
     void restoreImage(Image image) {
         files.clear();
         image.files().forEach((name, file) -> files.put(name, file.createCopy()));
-        engine = image.engine().createCopy();
+
         isFormatted = image.isFormatted();
     }
 
-    /** Damages or removes one file, one row or the whole engine. */
+    /** Damages or removes one file, or removes all files of the store. */
     void corruptContents() {
         damaged = true;
         int kind = scheduler.random.nextInt(8);
-        if (kind == 0) {
-            engine = new SimulatedEngine(this, scheduler.random);
-        } else if (kind <= 2 || files.isEmpty()) {
-            engine.corruptRow();
+        List<String> storeNames = listFiles().stream()
+                .filter(name -> name.matches("(rows|manifest)-.*"))
+                .toList();
+        List<String> otherNames =
+                listFiles().stream().filter(name -> !storeNames.contains(name)).toList();
+        if (kind == 0 || otherNames.isEmpty()) {
+            storeNames.forEach(files::remove);
+        } else if (kind <= 2 && !storeNames.isEmpty()) {
+            Objects.requireNonNull(files.get(scheduler.drawElement(storeNames))).corruptBytes(scheduler.random);
         } else if (kind == 3) {
             files.remove(scheduler.drawElement(listFiles()));
         } else {
-            scheduler.drawElement(List.copyOf(files.values())).corruptBytes(scheduler.random);
+            Objects.requireNonNull(files.get(scheduler.drawElement(otherNames))).corruptBytes(scheduler.random);
         }
     }
 
@@ -139,11 +133,6 @@ final class SimulatedDisk implements Disk {
 
     void reachOperation(String name) {
         operationListener.accept(name);
-    }
-
-    /** A failed sync of the engine stops the node, so it may drop the dirty pages of every file. */
-    void reachSync(String name) {
-        reachSync(name, this::handlePowerLoss);
     }
 
     private void reachSync(String name, Runnable dropDirtyPages) {
@@ -180,6 +169,7 @@ final class SimulatedDisk implements Disk {
 
         @Override
         public void read(ByteBuffer target, long offset) {
+            reachOperation("disk.read");
             if (offset + target.remaining() > file.getSize()) {
                 throw new SimulationFailure("read at offset=" + offset + " passes size=" + file.getSize());
             }
@@ -195,6 +185,11 @@ final class SimulatedDisk implements Disk {
                 checkFreeSpace();
             }
             file.writeBytes(source, Math.toIntExact(offset), length);
+        }
+
+        @Override
+        public void truncate(long size) {
+            file.truncateTo(Math.toIntExact(size));
         }
 
         @Override

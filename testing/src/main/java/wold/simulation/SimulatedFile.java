@@ -83,7 +83,7 @@ final class SimulatedFile {
         return copy;
     }
 
-    private void truncateTo(int newSize) {
+    void truncateTo(int newSize) {
         Arrays.fill(bytes, newSize, size, (byte) 0);
         size = newSize;
         syncWrites();

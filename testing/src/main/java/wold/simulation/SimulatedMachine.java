@@ -132,7 +132,6 @@ final class SimulatedMachine {
         if (stopped != null) {
             cluster.scheduler.printTrace(() -> "== node.stop " + this);
             stopped.markStopped();
-            disk.handleProcessCrash();
         }
         long expectedStopCount = ++stopCount;
         if (downtimeNanos != UNTIL_STARTED) {

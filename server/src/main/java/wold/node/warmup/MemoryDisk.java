@@ -6,13 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import wold.runtime.Disk;
-import wold.runtime.KeyValueEngine;
 import wold.runtime.Marker;
 
 /** The disk and the marker of a shadow node, on the heap. It loses nothing when that node restarts. */
 final class MemoryDisk implements Disk, Marker {
     private final Map<String, File> filesByName = new TreeMap<>();
-    private MemoryEngine engine = new MemoryEngine();
+
     private long diskIdentity;
     private long position;
 
@@ -32,14 +31,8 @@ final class MemoryDisk implements Disk, Marker {
     }
 
     @Override
-    public KeyValueEngine openEngine() {
-        return engine;
-    }
-
-    @Override
     public void quarantineContents() {
         filesByName.clear();
-        engine = new MemoryEngine();
     }
 
     @Override
@@ -86,6 +79,11 @@ final class MemoryDisk implements Disk, Marker {
                 content = Arrays.copyOf(content, endOffset);
             }
             source.get(content, (int) offset, source.remaining());
+        }
+
+        @Override
+        public void truncate(long size) {
+            content = Arrays.copyOf(content, Math.toIntExact(size));
         }
 
         @Override

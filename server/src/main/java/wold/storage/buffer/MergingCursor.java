@@ -5,12 +5,12 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.KeyRange;
-import wold.runtime.KeyValueEngine;
 import wold.runtime.Row;
+import wold.storage.engine.RowCursor;
 
 /** Lays buffered rows over those of another cursor, which it closes. */
-public final class MergingCursor implements KeyValueEngine.Cursor {
-    private final KeyValueEngine.Cursor base;
+public final class MergingCursor implements RowCursor {
+    private final RowCursor base;
     private final boolean descending;
     private final SortedRun run;
     private final int endIndex;
@@ -25,7 +25,7 @@ public final class MergingCursor implements KeyValueEngine.Cursor {
 
     private record Write(byte[] key, byte @Nullable [] value) {}
 
-    public MergingCursor(KeyValueEngine.Cursor base, SortedRun run, KeyRange range, boolean descending) {
+    public MergingCursor(RowCursor base, SortedRun run, KeyRange range, boolean descending) {
         this.base = base;
         this.descending = descending;
         this.run = run;

@@ -1,31 +1,26 @@
 package wold.storage.cache;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.lang.foreign.MemorySegment;
-import wold.runtime.KeyRange;
-import wold.runtime.KeyValueEngine;
-import wold.runtime.Row;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import wold.storage.environment.StorageContext;
 import wold.storage.format.EngineLayout;
 
 /**
  * One Bloom filter over all keys that were written, which proves a key absent with one memory access where the engine needs
- * several per sorted run. It is not stored: a background scan fills it after a start. Until then, and once it is
- * saturated, the engine's own filters decide. Any thread may call it.
+ * several per sorted run. {@link KeyFilterStore} fills it after a start. Until then,
+ * each read of an uncached key goes to the engine. Any thread may call it.
  */
 public final class KeyFilter {
     private static final int BITS_PER_KEY = 4;
     private static final int BIT_INDEX_BITS = 6;
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
-    private static final int SCAN_STEP_ROW_COUNT = 4096;
-    private static final long SCAN_STEP_BYTES = 4 << 20;
-    private static final byte[] END_KEY = {-1, -1, -1, -1, -1, -1};
 
-    private final StorageContext context;
-    private final KeyValueEngine engine;
     private final Hasher64 hasher;
     private final MemorySegment words;
     private final long wordCount;
@@ -34,9 +29,7 @@ public final class KeyFilter {
     private volatile boolean isSaturated;
 
     /** {@code hashSeed} is random, so that clients cannot choose keys that collide. */
-    public KeyFilter(StorageContext context, KeyValueEngine engine, long hashSeed) {
-        this.context = context;
-        this.engine = engine;
+    public KeyFilter(StorageContext context, long hashSeed) {
         this.hasher = Hashing.komihash5_0(hashSeed);
         this.wordCount = context.settings().getKeyFilterBytes() / Long.BYTES;
         // The first few writes would otherwise fault in every page, on a loop.
@@ -44,12 +37,12 @@ public final class KeyFilter {
                 context.environment().allocator().apply(wordCount * Long.BYTES).fill((byte) 0);
     }
 
-    public long hashKey(byte[] engineKey) {
+    public long hashEngineKey(byte[] source, int offset, int length) {
         return hashKey(
-                EngineLayout.packPrefix(engineKey),
-                engineKey,
-                EngineLayout.PREFIX_BYTES,
-                engineKey.length - EngineLayout.PREFIX_BYTES);
+                EngineLayout.packPrefix(source, offset),
+                source,
+                offset + EngineLayout.PREFIX_BYTES,
+                length - EngineLayout.PREFIX_BYTES);
     }
 
     /** Reads the key where it is, since loading bytes that were just copied stalls the processor. */
@@ -83,7 +76,7 @@ public final class KeyFilter {
         return sum;
     }
 
-    /** Returns whether a key that is not excluded usually exists, so that asking the engine's filters is wasted. */
+    /** Returns whether a key that is not excluded usually exists. */
     public boolean isSelective() {
         return isComplete && !isSaturated;
     }
@@ -103,37 +96,45 @@ public final class KeyFilter {
             newBitCount += Long.bitCount(mask & ~word);
             newKeyBits |= (mask & ~word) == 0 ? 0 : 1L << i;
         }
+        countNewBits(newBitCount);
+        return newKeyBits;
+    }
+
+    long getByteCount() {
+        return words.byteSize();
+    }
+
+    boolean isSaturated() {
+        return isSaturated;
+    }
+
+    /** Called once every stored key has been added. */
+    void markComplete() {
+        isComplete = true;
+    }
+
+    /** Needs no lock: bits are never cleared, so the copy has all keys that were added before the call. */
+    void copyBits(long offset, byte[] target, int length) {
+        MemorySegment.copy(words, JAVA_BYTE, offset, target, 0, length);
+    }
+
+    /** Sets the bits that {@link #copyBits} copied from a filter with the same size and seed. */
+    synchronized void mergeBits(long offset, byte[] source, int length) {
+        ByteBuffer sourceWords = ByteBuffer.wrap(source).order(ByteOrder.nativeOrder());
+        long newBitCount = 0;
+        for (int i = 0; i < length; i += Long.BYTES) {
+            long word = words.get(JAVA_LONG_UNALIGNED, offset + i);
+            words.set(JAVA_LONG_UNALIGNED, offset + i, word | sourceWords.getLong(i));
+            newBitCount += Long.bitCount(sourceWords.getLong(i) & ~word);
+        }
+        countNewBits(newBitCount);
+    }
+
+    private void countNewBits(long newBitCount) {
         setBitCount += newBitCount;
         // With 13/16 of the bits set, almost every second absent key would cost a load.
         if (setBitCount > wordCount * Long.SIZE * 13 / 16) {
             isSaturated = true;
-        }
-        return newKeyBits;
-    }
-
-    /** Adds the engine's keys from {@code startKey} on, in steps between which other maintenance runs. */
-    public void scheduleScan(byte[] startKey) {
-        context.monitor().submitTask(context.environment().maintenanceExecutor(), () -> scanKeys(startKey));
-    }
-
-    private void scanKeys(byte[] startKey) {
-        long[] hashes = new long[(int) Math.min(SCAN_STEP_ROW_COUNT, wordCount)];
-        int count = 0;
-        Row row;
-        try (KeyValueEngine.Cursor cursor = engine.openCursor(new KeyRange(startKey, END_KEY), false)) {
-            long byteCount = 0;
-            for (row = cursor.readRow();
-                    row != null && count < hashes.length && byteCount < SCAN_STEP_BYTES;
-                    row = cursor.readRow()) {
-                hashes[count++] = hashKey(row.key());
-                byteCount += row.value().length;
-            }
-        }
-        addKeys(hashes, count);
-        if (row == null) {
-            isComplete = true;
-        } else if (!isSaturated) {
-            scheduleScan(row.key());
         }
     }
 

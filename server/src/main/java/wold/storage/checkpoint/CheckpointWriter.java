@@ -1,53 +1,97 @@
 package wold.storage.checkpoint;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import wold.runtime.KeyValueEngine;
-import wold.runtime.Row;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import wold.runtime.KeyRange;
 import wold.storage.buffer.BufferedRows;
 import wold.storage.buffer.ShardBuffer;
 import wold.storage.buffer.SortedRun;
 import wold.storage.buffer.WriteBuffer;
-import wold.storage.format.EngineLayout;
+import wold.storage.engine.Engine;
+import wold.storage.engine.SortedFile;
+import wold.storage.engine.SortedFileWriter;
+import wold.storage.engine.StoreMetadata;
 
-/** Moves frozen write buffers into the engine in one atomic bulk write. */
+/** Moves frozen write buffers into one new file for each partition, in steps that can be repeated after a full disk. */
 final class CheckpointWriter {
-    private CheckpointWriter() {}
+    private static final int STEP_BYTES = 256 << 10;
 
-    /** Returns the number of rows written. Blocks. */
-    static long writeCheckpoint(KeyValueEngine engine, List<WriteBuffer> buffers, EngineLayout.Checkpoint checkpoint) {
-        List<ShardBuffer> shardBuffers = buffers.stream()
-                .flatMap(buffer -> buffer.getShardBuffers().stream())
-                .sorted(Comparator.comparing(ShardBuffer::getPrefix, Arrays::compareUnsigned))
+    private final Engine engine;
+    private final StoreMetadata.Checkpoint checkpoint;
+    private final List<KeyRange> deletions;
+    private final ArrayDeque<ShardBuffer> pendingShards;
+    private final List<SortedFile> files = new ArrayList<>();
+    private SortedFileWriter writer;
+    private int partitionIndex;
+    private SortedRun run = SortedRun.EMPTY;
+    private int runIndex;
+    private byte[] row = new byte[256];
+    private long rowCount;
+
+    CheckpointWriter(Engine engine, List<WriteBuffer> buffers, StoreMetadata.Checkpoint checkpoint) {
+        this.engine = engine;
+        this.checkpoint = checkpoint;
+        this.deletions = buffers.stream()
+                .flatMap(buffer -> buffer.getDeletions().stream())
                 .toList();
-        long rowCount = 0;
-        try (KeyValueEngine.BulkWriter writer = engine.beginBulkWrite()) {
-            Row checkpointRow = EngineLayout.createCheckpointRow(checkpoint);
-            writer.put(
-                    MemorySegment.ofArray(EngineLayout.prependPrefix(checkpointRow.key(), checkpointRow.value())),
-                    0,
-                    checkpointRow.key().length,
-                    checkpointRow.value().length);
-            for (ShardBuffer shardBuffer : shardBuffers) {
-                SortedRun run = shardBuffer.captureRows().get();
-                writeRun(writer, run);
-                rowCount += run.references().length;
-            }
-            writer.commit();
-        }
+        this.pendingShards = buffers.stream()
+                .flatMap(buffer -> buffer.getShardBuffers().stream())
+                .sorted(Comparator.comparing(
+                        ShardBuffer::getPrefix,
+                        Comparator.comparingInt(engine::getPartitionIndex).thenComparing(Arrays::compareUnsigned)))
+                .collect(Collectors.toCollection(ArrayDeque::new));
+        this.writer = engine.createWriter(false);
+    }
+
+    long getRowCount() {
         return rowCount;
     }
 
-    private static void writeRun(KeyValueEngine.BulkWriter writer, SortedRun run) {
+    /** Returns true once the checkpoint is durable. Blocks. */
+    boolean runStep() {
+        if (runIndex == run.references().length) {
+            ShardBuffer next = pendingShards.peek();
+            int nextPartitionIndex = next == null ? -1 : engine.getPartitionIndex(next.getPrefix());
+            if (nextPartitionIndex != partitionIndex) {
+                Optional.ofNullable(writer.finishFile()).ifPresent(files::add);
+                writer = engine.createWriter(false);
+                partitionIndex = nextPartitionIndex;
+            }
+            if (next == null) {
+                engine.commitChanges(files, deletions, engine.getMetadata().withCheckpoint(checkpoint));
+                return true;
+            }
+            run = pendingShards.remove().captureRows().get();
+            runIndex = 0;
+        }
+        writeRows();
+        return false;
+    }
+
+    private void writeRows() {
         BufferedRows rows = run.rows();
-        for (long reference : run.references()) {
-            writer.put(
-                    rows.getPage(reference),
-                    BufferedRows.getKeyOffset(reference),
-                    rows.getKeyLength(reference),
-                    rows.getValueLength(reference));
+        long[] references = run.references();
+        for (int stepBytes = 0; stepBytes < STEP_BYTES && runIndex < references.length; runIndex++) {
+            long reference = references[runIndex];
+            int keyLength = rows.getKeyLength(reference);
+            int valueLength = rows.getValueLength(reference);
+            int byteCount = keyLength + Math.max(0, valueLength);
+            if (row.length < byteCount) {
+                row = new byte[2 * byteCount];
+            }
+            MemorySegment.copy(
+                    rows.getPage(reference), JAVA_BYTE, BufferedRows.getKeyOffset(reference), row, 0, byteCount);
+            writer.addRow(row, 0, keyLength, valueLength);
+            stepBytes += byteCount;
+            rowCount++;
         }
     }
 }

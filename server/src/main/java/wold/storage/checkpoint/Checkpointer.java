@@ -2,16 +2,20 @@ package wold.storage.checkpoint;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import wold.runtime.LoopStorage.Pressure;
 import wold.storage.RecoveredDisk;
 import wold.storage.StorageLoop;
 import wold.storage.buffer.PagePool;
 import wold.storage.buffer.WriteBuffer;
+import wold.storage.engine.StoreMetadata.Checkpoint;
 import wold.storage.environment.DiskMonitor;
+import wold.storage.environment.PacedTask;
 import wold.storage.environment.StorageContext;
 import wold.storage.environment.StorageSettings;
-import wold.storage.format.EngineLayout.Checkpoint;
 import wold.storage.wal.WriteAheadLog;
 
 /** Decides when to checkpoint, and leads all loops through one checkpoint at a time. Any thread may call it. */
@@ -19,6 +23,16 @@ public final class Checkpointer {
     /** Of the write buffers' budget; the rest takes the writes that arrive during the checkpoint. */
     private static final int TRIGGER_PERCENT = 50;
 
+    /** From this share of the write buffers, or half of its log limit, a checkpoint runs without pauses. */
+    private static final int URGENT_PERCENT = 70;
+
+    /** Otherwise a step and the pause after it take this multiple of the step. */
+    private static final int STEP_PERIOD_FACTOR = 2;
+
+    /** A longer step has waited for the core or the disk, and earns no longer pause. */
+    private static final long MAX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private static final long BACKLOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int BACKLOG_PERCENT = 90;
     private static final int BACKLOG_LOG_FACTOR = 2;
     /** The first checkpoints run code that is not compiled yet, so they are small, each twice the one before. */
@@ -51,6 +65,9 @@ public final class Checkpointer {
     /** Replicas log the same bytes. Varying the trigger keeps the sites from all checkpointing at once. */
     private double triggerFraction = 1;
 
+    private final PacedTask writeTask;
+    private volatile @Nullable CheckpointWriter writer;
+    private volatile boolean isUrgent;
     private Phase phase = Phase.STARTING;
     private int reportedLoopCount;
     private long replaySequence;
@@ -69,6 +86,7 @@ public final class Checkpointer {
         this.context = context;
         this.disk = disk;
         this.pool = pool;
+        this.writeTask = new PacedTask(context, context.environment().checkpointExecutor(), this::runWriteStep);
         this.frozenLogBytes = -disk.recoveredLog().totalBytes();
     }
 
@@ -114,6 +132,8 @@ public final class Checkpointer {
         }
 
         long nowNanos = context.clock().getNanos();
+        isUrgent = bufferPercent >= URGENT_PERCENT || logBytes >= settings.checkpointLogBytes() / 2;
+        writeTask.tick(nowNanos);
         boolean isIntervalOver = nowNanos - lastCheckpointNanos >= settings.checkpointIntervalNanos();
         if (phase == Phase.IDLE
                 && (bufferPercent >= TRIGGER_PERCENT
@@ -153,27 +173,34 @@ public final class Checkpointer {
         List<WriteBuffer> buffers = List.copyOf(frozenBuffers);
         frozenBuffers.clear();
         Checkpoint checkpoint = new Checkpoint(replaySequence, requiredSequence);
-        context.monitor()
-                .submitTask(context.environment().checkpointExecutor(), () -> writeCheckpoint(buffers, checkpoint));
+        writer = new CheckpointWriter(disk.engine(), buffers, checkpoint);
+        writeTask.requestRun();
+        context.faults().reachFaultPoint("storage.checkpointFrozen");
     }
 
-    private void writeCheckpoint(List<WriteBuffer> buffers, Checkpoint checkpoint) {
-        context.faults().reachFaultPoint("storage.checkpointFrozen");
-        long rowCount = CheckpointWriter.writeCheckpoint(disk.engine(), buffers, checkpoint);
-        context.faults().reachFaultPoint("storage.checkpointCommitted");
-        disk.segments().recycleBefore(checkpoint.replaySequence());
-        if (buffers.stream().anyMatch(buffer -> !buffer.getDeletions().isEmpty())) {
-            buffers.forEach(buffer -> buffer.getDeletions().forEach(deletion -> deletion.accept(disk.engine())));
-            context.faults().reachFaultPoint("storage.rangesDeleted");
-            disk.engine().sync();
+    private long runWriteStep() {
+        if (disk.engine().hasCompactionBacklog()) {
+            return BACKLOG_POLL_NANOS;
         }
+        long startNanos = context.clock().getNanos();
+        CheckpointWriter currentWriter = Objects.requireNonNull(writer);
+        if (!currentWriter.runStep()) {
+            return isUrgent
+                    ? 0
+                    : STEP_PERIOD_FACTOR
+                            * Math.min(MAX_STEP_NANOS, context.clock().getNanos() - startNanos);
+        }
+        writer = null;
+        context.faults().reachFaultPoint("storage.checkpointCommitted");
+        disk.segments().recycleBefore(disk.engine().getMetadata().checkpoint().replaySequence());
         synchronized (this) {
             phase = Phase.RELEASING;
             checkpointCount++;
-            checkpointRowCount += rowCount;
+            checkpointRowCount += currentWriter.getRowCount();
             disk.log().setPaused(false);
             loops.forEach(StorageLoop::requestRelease);
         }
+        return PacedTask.FINISHED;
     }
 
     public synchronized void onBufferReleased() {

@@ -2,22 +2,25 @@ package wold.storage.checkpoint;
 
 import java.util.ArrayList;
 import java.util.List;
-import wold.runtime.KeyValueEngine;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import wold.storage.RecoveredDisk;
+import wold.storage.engine.Engine;
+import wold.storage.engine.SortedFile;
+import wold.storage.engine.StoreMetadata;
 import wold.storage.environment.StorageContext;
-import wold.storage.format.EngineLayout;
 import wold.storage.wal.WriteAheadLog;
 
-/** Makes snapshot installs durable in groups: one engine sync and one log frame for all that are waiting. */
+/** Makes snapshot installs durable in groups: one manifest and one log frame for all that are waiting. */
 public final class InstallCommitter {
     private final StorageContext context;
-    private final KeyValueEngine engine;
+    private final Engine engine;
     private final WriteAheadLog log;
     private final List<Install> queue = new ArrayList<>();
     private long installCount;
 
     /** {@code onDurable} runs on the log executor. */
-    record Install(int shard, int oldGeneration, int newGeneration, Runnable onDurable) {}
+    record Install(int shard, int generation, @Nullable SortedFile file, Runnable onDurable) {}
 
     public InstallCommitter(StorageContext context, RecoveredDisk disk) {
         this.context = context;
@@ -38,7 +41,7 @@ public final class InstallCommitter {
     }
 
     private void scheduleGroup() {
-        context.monitor().submitTask(context.environment().maintenanceExecutor(), this::commitGroup);
+        context.monitor().submitTask(context.environment().checkpointExecutor(), this::commitGroup);
     }
 
     private void commitGroup() {
@@ -48,13 +51,14 @@ public final class InstallCommitter {
             group = List.copyOf(queue);
             newInstallCount = installCount + group.size();
         }
+        StoreMetadata metadata = engine.getMetadata();
+        List<SortedFile> files = new ArrayList<>();
         for (Install install : group) {
-            EngineLayout.allocateGeneration(engine, install.shard(), install.oldGeneration());
-            EngineLayout.activateGeneration(engine, install.shard(), install.newGeneration());
+            metadata = metadata.withInstall(install.shard(), install.generation());
+            Optional.ofNullable(install.file()).ifPresent(files::add);
         }
-        EngineLayout.writeInstallCount(engine, newInstallCount);
         context.faults().reachFaultPoint("storage.installWritten");
-        engine.sync();
+        engine.commitChanges(files, List.of(), metadata);
         context.faults().reachFaultPoint("storage.installSynced");
         // Without this frame, a copy of the store from before the install would pass for current.
         log.recordInstalls(

@@ -1,24 +1,30 @@
 package wold.storage.checkpoint;
 
-import java.util.stream.LongStream;
+import org.agrona.collections.LongArrayList;
 import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
 import wold.runtime.DecodingException;
 import wold.runtime.ShardStore;
 import wold.storage.CachedShardStore;
 import wold.storage.LoopRows;
+import wold.storage.engine.SortedFileWriter;
 import wold.storage.environment.TaskBarrier;
 import wold.storage.format.EngineLayout;
 import wold.storage.format.Envelope;
 
-/** Writes a snapshot's chunks into a generation that is not live yet. */
+/** Writes a snapshot's chunks into one sorted file, under a generation that is not live yet. */
 public final class SnapshotInstall implements ShardStore.SnapshotWriter {
     private final LoopRows rows;
     private final InstallCommitter committer;
     private final CachedShardStore store;
     private final int shard;
     private final int generation;
+
+    /** Only the maintenance executor uses it. */
+    private final SortedFileWriter writer;
+
     private boolean isCommitted;
-    private boolean isAborted;
+    private volatile boolean isAborted;
 
     public SnapshotInstall(
             LoopRows rows, InstallCommitter committer, CachedShardStore store, int shard, int generation) {
@@ -27,6 +33,7 @@ public final class SnapshotInstall implements ShardStore.SnapshotWriter {
         this.store = store;
         this.shard = shard;
         this.generation = generation;
+        this.writer = rows.engine.createWriter(true);
     }
 
     /** Throws {@link DecodingException}, and changes nothing, if the chunk fails its checksum. */
@@ -45,22 +52,30 @@ public final class SnapshotInstall implements ShardStore.SnapshotWriter {
         });
     }
 
+    /** {@code body} advances only past rows that were written, so a retry after a full disk continues there. */
     private int writeRows(ByteReader body) {
-        EngineLayout.allocateGeneration(rows.engine, shard, generation);
-        byte[] prefix = EngineLayout.createPrefix(shard, generation);
-        // A retry after a full disk starts over, so the shared reader must not advance.
+        ByteWriter row = new ByteWriter(256)
+                .writeRaw(EngineLayout.createPrefix(shard, generation), 0, EngineLayout.PREFIX_BYTES);
         ByteReader reader =
                 new ByteReader(body.getArray()).wrap(body.getArray(), body.getPosition(), body.getRemaining());
-        LongStream.Builder hashBuilder = LongStream.builder();
-        while (reader.hasRemaining()) {
-            byte[] key = EngineLayout.prependPrefix(prefix, reader.readBytes());
-            rows.engine.put(key, reader.readBytes());
-            hashBuilder.add(rows.filter.hashKey(key));
+        LongArrayList hashes = new LongArrayList();
+        try {
+            while (reader.hasRemaining() && !isAborted) {
+                int rowKeyLength = reader.readVarint();
+                row.truncate(EngineLayout.PREFIX_BYTES)
+                        .writeRaw(reader.getArray(), reader.skip(rowKeyLength), rowKeyLength);
+                int keyLength = row.getLength();
+                int valueLength = reader.readVarint();
+                row.writeRaw(reader.getArray(), reader.skip(valueLength), valueLength);
+                writer.addRow(row.getArray(), 0, keyLength, valueLength);
+                hashes.addLong(rows.filter.hashEngineKey(row.getArray(), 0, keyLength));
+                body.skip(body.getRemaining() - reader.getRemaining());
+            }
+        } finally {
+            rows.filter.addKeys(hashes.toLongArray(), hashes.size());
         }
-        long[] hashes = hashBuilder.build().toArray();
-        rows.filter.addKeys(hashes, hashes.length);
         rows.context.faults().reachFaultPoint("storage.chunkWritten");
-        return hashes.length;
+        return hashes.size();
     }
 
     @Override
@@ -73,14 +88,19 @@ public final class SnapshotInstall implements ShardStore.SnapshotWriter {
             onInstalled.run();
             epoch.finishTask();
         });
-        committer.commitInstall(new InstallCommitter.Install(shard, store.getGeneration(), generation, onDurable));
+        rows.context
+                .monitor()
+                .submitTask(
+                        rows.context.environment().maintenanceExecutor(),
+                        () -> committer.commitInstall(
+                                new InstallCommitter.Install(shard, generation, writer.finishFile(), onDurable)));
     }
 
     @Override
     public void abort() {
         if (!isCommitted && !isAborted) {
             isAborted = true;
-            store.discardGeneration(generation);
+            rows.context.environment().maintenanceExecutor().execute(writer::discardFile);
         }
     }
 }

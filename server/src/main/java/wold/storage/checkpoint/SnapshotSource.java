@@ -5,10 +5,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.ByteWriter;
-import wold.runtime.KeyValueEngine;
 import wold.runtime.Row;
 import wold.runtime.ShardStore;
 import wold.storage.LoopRows;
+import wold.storage.engine.RowCursor;
 import wold.storage.format.EngineLayout;
 import wold.storage.format.Envelope;
 
@@ -21,9 +21,9 @@ public final class SnapshotSource implements ShardStore.SnapshotReader {
     private boolean isClosed;
 
     /** Only the maintenance executor uses it. */
-    private KeyValueEngine.@Nullable Cursor cursor;
+    private @Nullable RowCursor cursor;
 
-    public SnapshotSource(LoopRows rows, Supplier<KeyValueEngine.Cursor> view) {
+    public SnapshotSource(LoopRows rows, Supplier<RowCursor> view) {
         this.rows = rows;
         this.executor = rows.context.environment().maintenanceExecutor();
         rows.submitTask(executor, () -> cursor = view.get(), _ -> {});

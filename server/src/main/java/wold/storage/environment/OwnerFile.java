@@ -3,9 +3,10 @@ package wold.storage.environment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
-import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import wold.runtime.ByteReader;
 import wold.runtime.Disk;
+import wold.runtime.Versions;
 import wold.storage.format.Envelope;
 
 /**
@@ -14,13 +15,16 @@ import wold.storage.format.Envelope;
  */
 public final class OwnerFile {
     static final String NAME = "owner";
-    private static final int VERSION = 1;
+
     private static final int MAX_BYTES = 1 << 16;
+
+    /** {@code dataFormat} covers the whole data directory. */
+    public record Content(int dataFormat, long lineage) {}
 
     private OwnerFile() {}
 
     public static void write(Disk disk, String clusterId, int nodeId, long lineage) {
-        byte[] content = Envelope.appendChecksum(Envelope.begin(VERSION)
+        byte[] content = Envelope.appendChecksum(Envelope.begin(Versions.DATA_FORMAT)
                 .writeBytes(clusterId.getBytes(UTF_8))
                 .writeInt(nodeId)
                 .writeLong(lineage));
@@ -30,10 +34,10 @@ public final class OwnerFile {
         }
     }
 
-    /** Returns nothing if the file is missing or damaged, and throws if it names another owner. */
-    public static OptionalLong readLineage(Disk disk, String clusterId, int nodeId) {
+    /** Returns null if the file is missing or damaged, and throws if it names another owner or an unknown format. */
+    public static @Nullable Content readContent(Disk disk, String clusterId, int nodeId) {
         if (!disk.listFiles().contains(NAME)) {
-            return OptionalLong.empty();
+            return null;
         }
         byte[] content;
         try (Disk.File file = disk.openFile(NAME)) {
@@ -42,9 +46,14 @@ public final class OwnerFile {
             // The process that wrote it may have crashed before its sync.
             file.sync();
         }
-        ByteReader body = Envelope.open(content, "owner file", VERSION);
+        ByteReader body = Envelope.openAnyVersion(content);
         if (body == null) {
-            return OptionalLong.empty();
+            return null;
+        }
+        int dataFormat = Byte.toUnsignedInt(content[0]);
+        if (dataFormat < Versions.MIN_DATA_FORMAT || dataFormat > Versions.DATA_FORMAT) {
+            throw new IllegalStateException("the data directory has data format=" + dataFormat + ", but this is "
+                    + Versions.DESCRIPTION + "; start the release that wrote it");
         }
         String ownerClusterId = new String(body.readBytes(), UTF_8);
         int ownerNodeId = body.readInt();
@@ -53,6 +62,6 @@ public final class OwnerFile {
                     "the data directory belongs to nodeId=%d of cluster=%s, not to nodeId=%d of cluster=%s"
                             .formatted(ownerNodeId, ownerClusterId, nodeId, clusterId));
         }
-        return OptionalLong.of(body.readLong());
+        return new Content(dataFormat, body.readLong());
     }
 }

@@ -12,7 +12,7 @@ import wold.runtime.Marker;
  *
  * @param allocator returns zeroed memory of the given size; heap segments over byte arrays will do
  * @param logExecutor runs one task at a time; writes and syncs the log
- * @param checkpointExecutor runs one task at a time; writes checkpoints
+ * @param checkpointExecutor runs one task at a time; writes checkpoints, compacts, and commits every change of the store
  * @param maintenanceExecutor runs one task at a time, in order; reads and installs snapshots, preallocates the log
  * @param readExecutor runs loads and scans, in any order
  * @param shutdown stops the executors, waits for their running tasks, and frees the allocator's memory

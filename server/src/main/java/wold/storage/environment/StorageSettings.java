@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Limits of one node's storage.
  *
- * @param memoryBytes the total for the row cache, the write buffers, the key filter and the engine's cache; at least 4,096
+ * @param memoryBytes the total for the row cache, the write buffers, the key filter and the index cache; at least 4,096
  * @param checkpointLogBytes a checkpoint starts once this much log was written since the last one started
  * @param checkpointIntervalNanos a checkpoint starts this long after the last one if anything was written
  * @param maxSegmentBytes log segments start at 1/64 of this size and double up to it
@@ -29,6 +29,7 @@ public record StorageSettings(
             new StorageSettings(1L << 30, 768L << 20, TimeUnit.SECONDS.toNanos(60), 64 << 20, 4096, 512L << 20, false);
 
     private static final long MIN_MEMORY_BYTES = 4096;
+    private static final int MIN_PAGE_BYTES = 256;
 
     public StorageSettings {
         if (memoryBytes < MIN_MEMORY_BYTES) {
@@ -109,8 +110,23 @@ public record StorageSettings(
         return memoryBytes / 100 * 25;
     }
 
-    public long getEngineBytes() {
+    public long getIndexCacheBytes() {
         return memoryBytes / 100 * 15;
+    }
+
+    /** Returns the size of a new store's blocks and index pages. */
+    public int getPageBytes() {
+        return Math.max(MIN_PAGE_BYTES, logBlockBytes);
+    }
+
+    /** Returns into how many files a new store splits each checkpoint. Small checkpoints would give tiny files. */
+    public int getPartitionCount() {
+        return Math.clamp(memoryBytes >> 24, 2, 16);
+    }
+
+    /** Returns how many files of equal size are merged at once. Each takes a buffer on the heap. */
+    public int getCompactionFanIn() {
+        return Math.clamp(memoryBytes >> 24, 3, 16);
     }
 
     public long getKeyFilterBytes() {

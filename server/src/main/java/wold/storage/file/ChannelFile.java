@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static wold.storage.file.FileDisk.performOperation;
 
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -13,9 +12,16 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.Disk;
+import wold.runtime.StorageException;
 
 /** Positional reads and writes, through the page cache or past it. */
 final class ChannelFile implements Disk.File {
+    private static final int TRANSFER_BYTES = 512 << 10;
+
+    /** Direct I/O needs aligned native memory. */
+    private static final ThreadLocal<ByteBuffer> TRANSFER_BUFFER = ThreadLocal.withInitial(
+            () -> ByteBuffer.allocateDirect(TRANSFER_BYTES + Disk.BLOCK_BYTES).alignedSlice(Disk.BLOCK_BYTES));
+
     private final Path path;
     private final FileChannel channel;
     private final FileChannel directChannel;
@@ -34,14 +40,36 @@ final class ChannelFile implements Disk.File {
 
     @Override
     public void read(ByteBuffer target, long offset) {
-        performOperation("read", path, () -> {
+        readFully(channel, target, offset);
+    }
+
+    @Override
+    public void readUncached(ByteBuffer target, long offset) {
+        if (!isAligned(target, offset)) {
+            read(target, offset);
+        }
+        for (long origin = offset - target.position(); target.hasRemaining(); ) {
+            ByteBuffer transfer = TRANSFER_BUFFER.get().clear().limit(Math.min(TRANSFER_BYTES, target.remaining()));
+            readFully(directChannel, transfer, origin + target.position());
+            target.put(transfer.flip());
+        }
+    }
+
+    private void readFully(FileChannel source, ByteBuffer target, long offset) {
+        try {
             for (long origin = offset - target.position(); target.hasRemaining(); ) {
-                if (channel.read(target, origin + target.position()) < 0) {
-                    throw new EOFException("offset=" + (origin + target.position()) + " is past the end");
+                if (source.read(target, origin + target.position()) < 0) {
+                    throw StorageException.createDamage(
+                            "path=" + path + " ends before offset=" + (origin + target.limit()));
                 }
             }
-            return target;
-        });
+        } catch (IOException e) {
+            boolean isUnreadable = FileDisk.classifyFailure(e) == StorageException.Kind.DEVICE_ERROR;
+            throw new StorageException(
+                    isUnreadable ? StorageException.Kind.CORRUPT : StorageException.Kind.FAILED,
+                    "cannot read path=" + path + " at offset=" + offset + ": " + e,
+                    e);
+        }
     }
 
     @Override
@@ -51,7 +79,27 @@ final class ChannelFile implements Disk.File {
 
     @Override
     public void writeUncached(ByteBuffer source, long offset) {
-        writeFully((offset | source.remaining()) % Disk.BLOCK_BYTES == 0 ? directChannel : channel, source, offset);
+        if (!isAligned(source, offset)) {
+            write(source, offset);
+        } else if (source.isDirect()) {
+            writeFully(directChannel, source, offset);
+        }
+        for (long origin = offset - source.position(); source.hasRemaining(); ) {
+            int position = source.position();
+            int length = Math.min(TRANSFER_BYTES, source.remaining());
+            ByteBuffer transfer = TRANSFER_BUFFER.get().clear().limit(length).put(0, source, position, length);
+            writeFully(directChannel, transfer, origin + position);
+            source.position(position + length);
+        }
+    }
+
+    @Override
+    public void truncate(long size) {
+        performOperation("truncate", path, () -> channel.truncate(size));
+    }
+
+    private static boolean isAligned(ByteBuffer buffer, long offset) {
+        return (offset | buffer.remaining()) % Disk.BLOCK_BYTES == 0;
     }
 
     private void writeFully(FileChannel target, ByteBuffer source, long offset) {

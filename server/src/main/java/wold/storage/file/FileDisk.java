@@ -14,20 +14,32 @@ import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.Disk;
-import wold.runtime.KeyValueEngine;
+import wold.runtime.Row;
 import wold.runtime.StorageException;
 
-/** A data directory: {@code lock}, the files and the engine under {@code state}, and the last quarantined state. */
+/** A data directory: {@code lock}, the files under {@code state}, and the last quarantined state. */
 public final class FileDisk implements Disk {
+    private static final int EIO = 5;
+    private static final int ENOSPC = 28;
+    private static final int EDQUOT = 122;
+
+    /** File systems report a failed checksum and a corrupt structure with these two. */
+    private static final int EBADMSG = 74;
+
+    private static final int EUCLEAN = 117;
+
     private static final FileAttribute<?> OWNER_ONLY =
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
     private final Path dataDirectory;
     private final Path stateDirectory;
-    private final long engineMemoryBytes;
+
     private final @Nullable OpenOption directOption;
     private final FileChannel lockChannel;
 
@@ -35,10 +47,10 @@ public final class FileDisk implements Disk {
         T run() throws IOException;
     }
 
-    private FileDisk(Path dataDirectory, long engineMemoryBytes) throws IOException {
+    private FileDisk(Path dataDirectory) throws IOException {
         this.dataDirectory = dataDirectory;
         this.stateDirectory = Files.createDirectories(dataDirectory.resolve("state"), OWNER_ONLY);
-        this.engineMemoryBytes = engineMemoryBytes;
+
         syncDirectory(dataDirectory);
         syncDirectory(dataDirectory.resolve(".."));
         this.directOption = findDirectOption(dataDirectory.resolve("direct-io-probe"));
@@ -62,8 +74,8 @@ public final class FileDisk implements Disk {
     }
 
     /** Locks the directory, creating it if needed. Throws {@link IllegalStateException} if another node uses it. */
-    public static FileDisk open(Path dataDirectory, long engineMemoryBytes) {
-        FileDisk disk = performOperation("open", dataDirectory, () -> new FileDisk(dataDirectory, engineMemoryBytes));
+    public static FileDisk open(Path dataDirectory) {
+        FileDisk disk = performOperation("open", dataDirectory, () -> new FileDisk(dataDirectory));
         if (!performOperation("lock", dataDirectory, disk::tryLock)) {
             disk.close();
             throw new IllegalStateException("dataDirectory=" + dataDirectory + " is locked by another running node");
@@ -111,16 +123,15 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public KeyValueEngine openEngine() {
-        Path storeDirectory = stateDirectory.resolve("store");
-        Path stagingDirectory = stateDirectory.resolve("staging");
-        performOperation("prepare", storeDirectory, () -> {
-            deleteTree(stagingDirectory);
-            Files.createDirectories(stagingDirectory);
-            Files.createDirectories(storeDirectory);
-            return syncDirectory(stateDirectory);
-        });
-        return new RocksEngine(storeDirectory, stagingDirectory, engineMemoryBytes, directOption != null);
+    public void readFormat1Store(Consumer<Row> consumer) {
+        RocksReader.readRows(stateDirectory.resolve("store"), consumer);
+    }
+
+    @Override
+    public void deleteFormat1Store() {
+        for (Path directory : List.of(stateDirectory.resolve("store"), stateDirectory.resolve("staging"))) {
+            performOperation("delete", directory, () -> deleteTree(directory));
+        }
     }
 
     @Override
@@ -150,7 +161,7 @@ public final class FileDisk implements Disk {
         });
     }
 
-    static void deleteTree(Path root) throws IOException {
+    static Path deleteTree(Path root) throws IOException {
         if (Files.exists(root)) {
             try (Stream<Path> paths = Files.walk(root)) {
                 for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
@@ -158,14 +169,23 @@ public final class FileDisk implements Disk {
                 }
             }
         }
+        return root;
     }
 
     static StorageException translateFailure(String message, IOException cause) {
-        // Java exposes errno only as its text.
-        String reason = String.valueOf(cause.getMessage());
-        boolean isFull = reason.contains("No space left") || reason.contains("quota exceeded");
-        return new StorageException(
-                isFull ? StorageException.Kind.FULL : StorageException.Kind.FAILED, message + ": " + cause, cause);
+        return new StorageException(classifyFailure(cause), message + ": " + cause, cause);
+    }
+
+    /** Java exposes errno only as the text of {@code strerror}, which is in the language of the process's locale. */
+    static StorageException.Kind classifyFailure(IOException failure) {
+        String reason = String.valueOf(failure.getMessage());
+        IntPredicate isErrorNumber = number -> reason.endsWith(Libc.describeError(number));
+        if (IntStream.of(ENOSPC, EDQUOT).anyMatch(isErrorNumber)) {
+            return StorageException.Kind.FULL;
+        }
+        return IntStream.of(EIO, EBADMSG, EUCLEAN).anyMatch(isErrorNumber)
+                ? StorageException.Kind.DEVICE_ERROR
+                : StorageException.Kind.FAILED;
     }
 
     private static Path syncDirectory(Path directory) throws IOException {

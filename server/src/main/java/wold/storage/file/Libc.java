@@ -8,6 +8,8 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 
 /** Calls into the C library, for what the JDK does not offer. */
 public final class Libc {
@@ -22,15 +24,15 @@ public final class Libc {
     private static final int PRIO_PROCESS = 0;
 
     private static final MethodHandle MALLOPT = linkFunction("mallopt", JAVA_INT, JAVA_INT, JAVA_INT);
-    private static final MethodHandle FREE = Linker.nativeLinker()
-            .downcallHandle(
-                    Linker.nativeLinker().defaultLookup().findOrThrow("free"),
-                    FunctionDescriptor.ofVoid(ValueLayout.ADDRESS));
+    private static final MethodHandle STRERROR = linkFunction("strerror", ValueLayout.ADDRESS, JAVA_INT);
 
     private Libc() {}
 
-    static void freeMemory(MemorySegment memory) {
-        invokeFunction(FREE, memory);
+    /** Returns the text that the JDK puts into an exception for {@code errorNumber}. */
+    static String describeError(int errorNumber) {
+        MemorySegment text = ((MemorySegment) invokeFunction(STRERROR, errorNumber)).reinterpret(Integer.MAX_VALUE);
+        byte[] bytes = text.getString(0, StandardCharsets.ISO_8859_1).getBytes(StandardCharsets.ISO_8859_1);
+        return new String(bytes, Charset.forName(System.getProperty("native.encoding")));
     }
 
     /** Lowers the scheduling priority of the calling thread. On Linux the other threads keep theirs. */

@@ -21,12 +21,21 @@ public final class Envelope {
 
     /** Returns the body, or null if the checksum does not match. */
     public static @Nullable ByteReader open(byte[] sealed, String formatName, int version) {
+        ByteReader body = openAnyVersion(sealed);
+        if (body != null) {
+            checkVersion(formatName, Byte.toUnsignedInt(sealed[0]), version);
+        }
+        return body;
+    }
+
+    /** Like {@link #open}, for a caller that checks the version in {@code sealed[0]} itself. */
+    public static @Nullable ByteReader openAnyVersion(byte[] sealed) {
         int length = sealed.length - Integer.BYTES;
         ByteBuffer buffer = ByteBuffer.wrap(sealed);
         if (length < 1 || buffer.getInt(length) != FrameHeader.computeChecksum(buffer, 0, length)) {
             return null;
         }
-        checkVersion(formatName, sealed[0], version);
+
         return new ByteReader(sealed).wrap(sealed, 1, length - 1);
     }
 

@@ -37,7 +37,7 @@ public record RecoveredLog(
             chain.removeFirst();
         }
         if (chain.isEmpty() || chain.getFirst().firstSequence() > firstSequence) {
-            throw createDamage(
+            throw StorageException.createDamage(
                     "the log lacks frame sequence=" + firstSequence + ", where the store's checkpoint starts");
         }
 
@@ -54,7 +54,8 @@ public record RecoveredLog(
                 || reader.linkIndex < chain.size() - 1
                 || containsFrameAfter(lastFile, reader.offset, lineage, unreadSequence)
                 || headerlessFiles.stream().anyMatch(file -> containsFrameAfter(file, 0, lineage, unreadSequence))) {
-            throw createDamage("log frame sequence=" + unreadSequence + " was synced but is unreadable");
+            throw StorageException.createDamage(
+                    "log frame sequence=" + unreadSequence + " was synced but is unreadable");
         }
         // After a process crash the last frame can be readable without being durable.
         lastFile.sync();
@@ -68,16 +69,13 @@ public record RecoveredLog(
         while (reader.nextSequence <= lastHeader.sequence()) {
             FrameHeader header = reader.readFrame();
             if (header == null) {
-                throw createDamage("log frame sequence=" + reader.nextSequence + " became unreadable during replay");
+                throw StorageException.createDamage(
+                        "log frame sequence=" + reader.nextSequence + " became unreadable during replay");
             }
             if (header.sequence() >= firstSequence) {
                 consumer.accept(new ByteReader(reader.body).wrap(reader.body, 0, header.bodyBytes()));
             }
         }
-    }
-
-    public static StorageException createDamage(String message) {
-        return new StorageException(StorageException.Kind.CORRUPT, message);
     }
 
     private static @Nullable FrameHeader readHeader(Disk.File file, long offset, long lineage) {

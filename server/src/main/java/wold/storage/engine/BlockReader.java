@@ -1,0 +1,152 @@
+package wold.storage.engine;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** Finds and reads the blocks of a sorted file. Its buffers are reused from file to file. One thread at a time calls it. */
+final class BlockReader {
+    final Block block = new Block();
+
+    private final FileFormat format;
+    private final IndexCache indexCache;
+    private final boolean readsWholeSections;
+    private final byte[] indexPage;
+    private byte[] buffer = {};
+
+    /** The file and the section that {@link #indexPage} belongs to. */
+    private long fileNumber;
+
+    private int sectionIndex;
+    private int blockIndex;
+
+    /** With {@code readsWholeSections}, it bypasses the page cache and the index cache. */
+    BlockReader(FileDirectory directory, boolean readsWholeSections) {
+        this.format = directory.format;
+        this.indexCache = directory.indexCache;
+        this.readsWholeSections = readsWholeSections;
+        this.indexPage = new byte[format.pageBytes];
+    }
+
+    static int countSharedBytes(byte[] left, byte[] right) {
+        int index = Arrays.mismatch(left, right);
+        return index < 0 ? left.length : index;
+    }
+
+    void resetPosition() {
+        fileNumber = 0;
+    }
+
+    int getBufferBytes() {
+        return buffer.length + block.getBufferBytes();
+    }
+
+    /** Reads the block that would hold {@code key}, for which {@link SortedFile#findSection} returned {@code section}. */
+    void seekBlock(SortedFile file, int section, byte[] key) {
+        openSection(file, Math.clamp(section, 0, file.getSectionCount() - 1));
+        if (section != sectionIndex) {
+            readBlock(file, section < 0 ? 0 : getBlockCount() - 1);
+            return;
+        }
+        byte[][] boundaryKeys = file.footer.boundaryKeys();
+        int prefixBytes = countSharedBytes(boundaryKeys[section], boundaryKeys[section + 1]);
+        long firstWord = FileFormat.readKeyWord(key, prefixBytes, key.length);
+        long secondWord = FileFormat.readKeyWord(key, prefixBytes + Long.BYTES, key.length);
+        int low = findLastEntry(firstWord, secondWord, false);
+        // Only their first keys can order the blocks whose entries equal the key's 16 bytes.
+        for (int high = findLastEntry(firstWord, secondWord, true); low < high; ) {
+            int middle = (low + high + 1) >>> 1;
+            readBlock(file, middle);
+            if (block.compareKey(0, key) <= 0) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        readBlock(file, low);
+    }
+
+    /** Reads the next block for a {@code direction} of 1 and the previous for -1. Returns false if there is none. */
+    boolean readAdjacentBlock(SortedFile file, int direction) {
+        int index = blockIndex + direction;
+        if (index < 0 || index == getBlockCount()) {
+            int section = sectionIndex + direction;
+            if (section < 0 || section == file.getSectionCount()) {
+                return false;
+            }
+            openSection(file, section);
+            index = direction > 0 ? 0 : getBlockCount() - 1;
+        }
+        readBlock(file, index);
+        return true;
+    }
+
+    /** Returns the last block whose entry is below the two words, or equal with {@code includesEqual}; else 0. */
+    private int findLastEntry(long firstWord, long secondWord, boolean includesEqual) {
+        int low = 0;
+        for (int high = getBlockCount() - 1; low < high; ) {
+            int middle = (low + high + 1) >>> 1;
+            int offset = format.getEntryOffset(middle);
+            int order = Long.compareUnsigned(FileFormat.readLong(indexPage, offset), firstWord);
+            if (order == 0) {
+                order = Long.compareUnsigned(FileFormat.readLong(indexPage, offset + Long.BYTES), secondWord);
+            }
+            if (order < 0 || (order == 0 && includesEqual)) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
+    }
+
+    private void openSection(SortedFile file, int section) {
+        if (fileNumber == file.descriptor.number() && sectionIndex == section) {
+            return;
+        }
+        if (readsWholeSections) {
+            long start = file.footer.sectionOffsets()[section];
+            int length = (int) (file.footer.sectionOffsets()[section + 1] - start);
+            file.file.readUncached(wrapBuffer(length), start);
+            System.arraycopy(buffer, length - indexPage.length, indexPage, 0, indexPage.length);
+            if (!format.hasValidChecksum(indexPage)) {
+                throw file.createChecksumFailure(start + length - indexPage.length);
+            }
+        } else {
+            indexCache.copyEntries(file, section, indexPage);
+        }
+        fileNumber = file.descriptor.number();
+        sectionIndex = section;
+        blockIndex = -1;
+    }
+
+    private void readBlock(SortedFile file, int index) {
+        if (index == blockIndex) {
+            return;
+        }
+        int start = index == 0 ? 0 : getBlockEnd(index - 1);
+        int length = getBlockEnd(index) - start;
+        long fileOffset = file.footer.sectionOffsets()[sectionIndex] + start;
+        if (!readsWholeSections) {
+            file.file.read(wrapBuffer(length), fileOffset);
+        }
+        if (!block.decodeRows(buffer, readsWholeSections ? start : 0, length)) {
+            throw file.createChecksumFailure(fileOffset);
+        }
+        blockIndex = index;
+    }
+
+    private ByteBuffer wrapBuffer(int length) {
+        if (buffer.length < length) {
+            buffer = new byte[length + length / 8];
+        }
+        return ByteBuffer.wrap(buffer, 0, length);
+    }
+
+    private int getBlockCount() {
+        return FileFormat.readInt(indexPage, format.getBlockCountOffset());
+    }
+
+    private int getBlockEnd(int index) {
+        return FileFormat.readInt(indexPage, format.getEntryOffset(index) + FileFormat.ENTRY_KEY_BYTES);
+    }
+}

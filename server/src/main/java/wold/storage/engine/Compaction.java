@@ -1,0 +1,58 @@
+package wold.storage.engine;
+
+import java.util.ArrayList;
+import java.util.List;
+import wold.runtime.KeyRange;
+
+/** One merge of adjacent files of a partition into a single file. */
+final class Compaction {
+    final int partitionIndex;
+    final CompactionPolicy.Selection selection;
+    final SortedFileWriter writer;
+
+    /** The ranges that were deleted since this merge started, which its output may therefore still hold. */
+    final List<KeyRange> laterDeletions = new ArrayList<>();
+
+    private final CursorMerger merger;
+    private final int stepBytes;
+
+    Compaction(
+            FileDirectory directory, int partitionIndex, List<LiveFile> files, CompactionPolicy.Selection selection) {
+        this.partitionIndex = partitionIndex;
+        this.selection = selection;
+        this.writer = new SortedFileWriter(directory, true);
+        this.stepBytes = directory.format.getSectionBytes();
+        this.merger = new CursorMerger(
+                files.subList(selection.startIndex(), selection.endIndex()).stream()
+                        .map(live -> new FileCursor(
+                                live.file(),
+                                new BlockReader(directory, true),
+                                live.listVisibleRanges(live.getKeyRange()),
+                                false))
+                        .toList(),
+                false);
+    }
+
+    long getInputBytes() {
+        return merger.getVisitedBytes();
+    }
+
+    /** Merges about one section of output, and returns whether rows may be left. */
+    boolean mergeRows() {
+        // A deletion must stay for as long as an older file may hold its key.
+        boolean keepsDeletions = selection.startIndex() > 0;
+        for (int byteCount = 0; byteCount < stepBytes; ) {
+            FileCursor cursor = merger.moveToNextKey();
+            if (cursor == null) {
+                return false;
+            }
+            int keyLength = cursor.getKeyLength();
+            int valueLength = cursor.getValueLength();
+            if (valueLength >= 0 || keepsDeletions) {
+                writer.addRow(cursor.getArray(), cursor.getKeyOffset(), keyLength, valueLength);
+            }
+            byteCount += Block.ROW_HEADER_BYTES + keyLength + valueLength;
+        }
+        return true;
+    }
+}

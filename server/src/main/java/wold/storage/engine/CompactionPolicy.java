@@ -1,0 +1,80 @@
+package wold.storage.engine;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the adjacent files of a partition to merge. journal/storage-engine.md has the measurements.
+ *
+ * @param fanIn files are merged once their total size is this multiple of the largest of them
+ * @param minFileBytes smaller files count as this size
+ */
+record CompactionPolicy(int fanIn, long minFileBytes) {
+    /** A merge includes all files if their total size is this multiple of the largest. That bounds overwritten rows. */
+    private static final double MAX_GROWTH = 3;
+
+    private static final double MAX_GROWTH_WITH_LOW_SPACE = 1.25;
+    private static final double MAX_DELETED_FRACTION = 0.25;
+    private static final int MAX_WIDTH_FACTOR = 3;
+
+    /** The sizes are those before compression, except {@code fileBytes}. */
+    record FileSize(long rowBytes, long fileBytes, long deletedBytes, long rowCount, long deletionCount) {}
+
+    /** The files from {@code startIndex}, inclusive, to {@code endIndex}, exclusive. */
+    record Selection(int startIndex, int endIndex) {}
+
+    /** Returns the most files that one merge reads, each through its own buffer. */
+    int getMaxWidth() {
+        return MAX_WIDTH_FACTOR * fanIn;
+    }
+
+    /**
+     * Returns the due merges in the order of preference; the first one that the disk has room for should run.
+     *
+     * @param files from the oldest to the newest
+     */
+    List<Selection> selectMerges(List<FileSize> files, boolean isSpaceLow) {
+        long totalBytes = files.stream().mapToLong(FileSize::rowBytes).sum();
+        long largestBytes = files.stream().mapToLong(FileSize::rowBytes).max().orElse(0);
+        Selection tier = selectTier(files);
+        List<Selection> selections = new ArrayList<>();
+        if (estimateDeletedBytes(files, totalBytes) > Math.max(minFileBytes, MAX_DELETED_FRACTION * totalBytes)
+                || (isSpaceLow && totalBytes > Math.max(minFileBytes, MAX_GROWTH_WITH_LOW_SPACE * largestBytes))
+                || (tier != null && totalBytes >= MAX_GROWTH * largestBytes)) {
+            selections.add(new Selection(0, Math.min(files.size(), getMaxWidth())));
+        }
+        if (tier != null) {
+            selections.add(tier);
+        }
+        return selections;
+    }
+
+    /** Finds the files whose total size is the highest multiple of their largest, so that rows are rewritten least. */
+    private @Nullable Selection selectTier(List<FileSize> files) {
+        Selection best = null;
+        double bestRatio = files.size() >= getMaxWidth() ? 1 : fanIn;
+        for (int start = 0; start < files.size(); start++) {
+            long totalBytes = 0;
+            long largestBytes = 0;
+            for (int end = start + 1; end <= Math.min(files.size(), start + getMaxWidth()); end++) {
+                long byteCount = Math.max(minFileBytes, files.get(end - 1).rowBytes());
+                totalBytes += byteCount;
+                largestBytes = Math.max(largestBytes, byteCount);
+                if (end - start > 1 && totalBytes >= bestRatio * largestBytes) {
+                    bestRatio = (double) totalBytes / largestBytes;
+                    best = new Selection(start, end);
+                }
+            }
+        }
+        return best;
+    }
+
+    /** Assumes that each deletion removes a row of the mean size. */
+    private static double estimateDeletedBytes(List<FileSize> files, long totalBytes) {
+        long deletionCount = files.stream().mapToLong(FileSize::deletionCount).sum();
+        long valueCount = files.stream().mapToLong(FileSize::rowCount).sum() - deletionCount;
+        return files.stream().mapToLong(FileSize::deletedBytes).sum()
+                + (double) totalBytes * deletionCount / Math.max(1, Math.max(deletionCount, valueCount));
+    }
+}

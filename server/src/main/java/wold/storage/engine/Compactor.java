@@ -1,0 +1,159 @@
+package wold.storage.engine;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.KeyRange;
+import wold.runtime.StorageException;
+import wold.storage.environment.PacedTask;
+import wold.storage.environment.StorageContext;
+
+/** Runs one {@link Compaction} at a time on the checkpoint executor, at a rate that follows the rate of writes. */
+final class Compactor {
+    private static final double MIN_BYTES_PER_SECOND = 16 << 20;
+
+    /** Compaction reads 1.3 to 2 bytes per byte written, so at this factor it runs most of the time, without bursts. */
+    private static final double WRITE_RATE_FACTOR = 2;
+
+    private static final double WRITE_RATE_WINDOW_SECONDS = 60;
+    private static final double FILES_PER_RATE_DOUBLING = 4;
+    private static final int MIN_FILE_SECTION_COUNT = 4;
+
+    /** Checkpoints wait while a partition has this many times the files of the widest merge. */
+    private static final int BACKLOG_WIDTH_FACTOR = 4;
+
+    private static final long SPACE_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    final PacedTask task;
+    private final StorageContext context;
+    private final FileDirectory directory;
+    private final List<Partition> partitions;
+    private final Committer committer;
+    private final CompactionPolicy policy;
+    private @Nullable Compaction compaction;
+    private double writtenBytesPerSecond;
+    private long lastCommitNanos;
+
+    interface Committer {
+        /** Replaces the inputs of {@code compaction} by {@code output}, which is null if no row was left. */
+        void commitCompaction(Compaction compaction, @Nullable SortedFile output);
+    }
+
+    Compactor(StorageContext context, FileDirectory directory, List<Partition> partitions, Committer committer) {
+        this.context = context;
+        this.directory = directory;
+        this.partitions = partitions;
+        this.committer = committer;
+        this.policy = new CompactionPolicy(
+                context.settings().getCompactionFanIn(),
+                (long) MIN_FILE_SECTION_COUNT * directory.format.getSectionBytes());
+        this.lastCommitNanos = context.clock().getNanos();
+        this.task = new PacedTask(context, context.environment().checkpointExecutor(), this::runStep);
+    }
+
+    void recordCommit(List<SortedFile> newFiles, List<KeyRange> deletedRanges) {
+        long nowNanos = context.clock().getNanos();
+        double decay = StrictMath.exp((lastCommitNanos - nowNanos) / 1e9 / WRITE_RATE_WINDOW_SECONDS);
+        long byteCount = newFiles.stream().mapToLong(SortedFile::getRowBytes).sum();
+        writtenBytesPerSecond = writtenBytesPerSecond * decay + byteCount / WRITE_RATE_WINDOW_SECONDS;
+        lastCommitNanos = nowNanos;
+        if (compaction != null) {
+            compaction.laterDeletions.addAll(deletedRanges);
+        }
+        task.requestRun();
+    }
+
+    boolean hasBacklog() {
+        return getMaxFileCount() >= BACKLOG_WIDTH_FACTOR * policy.getMaxWidth();
+    }
+
+    private long runStep() {
+        Compaction current = compaction;
+        if (current == null) {
+            return startCompaction();
+        }
+        long previousInputBytes = current.getInputBytes();
+        try {
+            if (!current.mergeRows()) {
+                committer.commitCompaction(current, current.writer.finishFile());
+                compaction = null;
+            }
+        } catch (StorageException e) {
+            if (e.getKind() != StorageException.Kind.FULL) {
+                throw e;
+            }
+            // The log and the checkpoints need the space more.
+            current.writer.discardFile();
+            compaction = null;
+            return SPACE_POLL_NANOS;
+        }
+        return (long) ((current.getInputBytes() - previousInputBytes) * 1e9 / computeBytesPerSecond());
+    }
+
+    private double computeBytesPerSecond() {
+        // The files that arrive while the other partitions are merged are no backlog.
+        int excessFileCount = Math.max(0, getMaxFileCount() - 2 * policy.fanIn());
+        return Math.max(MIN_BYTES_PER_SECOND, WRITE_RATE_FACTOR * writtenBytesPerSecond)
+                * StrictMath.pow(2, excessFileCount / FILES_PER_RATE_DOUBLING);
+    }
+
+    /** Starts a due merge in the partition with the most files, and returns the result of this step. */
+    private long startCompaction() {
+        List<List<CompactionPolicy.FileSize>> sizes = partitions.stream()
+                .map(partition -> partition.getFiles().stream()
+                        .map(Compactor::measureFile)
+                        .toList())
+                .toList();
+        long spareBytes = context.monitor().getFreeBytes()
+                - context.settings().reserveBytes()
+                - context.settings().getWriteBufferBytes();
+        boolean isSpaceLow = spareBytes
+                < sizes.stream().mapToLong(Compactor::estimateOutputBytes).sum() / 2;
+        List<Integer> indexes = IntStream.range(0, sizes.size())
+                .boxed()
+                .sorted(Comparator.comparingInt(index -> -sizes.get(index).size()))
+                .toList();
+        long result = PacedTask.FINISHED;
+        for (int index : indexes) {
+            for (CompactionPolicy.Selection selection : policy.selectMerges(sizes.get(index), isSpaceLow)) {
+                long outputBytes =
+                        estimateOutputBytes(sizes.get(index).subList(selection.startIndex(), selection.endIndex()));
+                // While writes are refused anyway, a merge may use half of the reserve to free more.
+                if (outputBytes
+                        <= (spareBytes > 0 ? spareBytes : context.monitor().getFreeBytes() / 2)) {
+                    compaction = new Compaction(
+                            directory, index, partitions.get(index).getFiles(), selection);
+                    return 0;
+                }
+                result = SPACE_POLL_NANOS;
+            }
+        }
+        return result;
+    }
+
+    private int getMaxFileCount() {
+        int fileCount = 0;
+        for (Partition partition : partitions) {
+            fileCount = Math.max(fileCount, partition.getFiles().size());
+        }
+        return fileCount;
+    }
+
+    private static long estimateOutputBytes(List<CompactionPolicy.FileSize> inputs) {
+        return (long) inputs.stream()
+                .mapToDouble(size -> size.fileBytes() * (1 - (double) size.deletedBytes() / size.rowBytes()))
+                .sum();
+    }
+
+    private static CompactionPolicy.FileSize measureFile(LiveFile live) {
+        FileFooter footer = live.file().footer;
+        return new CompactionPolicy.FileSize(
+                footer.rowBytes(),
+                live.file().getFileBytes(),
+                live.deletedBytes(),
+                footer.rowCount(),
+                footer.deletionCount());
+    }
+}

@@ -1,0 +1,213 @@
+package wold.storage.engine;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.Disk;
+import wold.runtime.KeyRange;
+import wold.runtime.StorageException;
+import wold.storage.environment.StorageContext;
+import wold.storage.environment.StorageSettings;
+import wold.storage.format.EngineLayout;
+
+/**
+ * A node's rows on disk: a log-structured merge tree of immutable {@link SortedFile}s (journal/storage-engine.md). Shards
+ * are hashed to a few partitions, each with its own files, so that a compaction needs little time and disk space.
+ *
+ * <p>Only the checkpoint executor commits changes. Any thread may read and write files. Every method but {@link #tick}
+ * may block or throw {@link StorageException}.
+ */
+public final class Engine implements AutoCloseable {
+    private final StorageContext context;
+    private final FileDirectory directory;
+    private final EngineReader reader;
+    private final List<Partition> partitions = new ArrayList<>();
+    private final Compactor compactor;
+    private long manifestNumber;
+    private volatile StoreMetadata metadata;
+
+    private Engine(StorageContext context, Manifest manifest) {
+        Disk disk = context.environment().disk();
+        long lastFileNumber = Stream.of(Manifest.NAME_PREFIX, SortedFile.NAME_PREFIX)
+                .flatMap(prefix -> FileDirectory.listFileNumbers(disk, prefix).stream())
+                .reduce(0L, Math::max);
+        this.context = context;
+        this.directory = new FileDirectory(context, manifest.format(), lastFileNumber);
+        this.reader = new EngineReader(directory);
+        this.manifestNumber = manifest.number();
+        this.metadata = manifest.metadata();
+        try {
+            for (List<Manifest.Entry> entries : manifest.partitions()) {
+                partitions.add(new Partition(
+                        directory,
+                        entries.stream()
+                                .map(entry -> new LiveFile(
+                                        SortedFile.openFile(directory, entry.descriptor()),
+                                        entry.deletedRanges(),
+                                        entry.deletedBytes()))
+                                .toList()));
+            }
+        } catch (StorageException e) {
+            directory.closeFiles();
+            throw e;
+        }
+        this.compactor = new Compactor(context, directory, partitions, this::commitCompaction);
+    }
+
+    /** Returns an empty store, which is on the disk after its first commit. */
+    public static Engine createStore(StorageContext context, StoreMetadata metadata) {
+        StorageSettings settings = context.settings();
+        // The lineage is random and unknown to clients, so they cannot choose keys whose hashes collide.
+        FileFormat format = new FileFormat(settings.getPageBytes(), metadata.lineage());
+        return new Engine(
+                context,
+                new Manifest(0, format, metadata, Collections.nCopies(settings.getPartitionCount(), List.of())));
+    }
+
+    /** Opens the store without changing it. */
+    public static Engine openStore(StorageContext context) {
+        return new Engine(context, Manifest.readNewest(context.environment().disk()));
+    }
+
+    /**
+     * Commits {@code newMetadata} and deletes what a crash has left behind. Called once, before any file is written. The
+     * commit comes first, because the manifest that was read may never have been synced.
+     */
+    public void completeRecovery(StoreMetadata newMetadata) {
+        Disk disk = context.environment().disk();
+        Set<Long> orphanNumbers = new TreeSet<>(FileDirectory.listFileNumbers(disk, SortedFile.NAME_PREFIX));
+        listFiles().forEach(file -> orphanNumbers.remove(file.descriptor.number()));
+        commitChanges(List.of(), newMetadata.obsoleteRanges(), newMetadata);
+        orphanNumbers.forEach(number -> disk.deleteFile(SortedFile.NAME_PREFIX + number));
+        for (long number : FileDirectory.listFileNumbers(disk, Manifest.NAME_PREFIX)) {
+            if (number != manifestNumber) {
+                disk.deleteFile(Manifest.NAME_PREFIX + number);
+            }
+        }
+    }
+
+    public StoreMetadata getMetadata() {
+        return metadata;
+    }
+
+    public FileDirectory getDirectory() {
+        return directory;
+    }
+
+    public byte @Nullable [] readValue(byte[] key) {
+        return reader.readValue(partitions.get(getPartitionIndex(key)), key);
+    }
+
+    /** Opens a cursor over the rows as they are now. {@code range} lies in one shard. */
+    public RowCursor openCursor(KeyRange range, boolean descending) {
+        return reader.openCursor(partitions.get(getPartitionIndex(range.start())), range, descending);
+    }
+
+    /** Returns the current files, which the caller must not read. */
+    public List<SortedFile> listFiles() {
+        return partitions.stream()
+                .flatMap(partition -> partition.getFiles().stream())
+                .map(LiveFile::file)
+                .toList();
+    }
+
+    /** Opens a scan of those current files that {@code isSelected} accepts. */
+    public FileScan openFileScan(Predicate<SortedFile> isSelected) {
+        return new FileScan(directory, partitions, isSelected);
+    }
+
+    /** Multiplication by the golden ratio spreads consecutive shards, and those at a fixed stride, evenly. */
+    public int getPartitionIndex(byte[] key) {
+        return (int) Math.unsignedMultiplyHigh(EngineLayout.getShard(key) * 0x9E3779B97F4A7C15L, partitions.size());
+    }
+
+    /** Compression saves a third of the space and doubles the CPU of writing, so it suits long-lived files. */
+    public SortedFileWriter createWriter(boolean compressesBlocks) {
+        return new SortedFileWriter(directory, compressesBlocks);
+    }
+
+    /** Returns whether checkpoints must wait for compaction, which bounds the number of files. */
+    public boolean hasCompactionBacklog() {
+        return compactor.hasBacklog();
+    }
+
+    /**
+     * Atomically and durably adds {@code newFiles}, then deletes all rows in {@code deletedRanges}, each of which lies in
+     * one shard, and replaces the metadata. If it finds the disk full, it changes nothing.
+     */
+    public void commitChanges(List<SortedFile> newFiles, List<KeyRange> deletedRanges, StoreMetadata newMetadata) {
+        List<List<LiveFile>> fileLists = copyFileLists();
+        newFiles.forEach(
+                file -> fileLists.get(getPartitionIndex(file.getFirstKey())).add(new LiveFile(file)));
+        for (KeyRange range : deletedRanges) {
+            fileLists.get(getPartitionIndex(range.start())).replaceAll(live -> deleteRange(live, range));
+        }
+        commitManifest(fileLists, newMetadata.withoutObsoleteRanges(deletedRanges));
+        compactor.recordCommit(newFiles, deletedRanges);
+    }
+
+    /** Resumes the background work. A loop calls it every few milliseconds. */
+    public void tick(long nowNanos) {
+        compactor.task.tick(nowNanos);
+        directory.deletionTask.tick(nowNanos);
+    }
+
+    @Override
+    public void close() {
+        directory.closeFiles();
+    }
+
+    private void commitCompaction(Compaction compaction, @Nullable SortedFile output) {
+        List<List<LiveFile>> fileLists = copyFileLists();
+        // Other commits only append files, so the inputs still have their indexes.
+        List<LiveFile> inputs = fileLists
+                .get(compaction.partitionIndex)
+                .subList(compaction.selection.startIndex(), compaction.selection.endIndex());
+        inputs.clear();
+        if (output != null) {
+            inputs.add(new LiveFile(output));
+            compaction.laterDeletions.forEach(range -> inputs.replaceAll(live -> deleteRange(live, range)));
+        }
+        context.faults().reachFaultPoint("storage.compactionWritten");
+        commitManifest(fileLists, metadata);
+    }
+
+    private LiveFile deleteRange(LiveFile live, KeyRange range) {
+        return reader.hasRows(live, range) ? live.withDeletedRange(range) : live;
+    }
+
+    private List<List<LiveFile>> copyFileLists() {
+        return partitions.stream()
+                .<List<LiveFile>>map(partition -> new ArrayList<>(partition.getFiles()))
+                .toList();
+    }
+
+    private void commitManifest(List<List<LiveFile>> fileLists, StoreMetadata newMetadata) {
+        Disk disk = context.environment().disk();
+        List<List<Manifest.Entry>> entries = fileLists.stream()
+                .map(files -> files.stream()
+                        .map(live ->
+                                new Manifest.Entry(live.file().descriptor, live.deletedRanges(), live.deletedBytes()))
+                        .toList())
+                .toList();
+        Manifest manifest = new Manifest(directory.allocateFileNumber(), directory.format, newMetadata, entries);
+        manifest.writeFile(disk);
+        context.faults().reachFaultPoint("storage.manifestWritten");
+        try {
+            disk.deleteFile(Manifest.NAME_PREFIX + manifestNumber);
+        } catch (StorageException e) {
+            // The change is durable, so the caller must neither repeat it nor delete its files.
+            throw new StorageException(StorageException.Kind.FAILED, "cannot delete manifest=" + manifestNumber, e);
+        }
+        manifestNumber = manifest.number();
+        metadata = newMetadata;
+        for (int i = 0; i < partitions.size(); i++) {
+            partitions.get(i).replaceFiles(fileLists.get(i));
+        }
+    }
+}

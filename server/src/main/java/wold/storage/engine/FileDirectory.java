@@ -1,0 +1,103 @@
+package wold.storage.engine;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
+import wold.runtime.Disk;
+import wold.runtime.StorageException;
+import wold.storage.environment.PacedTask;
+import wold.storage.environment.StorageContext;
+
+/** Numbers, opens and gradually deletes the files of one store. Any thread but a loop may call it. */
+public final class FileDirectory {
+    /** Freeing a whole file at once can block the disk, and so a log sync, for tens of milliseconds. */
+    private static final long DELETION_STEP_BYTES = 4 << 20;
+
+    private static final long DELETION_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
+    final FileFormat format;
+    final IndexCache indexCache;
+    final PacedTask deletionTask;
+    private final Disk disk;
+    private final AtomicLong lastFileNumber;
+    private final Map<String, Disk.File> openFiles = new ConcurrentHashMap<>();
+    private final Queue<String> obsoleteNames = new ConcurrentLinkedQueue<>();
+
+    FileDirectory(StorageContext context, FileFormat format, long lastFileNumber) {
+        this.format = format;
+        this.disk = context.environment().disk();
+        this.lastFileNumber = new AtomicLong(lastFileNumber);
+        this.indexCache = new IndexCache(
+                format, context.environment().allocator(), context.settings().getIndexCacheBytes());
+        this.deletionTask =
+                new PacedTask(context, context.environment().maintenanceExecutor(), this::shrinkObsoleteFile);
+    }
+
+    /** The kernel drops the pages of a failed sync, so a repeated one would prove nothing, and the node must stop. */
+    public static void syncFile(Disk.File file, String name) {
+        try {
+            file.sync();
+        } catch (StorageException e) {
+            throw new StorageException(StorageException.Kind.FAILED, "cannot sync file=" + name, e);
+        }
+    }
+
+    /** Returns the numbers of the files whose names are {@code prefix} and a number, in descending order. */
+    public static List<Long> listFileNumbers(Disk disk, String prefix) {
+        Pattern pattern = Pattern.compile(prefix + "[1-9][0-9]{0,17}");
+        return disk.listFiles().stream()
+                .filter(pattern.asMatchPredicate())
+                .map(name -> Long.valueOf(name.substring(prefix.length())))
+                .sorted(Comparator.reverseOrder())
+                .toList();
+    }
+
+    /** The file stays open until it is deleted or the store closes. */
+    public Disk.File openFile(String name) {
+        Disk.File file = openFiles.get(name);
+        if (file == null) {
+            file = disk.openFile(name);
+            openFiles.put(name, file);
+        }
+        return file;
+    }
+
+    /** No thread may use the file any more. Does not block. */
+    public void scheduleDeletion(String name) {
+        obsoleteNames.add(name);
+        deletionTask.requestRun();
+    }
+
+    long allocateFileNumber() {
+        return lastFileNumber.incrementAndGet();
+    }
+
+    void closeFiles() {
+        openFiles.values().forEach(Disk.File::close);
+    }
+
+    private long shrinkObsoleteFile() {
+        String name = obsoleteNames.peek();
+        if (name == null) {
+            return PacedTask.FINISHED;
+        }
+        Disk.File file = openFile(name);
+        long size = file.getSize();
+        if (size > DELETION_STEP_BYTES) {
+            file.truncate(size - DELETION_STEP_BYTES);
+            file.sync();
+            return DELETION_PERIOD_NANOS;
+        }
+        openFiles.remove(name);
+        file.close();
+        disk.deleteFile(name);
+        obsoleteNames.remove();
+        return DELETION_PERIOD_NANOS * size / DELETION_STEP_BYTES;
+    }
+}

@@ -1,0 +1,132 @@
+package wold.storage.engine;
+
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+import wold.runtime.Disk;
+import wold.runtime.KeyRange;
+import wold.runtime.StorageException;
+import wold.storage.format.Envelope;
+
+/**
+ * The complete state of a store. Each change writes a manifest file with a higher number and then deletes the previous
+ * one, so a damaged manifest has no predecessor that could pass for current.
+ *
+ * @param partitions the files of each partition, from the oldest to the newest
+ */
+record Manifest(long number, FileFormat format, StoreMetadata metadata, List<List<Entry>> partitions) {
+    static final String NAME_PREFIX = "manifest-";
+    private static final int VERSION = 2;
+
+    /** The stored form of a {@link LiveFile}. */
+    record Entry(SortedFile.Descriptor descriptor, List<KeyRange> deletedRanges, long deletedBytes) {}
+
+    /** Returns the newest intact manifest. A newer file is the remainder of a change that was never completed. */
+    static Manifest readNewest(Disk disk) {
+        for (long number : FileDirectory.listFileNumbers(disk, NAME_PREFIX)) {
+            try (Disk.File file = disk.openFile(NAME_PREFIX + number)) {
+                byte[] content = new byte[Math.toIntExact(file.getSize())];
+                file.read(ByteBuffer.wrap(content), 0);
+                ByteReader body = Envelope.open(content, "manifest", VERSION);
+                if (body != null) {
+                    return new Manifest(
+                            number,
+                            new FileFormat(body.readVarint(), body.readLong()),
+                            readMetadata(body),
+                            readList(body, () -> readList(body, () -> readEntry(body))));
+                }
+            }
+        }
+        throw StorageException.createDamage("the store has no intact manifest");
+    }
+
+    /** Returns once the file is durable. */
+    void writeFile(Disk disk) {
+        ByteWriter writer =
+                Envelope.begin(VERSION).writeVarint(format.pageBytes).writeLong(format.hashSeed);
+        writeMetadata(writer);
+        writeList(writer, partitions, entries -> writeList(writer, entries, entry -> writeEntry(writer, entry)));
+        try (Disk.File file = disk.openFile(NAME_PREFIX + number)) {
+            file.write(ByteBuffer.wrap(Envelope.appendChecksum(writer)), 0);
+            FileDirectory.syncFile(file, NAME_PREFIX + number);
+        } catch (StorageException e) {
+            if (e.getKind() == StorageException.Kind.FULL) {
+                disk.deleteFile(NAME_PREFIX + number);
+            }
+            throw e;
+        }
+    }
+
+    private void writeMetadata(ByteWriter writer) {
+        writer.writeLong(metadata.lineage())
+                .writeLong(metadata.checkpoint().replaySequence())
+                .writeLong(metadata.checkpoint().requiredSequence())
+                .writeLong(metadata.installCount())
+                .writeLong(metadata.maxReplayBytes());
+        writeList(
+                writer,
+                metadata.liveGenerations().entrySet(),
+                entry -> writer.writeVarint(entry.getKey()).writeVarint(entry.getValue()));
+        writeRanges(writer, metadata.obsoleteRanges());
+    }
+
+    private static StoreMetadata readMetadata(ByteReader reader) {
+        return new StoreMetadata(
+                reader.readLong(),
+                new StoreMetadata.Checkpoint(reader.readLong(), reader.readLong()),
+                reader.readLong(),
+                reader.readLong(),
+                readGenerations(reader),
+                readRanges(reader));
+    }
+
+    private static SortedMap<Integer, Integer> readGenerations(ByteReader reader) {
+        SortedMap<Integer, Integer> generations = new TreeMap<>();
+        for (int count = reader.readVarint(); count > 0; count--) {
+            generations.put(reader.readVarint(), reader.readVarint());
+        }
+        return generations;
+    }
+
+    private static void writeEntry(ByteWriter writer, Entry entry) {
+        SortedFile.Descriptor descriptor = entry.descriptor();
+        writer.writeVarint(descriptor.number())
+                .writeVarint(descriptor.footerOffset())
+                .writeVarint(descriptor.footerBytes())
+                .writeInt(descriptor.footerChecksum());
+        writeRanges(writer, entry.deletedRanges());
+        writer.writeVarint(entry.deletedBytes());
+    }
+
+    private static Entry readEntry(ByteReader reader) {
+        return new Entry(
+                new SortedFile.Descriptor(
+                        reader.readVarlong(), reader.readVarlong(), reader.readVarint(), reader.readInt()),
+                readRanges(reader),
+                reader.readVarlong());
+    }
+
+    private static void writeRanges(ByteWriter writer, List<KeyRange> ranges) {
+        writeList(writer, ranges, range -> writer.writeBytes(range.start()).writeBytes(range.end()));
+    }
+
+    private static List<KeyRange> readRanges(ByteReader reader) {
+        return readList(reader, () -> new KeyRange(reader.readBytes(), reader.readBytes()));
+    }
+
+    private static <T> void writeList(ByteWriter writer, Collection<T> elements, Consumer<T> writeElement) {
+        writer.writeVarint(elements.size());
+        elements.forEach(writeElement);
+    }
+
+    private static <T> List<T> readList(ByteReader reader, Supplier<T> readElement) {
+        return Stream.generate(readElement).limit(reader.readVarint()).toList();
+    }
+}

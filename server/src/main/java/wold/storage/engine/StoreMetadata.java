@@ -1,0 +1,67 @@
+package wold.storage.engine;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import wold.runtime.KeyRange;
+import wold.storage.format.EngineLayout;
+
+/**
+ * What the store records about itself. It changes atomically with the rows.
+ *
+ * @param lineage the random number that this store shares with its log
+ * @param installCount how many snapshots were installed
+ * @param maxReplayBytes the {@link StorageSettings#maxReplayBytes} of the last start, or 0
+ * @param liveGenerations by shard; a shard without an entry is in generation 0
+ * @param obsoleteRanges the generations that an install has replaced, until a checkpoint or a start deletes them
+ */
+public record StoreMetadata(
+        long lineage,
+        Checkpoint checkpoint,
+        long installCount,
+        long maxReplayBytes,
+        SortedMap<Integer, Integer> liveGenerations,
+        List<KeyRange> obsoleteRanges) {
+    /**
+     * The log frames that the store depends on.
+     *
+     * @param replaySequence the first frame to replay
+     * @param requiredSequence the last frame that was synced before the checkpoint was written
+     */
+    public record Checkpoint(long replaySequence, long requiredSequence) {}
+
+    public static StoreMetadata createInitial(long lineage) {
+        return new StoreMetadata(lineage, new Checkpoint(1, 1), 0, 0, new TreeMap<>(), List.of());
+    }
+
+    public StoreMetadata withCheckpoint(Checkpoint newCheckpoint) {
+        return new StoreMetadata(lineage, newCheckpoint, installCount, maxReplayBytes, liveGenerations, obsoleteRanges);
+    }
+
+    public StoreMetadata withMaxReplayBytes(long newMaxReplayBytes) {
+        return new StoreMetadata(lineage, checkpoint, installCount, newMaxReplayBytes, liveGenerations, obsoleteRanges);
+    }
+
+    public StoreMetadata withInstall(int shard, int generation) {
+        SortedMap<Integer, Integer> generations = new TreeMap<>(liveGenerations);
+        generations.put(shard, generation);
+        List<KeyRange> ranges = new ArrayList<>(obsoleteRanges);
+        ranges.add(EngineLayout.createPrefixRange(
+                EngineLayout.createPrefix(shard, liveGenerations.getOrDefault(shard, 0))));
+        return new StoreMetadata(lineage, checkpoint, installCount + 1, maxReplayBytes, generations, ranges);
+    }
+
+    StoreMetadata withoutObsoleteRanges(List<KeyRange> deletedRanges) {
+        Set<KeyRange> ranges = new TreeSet<>(Comparator.comparing(KeyRange::start, Arrays::compareUnsigned)
+                .thenComparing(KeyRange::end, Arrays::compareUnsigned));
+        ranges.addAll(obsoleteRanges);
+        deletedRanges.forEach(ranges::remove);
+        return new StoreMetadata(
+                lineage, checkpoint, installCount, maxReplayBytes, liveGenerations, List.copyOf(ranges));
+    }
+}

@@ -1,0 +1,33 @@
+package wold.storage.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import wold.runtime.StorageException;
+
+class FileDiskTest {
+    @ParameterizedTest
+    @CsvSource({"28,FULL", "122,FULL", "5,DEVICE_ERROR", "13,FAILED"})
+    void classifiesFailureByErrorNumber(int errorNumber, StorageException.Kind expectedKind) {
+        String reason = Libc.describeError(errorNumber);
+        assertThat(FileDisk.classifyFailure(new IOException(reason))).isEqualTo(expectedKind);
+        assertThat(FileDisk.classifyFailure(new java.nio.file.FileSystemException("path", null, reason)))
+                .isEqualTo(expectedKind);
+    }
+
+    @Test
+    void recognizesTheMessageOfARealFullDevice() {
+        Path device = Path.of("/dev/full");
+        assertThatThrownBy(() -> FileDisk.performOperation(
+                        "write", device, () -> Files.write(device, new byte[1], StandardOpenOption.WRITE)))
+                .isInstanceOfSatisfying(
+                        StorageException.class, e -> assertThat(e.getKind()).isEqualTo(StorageException.Kind.FULL));
+    }
+}
