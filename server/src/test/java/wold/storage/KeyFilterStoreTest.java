@@ -35,7 +35,7 @@ class KeyFilterStoreTest {
 
     @Test
     void scansOnlyFilesThatAreNewerThanTheCopy() {
-        assertThat(startAndCountSectionReads()).isBetween(1L, 50L);
+        assertThat(startAndCountFileReads()).isBetween(1L, 100L);
     }
 
     @Test
@@ -44,10 +44,10 @@ class KeyFilterStoreTest {
         byte[] content = Files.readAllBytes(copy);
         Arrays.fill(content, 0, content.length / 2, (byte) 0);
         Files.write(copy, content);
-        assertThat(startAndCountSectionReads()).isGreaterThan(1000);
+        assertThat(startAndCountFileReads()).isGreaterThan(1000);
     }
 
-    private long startAndCountSectionReads() {
+    private long startAndCountFileReads() {
         try (TestNode node = new TestNode(root, 2)) {
             node.runUntil(((StorageLoop) node.getLoop(0)).getRows().filter::isSelective);
             for (int index = 0; index < ROW_COUNT; index++) {

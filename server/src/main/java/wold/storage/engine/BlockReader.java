@@ -2,6 +2,7 @@ package wold.storage.engine;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Finds and reads the blocks of a sorted file. Its buffers are reused from file to file. One thread at a time calls it. */
 final class BlockReader {
@@ -9,7 +10,7 @@ final class BlockReader {
 
     private final FileFormat format;
     private final IndexCache indexCache;
-    private final boolean readsWholeSections;
+    private final @Nullable ReadAheadBuffer readAhead;
     private final byte[] indexPage;
     private byte[] buffer = {};
 
@@ -19,11 +20,11 @@ final class BlockReader {
     private int sectionIndex;
     private int blockIndex;
 
-    /** With {@code readsWholeSections}, it bypasses the page cache and the index cache. */
-    BlockReader(FileDirectory directory, boolean readsWholeSections) {
+    /** Without {@code readAhead}, each block is one read through the page cache. */
+    BlockReader(FileDirectory directory, @Nullable ReadAheadBuffer readAhead) {
         this.format = directory.format;
         this.indexCache = directory.indexCache;
-        this.readsWholeSections = readsWholeSections;
+        this.readAhead = readAhead;
         this.indexPage = new byte[format.pageBytes];
     }
 
@@ -103,17 +104,7 @@ final class BlockReader {
         if (fileNumber == file.descriptor.number() && sectionIndex == section) {
             return;
         }
-        if (readsWholeSections) {
-            long start = file.footer.sectionOffsets()[section];
-            int length = (int) (file.footer.sectionOffsets()[section + 1] - start);
-            file.file.readUncached(wrapBuffer(length), start);
-            System.arraycopy(buffer, length - indexPage.length, indexPage, 0, indexPage.length);
-            if (!format.hasValidChecksum(indexPage)) {
-                throw file.createChecksumFailure(start + length - indexPage.length);
-            }
-        } else {
-            indexCache.copyEntries(file, section, indexPage);
-        }
+        indexCache.copyEntries(file, section, indexPage);
         fileNumber = file.descriptor.number();
         sectionIndex = section;
         blockIndex = -1;
@@ -126,20 +117,18 @@ final class BlockReader {
         int start = index == 0 ? 0 : getBlockEnd(index - 1);
         int length = getBlockEnd(index) - start;
         long fileOffset = file.footer.sectionOffsets()[sectionIndex] + start;
-        if (!readsWholeSections) {
-            file.file.read(wrapBuffer(length), fileOffset);
+        if (buffer.length < length) {
+            buffer = new byte[Math.max(length, format.pageBytes)];
         }
-        if (!block.decodeRows(buffer, readsWholeSections ? start : 0, length)) {
+        if (readAhead == null) {
+            file.file.read(ByteBuffer.wrap(buffer, 0, length), fileOffset);
+        } else {
+            readAhead.readBytes(file, fileOffset, buffer, length);
+        }
+        if (!block.decodeRows(buffer, 0, length)) {
             throw file.createChecksumFailure(fileOffset);
         }
         blockIndex = index;
-    }
-
-    private ByteBuffer wrapBuffer(int length) {
-        if (buffer.length < length) {
-            buffer = new byte[length + length / 8];
-        }
-        return ByteBuffer.wrap(buffer, 0, length);
     }
 
     private int getBlockCount() {

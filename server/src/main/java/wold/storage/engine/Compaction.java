@@ -15,22 +15,29 @@ final class Compaction {
 
     private final CursorMerger merger;
     private final int stepBytes;
+    private final List<ReadAheadBuffer> buffers = new ArrayList<>();
 
     Compaction(
-            FileDirectory directory, int partitionIndex, List<LiveFile> files, CompactionPolicy.Selection selection) {
+            FileDirectory directory,
+            int partitionIndex,
+            List<LiveFile> files,
+            CompactionPolicy.Selection selection,
+            boolean compressesBlocks) {
         this.partitionIndex = partitionIndex;
         this.selection = selection;
-        this.writer = new SortedFileWriter(directory, true);
+        this.writer = new SortedFileWriter(directory, compressesBlocks);
         this.stepBytes = directory.format.getSectionBytes();
-        this.merger = new CursorMerger(
-                files.subList(selection.startIndex(), selection.endIndex()).stream()
-                        .map(live -> new FileCursor(
-                                live.file(),
-                                new BlockReader(directory, true),
-                                live.listVisibleRanges(live.getKeyRange()),
-                                false))
-                        .toList(),
-                false);
+        List<FileCursor> cursors = new ArrayList<>();
+        for (LiveFile live : files.subList(selection.startIndex(), selection.endIndex())) {
+            buffers.add(new ReadAheadBuffer(directory));
+            BlockReader reader = new BlockReader(directory, buffers.getLast());
+            cursors.add(new FileCursor(live.file(), reader, live.listVisibleRanges(live.getKeyRange()), false));
+        }
+        this.merger = new CursorMerger(cursors, false);
+    }
+
+    void releaseBuffers() {
+        buffers.forEach(ReadAheadBuffer::releaseBuffer);
     }
 
     long getInputBytes() {

@@ -39,8 +39,9 @@ record CompactionPolicy(int fanIn, long minFileBytes) {
         long largestBytes = files.stream().mapToLong(FileSize::rowBytes).max().orElse(0);
         Selection tier = selectTier(files);
         List<Selection> selections = new ArrayList<>();
-        if (estimateDeletedBytes(files, totalBytes) > Math.max(minFileBytes, MAX_DELETED_FRACTION * totalBytes)
-                || (isSpaceLow && totalBytes > Math.max(minFileBytes, MAX_GROWTH_WITH_LOW_SPACE * largestBytes))
+        if (estimateDeletedBytes(files, totalBytes) > Math.max((double) minFileBytes, MAX_DELETED_FRACTION * totalBytes)
+                || (isSpaceLow
+                        && totalBytes > Math.max((double) minFileBytes, MAX_GROWTH_WITH_LOW_SPACE * largestBytes))
                 || (tier != null && totalBytes >= MAX_GROWTH * largestBytes)) {
             selections.add(new Selection(0, Math.min(files.size(), getMaxWidth())));
         }

@@ -78,6 +78,7 @@ final class Compactor {
         try {
             if (!current.mergeRows()) {
                 committer.commitCompaction(current, current.writer.finishFile());
+                current.releaseBuffers();
                 compaction = null;
             }
         } catch (StorageException e) {
@@ -86,6 +87,7 @@ final class Compactor {
             }
             // The log and the checkpoints need the space more.
             current.writer.discardFile();
+            current.releaseBuffers();
             compaction = null;
             return SPACE_POLL_NANOS;
         }
@@ -109,8 +111,11 @@ final class Compactor {
         long spareBytes = context.monitor().getFreeBytes()
                 - context.settings().reserveBytes()
                 - context.settings().getWriteBufferBytes();
-        boolean isSpaceLow = spareBytes
-                < sizes.stream().mapToLong(Compactor::estimateOutputBytes).sum() / 2;
+        long storeBytes =
+                sizes.stream().mapToLong(Compactor::estimateOutputBytes).sum();
+        boolean isSpaceLow = spareBytes < storeBytes / 2;
+        // Compression adds a third to the CPU of a merge, so it starts once the store takes a third of its space.
+        boolean compressesBlocks = spareBytes < 2 * storeBytes;
         List<Integer> indexes = IntStream.range(0, sizes.size())
                 .boxed()
                 .sorted(Comparator.comparingInt(index -> -sizes.get(index).size()))
@@ -124,7 +129,7 @@ final class Compactor {
                 if (outputBytes
                         <= (spareBytes > 0 ? spareBytes : context.monitor().getFreeBytes() / 2)) {
                     compaction = new Compaction(
-                            directory, index, partitions.get(index).getFiles(), selection);
+                            directory, index, partitions.get(index).getFiles(), selection, compressesBlocks);
                     return 0;
                 }
                 result = SPACE_POLL_NANOS;

@@ -111,7 +111,7 @@ final class EngineReader {
 
     private BlockReader acquireReader() {
         BlockReader reader = pooledReaders.poll();
-        return reader == null ? new BlockReader(directory, false) : reader;
+        return reader == null ? new BlockReader(directory, null) : reader;
     }
 
     private void releaseReader(BlockReader reader) {

@@ -1,5 +1,7 @@
 package wold.storage.engine;
 
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.regex.Pattern;
 import wold.runtime.Disk;
 import wold.runtime.StorageException;
@@ -21,16 +24,25 @@ public final class FileDirectory {
 
     private static final long DELETION_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
+    /** A request to a virtual disk costs about 40 µs of CPU, whatever its size. */
+    private static final int MAX_IO_BYTES = 1 << 20;
+
     final FileFormat format;
     final IndexCache indexCache;
     final PacedTask deletionTask;
     private final Disk disk;
+    private final LongFunction<MemorySegment> allocator;
+    private final int ioBufferBytes;
+    private final Queue<ByteBuffer> freeIoBuffers = new ConcurrentLinkedQueue<>();
     private final AtomicLong lastFileNumber;
     private final Map<String, Disk.File> openFiles = new ConcurrentHashMap<>();
     private final Queue<String> obsoleteNames = new ConcurrentLinkedQueue<>();
 
     FileDirectory(StorageContext context, FileFormat format, long lastFileNumber) {
         this.format = format;
+        this.allocator = context.environment().allocator();
+        this.ioBufferBytes = Math.clamp(
+                Long.highestOneBit(context.settings().memoryBytes() / 1024), 4 * format.pageBytes, MAX_IO_BYTES);
         this.disk = context.environment().disk();
         this.lastFileNumber = new AtomicLong(lastFileNumber);
         this.indexCache = new IndexCache(
@@ -72,6 +84,19 @@ public final class FileDirectory {
     public void scheduleDeletion(String name) {
         obsoleteNames.add(name);
         deletionTask.requestRun();
+    }
+
+    /** Returns an empty, aligned buffer for uncached reads and writes. */
+    ByteBuffer acquireIoBuffer() {
+        ByteBuffer buffer = freeIoBuffers.poll();
+        return buffer == null ? allocator.apply(ioBufferBytes).asByteBuffer() : buffer.clear();
+    }
+
+    /** Ignores a buffer that did not come from {@link #acquireIoBuffer}. */
+    void releaseIoBuffer(ByteBuffer buffer) {
+        if (buffer.capacity() == ioBufferBytes) {
+            freeIoBuffers.add(buffer);
+        }
     }
 
     long allocateFileNumber() {

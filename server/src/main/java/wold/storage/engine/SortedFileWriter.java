@@ -32,16 +32,17 @@ public final class SortedFileWriter {
 
     private final byte[] indexPage;
     private final List<byte[]> blockFirstKeys = new ArrayList<>();
-    private byte[] section = {};
     private int sectionLength;
     private int sectionRowBytes;
     private int hashCount;
 
-    /** Whether {@link #section} is complete and not yet written. */
-    private boolean isSectionSealed;
+    /** The bytes that belong at {@link #fileOffset}. It always has room for the open block and the end of its section. */
+    private ByteBuffer output = ByteBuffer.allocate(0);
 
-    /** The start of the open block in {@link #section}, or -1. */
-    private int blockOffset = -1;
+    private byte[] block = {};
+
+    /** 0 while no block is open. */
+    private int blockLength;
 
     private int lastKeyOffset;
     private int lastKeyLength;
@@ -66,8 +67,7 @@ public final class SortedFileWriter {
         if (keyLength > Block.MAX_KEY_BYTES) {
             throw Invariants.createViolation("keyLength=%d exceeds %d", keyLength, Block.MAX_KEY_BYTES);
         }
-        boolean startsBlock =
-                blockOffset < 0 || sectionLength - blockOffset + Block.ROW_HEADER_BYTES + byteCount > format.pageBytes;
+        boolean startsBlock = blockLength == 0 || blockLength + Block.ROW_HEADER_BYTES + byteCount > format.pageBytes;
         if (startsBlock) {
             startBlock(Arrays.copyOfRange(source, keyOffset, keyOffset + keyLength), byteCount);
         }
@@ -79,12 +79,12 @@ public final class SortedFileWriter {
             format.addToFilter(indexPage, format.hashKey(source, keyOffset, FileFormat.COLLECTION_PREFIX_BYTES));
             hashCount++;
         }
-        lastKeyOffset = sectionLength + Block.ROW_HEADER_BYTES;
+        lastKeyOffset = blockLength + Block.ROW_HEADER_BYTES;
         lastKeyLength = keyLength;
-        FileFormat.writeInt(section, sectionLength, keyLength << Short.SIZE);
-        FileFormat.writeInt(section, sectionLength + Short.BYTES, valueLength);
-        System.arraycopy(source, keyOffset, section, lastKeyOffset, byteCount);
-        sectionLength = lastKeyOffset + byteCount;
+        FileFormat.writeInt(block, blockLength, keyLength << Short.SIZE);
+        FileFormat.writeInt(block, blockLength + Short.BYTES, valueLength);
+        System.arraycopy(source, keyOffset, block, lastKeyOffset, byteCount);
+        blockLength = lastKeyOffset + byteCount;
         keyHashSum += hash;
         rowCount++;
         deletionCount += valueLength < 0 ? 1 : 0;
@@ -95,11 +95,12 @@ public final class SortedFileWriter {
         if (rowCount == 0) {
             return null;
         }
-        if (blockOffset >= 0) {
+        if (blockLength > 0) {
             closeBlock();
             sealSection(lastKey);
         }
-        writeSealedSection();
+        flushOutput();
+        releaseOutput();
         FileFooter footer = new FileFooter(
                 boundaryKeys.toArray(byte[][]::new),
                 sectionOffsets.toLongArray(),
@@ -117,6 +118,7 @@ public final class SortedFileWriter {
 
     /** Deletes a file that will not be committed. */
     public void discardFile() {
+        releaseOutput();
         if (file != null) {
             directory.scheduleDeletion(getName());
         }
@@ -126,12 +128,12 @@ public final class SortedFileWriter {
         int secondWordOffset = FileFormat.COLLECTION_PREFIX_BYTES - Long.BYTES;
         return lastKeyLength >= FileFormat.COLLECTION_PREFIX_BYTES
                 && FileFormat.readLong(source, keyOffset + secondWordOffset)
-                        == FileFormat.readLong(section, lastKeyOffset + secondWordOffset)
-                && FileFormat.readLong(source, keyOffset) == FileFormat.readLong(section, lastKeyOffset);
+                        == FileFormat.readLong(block, lastKeyOffset + secondWordOffset)
+                && FileFormat.readLong(source, keyOffset) == FileFormat.readLong(block, lastKeyOffset);
     }
 
     private void startBlock(byte[] firstKey, int firstRowBytes) {
-        if (blockOffset >= 0) {
+        if (blockLength > 0) {
             closeBlock();
             if (Arrays.compareUnsigned(lastKey, firstKey) >= 0) {
                 throw Invariants.createViolation("row=%d of file=%s is out of key order", rowCount, getName());
@@ -144,50 +146,44 @@ public final class SortedFileWriter {
         } else if (boundaryKeys.isEmpty()) {
             boundaryKeys.add(firstKey);
         }
-        writeSealedSection();
-        // Room for this block, the padding and the index page.
-        int capacity =
-                sectionLength + Block.HEADER_BYTES + Block.ROW_HEADER_BYTES + firstRowBytes + 3 * format.pageBytes;
-        if (section.length < capacity) {
-            section = Arrays.copyOf(section, capacity + Math.min(capacity, format.getSectionBytes() / 2));
+        int maxBlockBytes = Math.max(format.pageBytes, Block.HEADER_BYTES + Block.ROW_HEADER_BYTES + firstRowBytes);
+        // The padding and the index page may follow the block.
+        reserveOutput(maxBlockBytes + 2 * format.pageBytes);
+        if (block.length < maxBlockBytes) {
+            block = new byte[maxBlockBytes];
         }
         blockFirstKeys.add(firstKey);
-        blockOffset = sectionLength;
-        sectionLength += Block.HEADER_BYTES;
+        blockLength = Block.HEADER_BYTES;
     }
 
     private void closeBlock() {
-        lastKey = Arrays.copyOfRange(section, lastKeyOffset, lastKeyOffset + lastKeyLength);
-        int rowsOffset = blockOffset + Block.HEADER_BYTES;
-        int byteCount = sectionLength - rowsOffset;
+        lastKey = Arrays.copyOfRange(block, lastKeyOffset, lastKeyOffset + lastKeyLength);
+        int byteCount = blockLength - Block.HEADER_BYTES;
         sectionRowBytes += byteCount;
         rowBytes += byteCount;
-        int checkedOffset = blockOffset + Integer.BYTES;
-        FileFormat.writeInt(section, checkedOffset, compressesBlocks && compressRows(rowsOffset) ? byteCount : 0);
-        FileFormat.writeInt(
-                section,
-                blockOffset,
-                FileFormat.computeChecksum(section, checkedOffset, sectionLength - checkedOffset));
+        FileFormat.writeInt(block, Integer.BYTES, compressesBlocks && compressRows(byteCount) ? byteCount : 0);
+        FileFormat.writeInt(block, 0, FileFormat.computeChecksum(block, Integer.BYTES, blockLength - Integer.BYTES));
+        output.put(block, 0, blockLength);
+        sectionLength += blockLength;
         FileFormat.writeInt(
                 indexPage,
                 format.getEntryOffset(blockFirstKeys.size() - 1) + FileFormat.ENTRY_KEY_BYTES,
                 sectionLength);
-        blockOffset = -1;
+        blockLength = 0;
     }
 
     /** Returns false, and leaves the rows as they are, if compression saves less than an eighth. */
-    private boolean compressRows(int rowsOffset) {
+    private boolean compressRows(int byteCount) {
         LZ4Compressor compressor = Block.LZ4.fastCompressor();
-        int byteCount = sectionLength - rowsOffset;
         if (compressedRows.length < compressor.maxCompressedLength(byteCount)) {
-            compressedRows = new byte[compressor.maxCompressedLength(byteCount + format.pageBytes)];
+            compressedRows = new byte[compressor.maxCompressedLength(block.length)];
         }
-        int compressedBytes = compressor.compress(section, rowsOffset, byteCount, compressedRows, 0);
+        int compressedBytes = compressor.compress(block, Block.HEADER_BYTES, byteCount, compressedRows, 0);
         if (compressedBytes > byteCount - byteCount / 8) {
             return false;
         }
-        System.arraycopy(compressedRows, 0, section, rowsOffset, compressedBytes);
-        sectionLength = rowsOffset + compressedBytes;
+        System.arraycopy(compressedRows, 0, block, Block.HEADER_BYTES, compressedBytes);
+        blockLength = Block.HEADER_BYTES + compressedBytes;
         return true;
     }
 
@@ -201,28 +197,45 @@ public final class SortedFileWriter {
         FileFormat.writeInt(indexPage, format.getBlockCountOffset(), blockFirstKeys.size());
         int checksumOffset = format.getChecksumOffset();
         FileFormat.writeInt(indexPage, checksumOffset, FileFormat.computeChecksum(indexPage, 0, checksumOffset));
-        int pageOffset = alignToPage(sectionLength);
-        Arrays.fill(section, sectionLength, pageOffset, (byte) 0);
-        System.arraycopy(indexPage, 0, section, pageOffset, indexPage.length);
-        sectionLength = pageOffset + indexPage.length;
+        output.put(new byte[alignToPage(sectionLength) - sectionLength]).put(indexPage);
         cacheSlots.addInt(directory.indexCache.insertPage(fileNumber, cacheSlots.size(), indexPage));
         boundaryKeys.add(endKey);
-        sectionOffsets.addLong(fileOffset + sectionLength);
-        isSectionSealed = true;
-    }
-
-    private void writeSealedSection() {
-        if (!isSectionSealed) {
-            return;
-        }
-        openFile().writeUncached(ByteBuffer.wrap(section, 0, sectionLength), fileOffset);
-        fileOffset += sectionLength;
-        isSectionSealed = false;
+        sectionOffsets.addLong(fileOffset + output.position());
         sectionLength = 0;
         sectionRowBytes = 0;
         hashCount = 0;
         blockFirstKeys.clear();
         Arrays.fill(indexPage, (byte) 0);
+    }
+
+    private void reserveOutput(int byteCount) {
+        if (output.capacity() == 0) {
+            output = directory.acquireIoBuffer();
+        }
+        if (output.remaining() < byteCount) {
+            flushOutput();
+        }
+        if (output.remaining() < byteCount) {
+            ByteBuffer largerOutput =
+                    ByteBuffer.allocate(output.position() + byteCount).put(output.flip());
+            releaseOutput();
+            output = largerOutput;
+        }
+    }
+
+    /** Writes the whole pages of {@link #output}. */
+    private void flushOutput() {
+        int byteCount = output.position() - output.position() % format.pageBytes;
+        if (byteCount > 0) {
+            openFile().writeUncached(output.slice(0, byteCount), fileOffset);
+            fileOffset += byteCount;
+            output.flip().position(byteCount).compact();
+        }
+    }
+
+    private void releaseOutput() {
+        directory.releaseIoBuffer(output);
+        output = ByteBuffer.allocate(0);
     }
 
     private Disk.File openFile() {
