@@ -81,7 +81,7 @@ Each change was undone or narrowed, and the seeds were run again.
 | --- | --- | --- |
 | At most 100 unresolved requests, and bounded backoff | As strict as the promise, which has no throughput for a limit of 8 attempts. Every request still needs an outcome within 60 s, and `FailuresAtScaleTest` has the large backlog | Kept |
 | Vote timeout of at least 500 ms between distant sites | **It hid a product defect.** With a fixed timeout, slow votes void every attempt of a token, which later happened to a wide transaction on starved real nodes. Later attempts now wait four times as long. Votes slower than that, 2.8 s by default, still never commit | 300 ms restored |
-| Catch-up window of at least 8 KiB | "No correct system progresses" is too strong: with 1 KiB, 15 of 5,000 seeds stall, and the five that were traced wait for a snapshot. By the code, the sender's pause after a large chunk outlasts the receiver's timeout, so the transfer starts again indefinitely. That needs rate × timeout < chunk size. Production has 50 MB/s × 10 s against about 0.5 MB, and none of the three is configurable | Kept |
+| Catch-up window of at least 8 KiB | "No correct system progresses" is too strong: with 1 KiB, 15 of 5,000 seeds stall, and the five that were traced wait for a snapshot. By the code, the sender's pause after a large chunk outlasts the receiver's timeout, so the transfer starts again indefinitely. That needs rate × timeout < chunk size. Production has 50 MB/s × 10 s against about 0.5 MB, and none of the three is configurable | 1 KiB restored. The receiver now abandons a snapshot only when the leader is silent or the log has passed it. 4 of 2,000 seeds stalled before, and none of them after |
 | A refusal counts as unknown in seeds with duplicates | Sound, because a peer connection never resends a frame, and a gateway that has sent a request twice ignores a refusal. But it exempted every refusal in 60% of the seeds, and the manual still allowed duplicates | Exempt only if a frame was duplicated during that call; the manual states the condition |
 | A restored disk is exempt from the catch-up check | Right for a copy that holds all that was acknowledged, but it also exempted older copies | Each replica that is seen recovering after a restore must now catch up |
 

@@ -1,5 +1,6 @@
 package wold.raft;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
@@ -31,6 +32,33 @@ class ReplicationTest {
                         2L,
                         Message.CLOCK_STAMP,
                         6L));
+    }
+
+    @Test
+    void finishesASnapshotWhoseChunksAreFurtherApartThanItsTimeout() {
+        RaftSettings small = TestCluster.SMALL_SETTINGS;
+        // The window releases one byte per tick, so the end of the snapshot follows its 16 rows after over a second.
+        var slowSnapshots = new RaftSettings(
+                small.lazyDelayNanos(),
+                small.applyIntervalNanos(),
+                small.retryNanos(),
+                MILLISECONDS.toNanos(100),
+                MILLISECONDS.toNanos(400),
+                small.maxLogBytes(),
+                small.maxUncommittedBytes(),
+                small.maxAppendBytes(),
+                16,
+                1_000,
+                1,
+                1);
+        TestCluster slow = TestCluster.startCluster(3, 3, 1, slowSnapshots);
+        slow.appendCommands(16);
+        slow.runFor(1_000);
+        slow.getNode(3).replaceDisk(new FakeStorage.Disk());
+        slow.getNode(3).start();
+
+        slow.runUntil(10_000, slow::hasConverged);
+        assertThat(slow.getNode(1).host.getStatistics().sentSnapshotCount()).isOne();
     }
 
     @Test

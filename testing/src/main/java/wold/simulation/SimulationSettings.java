@@ -209,7 +209,7 @@ record SimulationSettings(
                 scheduler.drawLogUniform(4 << 10, 1 << 20),
                 (int) scheduler.drawLogUniform(2 << 10, 1 << 20),
                 (int) scheduler.drawLogUniform(8, 16 << 10),
-                (int) scheduler.drawLogUniform(8 << 10, 64 << 10),
+                (int) scheduler.drawLogUniform(1 << 10, 64 << 10),
                 (int) scheduler.drawLogUniform(256, 16 << 10),
                 scheduler.random.nextInt(1, 5),
                 scheduler.random.nextInt(1, 4));

@@ -167,7 +167,7 @@ public final class Follower {
         }
         if (snapshotReceiver == null || snapshotReceiver.transferId < chunk.transferId()) {
             abortSnapshot();
-            snapshotReceiver = new SnapshotReceiver(group, senderId, chunk.transferId());
+            snapshotReceiver = new SnapshotReceiver(group, senderId, chunk.transferId(), chunk.lastIndex());
         }
         snapshotReceiver.handleChunk(chunk);
     }
@@ -189,7 +189,10 @@ public final class Follower {
     public void sweep() {
         long silenceNanos = loop.nowNanos - contactNanos;
         long timeoutNanos = loop.settings.electionTimeoutNanos();
-        if (snapshotReceiver != null && snapshotReceiver.hasTimedOut()) {
+        // Flow control can delay the next chunk for any time, so only the leader's silence counts as a timeout.
+        if (snapshotReceiver != null
+                && (silenceNanos > SnapshotSender.getTimeoutNanos(loop.settings)
+                        || matchIndex >= snapshotReceiver.lastIndex)) {
             abortSnapshot();
         }
         if (group.leaderId != NO_NODE) {

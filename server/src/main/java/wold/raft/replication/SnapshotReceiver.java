@@ -10,20 +10,22 @@ import wold.runtime.ShardStore;
 /** Writes one snapshot's chunks to the store in order. The sender's window bounds the chunks that wait. */
 final class SnapshotReceiver {
     final long transferId;
+    final long lastIndex;
     final ShardStore.SnapshotWriter writer;
 
     private final RaftGroup group;
     private final int senderId;
     private final Map<Integer, Message.SnapshotChunk> waitingChunks = new TreeMap<>();
     private int writtenChunkCount;
-    private long chunkNanos;
+
     private boolean isWriting;
     private boolean isAborted;
 
-    SnapshotReceiver(RaftGroup group, int senderId, long transferId) {
+    SnapshotReceiver(RaftGroup group, int senderId, long transferId, long lastIndex) {
         this.group = group;
         this.senderId = senderId;
         this.transferId = transferId;
+        this.lastIndex = lastIndex;
         this.writer = group.storage.getStore().beginInstall();
     }
 
@@ -31,17 +33,13 @@ final class SnapshotReceiver {
         if (chunk.transferId() != transferId) {
             return;
         }
-        chunkNanos = group.loop.nowNanos;
+
         if (chunk.sequence() < writtenChunkCount) {
             sendReply();
         } else {
             waitingChunks.put(chunk.sequence(), chunk);
             writeNextChunk();
         }
-    }
-
-    boolean hasTimedOut() {
-        return group.loop.nowNanos - chunkNanos > SnapshotSender.getTimeoutNanos(group.loop.settings);
     }
 
     void abort() {
