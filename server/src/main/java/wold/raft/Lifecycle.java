@@ -155,6 +155,7 @@ public final class Lifecycle {
         group.isReady = false;
         group.election.cancelCampaign();
         group.applier.closeStateMachine();
+        group.spilledLog.discardSpans();
     }
 
     private void eraseStore() {

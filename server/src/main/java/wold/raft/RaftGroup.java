@@ -11,6 +11,7 @@ import wold.raft.election.Recovery;
 import wold.raft.log.GroupStorage;
 import wold.raft.log.HardState;
 import wold.raft.log.RaftLog;
+import wold.raft.log.SpilledLog;
 import wold.raft.membership.Configuration;
 import wold.raft.replication.Follower;
 import wold.raft.replication.Leader;
@@ -24,6 +25,7 @@ public final class RaftGroup implements Replica {
     public final RaftLoop loop;
     public final int shard;
     public final RaftLog log;
+    public final SpilledLog spilledLog;
     public final GroupStorage storage;
     public final Applier applier;
     public final Follower follower;
@@ -58,6 +60,7 @@ public final class RaftGroup implements Replica {
         this.loop = loop;
         this.shard = shard;
         this.log = new RaftLog();
+        this.spilledLog = new SpilledLog(loop.spillRing, log);
         this.storage = new GroupStorage(loop, shard, log);
         this.configuration = loop.getInitialConfiguration(shard);
         this.applier = new Applier(this, configuration);
@@ -370,13 +373,11 @@ public final class RaftGroup implements Replica {
     private void compactLog(long logShareBytes) {
         long appliedIndex = getAppliedIndex();
         long index = Math.min(appliedIndex, leader != null ? leader.getRetainedIndex() : follower.getRetainedIndex());
-        // Discarding entries that a returning member is about to read would restart its catch-up as a snapshot.
-        int budgetFactor = leader != null && leader.isServingCatchUp() ? 2 : 1;
-        if (loop.logBytes / budgetFactor > loop.settings.maxLogBytes()
+        spilledLog.discardThrough(index);
+        if (loop.logBytes > loop.settings.maxLogBytes()
                 && log.getByteCount(log.getBaseIndex(), appliedIndex) > logShareBytes) {
-            index = Math.max(index, log.findSpanStart(appliedIndex, logShareBytes / 2));
+            spilledLog.spillThrough(log.findSpanStart(appliedIndex, logShareBytes / 2), loop.settings.maxAppendBytes());
         }
-        log.compactThrough(index);
     }
 
     private Leader getServingLeader() {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
+import wold.raft.log.SpillRing;
 import wold.raft.log.SyncQueue;
 import wold.raft.membership.Configuration;
 import wold.raft.replication.LazyLeaders;
@@ -41,6 +42,7 @@ public final class RaftLoop {
 
     public final @Nullable RaftGroup[] groupsByShard;
     public final GroupPrefetcher prefetcher;
+    final SpillRing spillRing;
     public final SyncQueue syncQueue = new SyncQueue(this);
     final TickMeter tickMeter = new TickMeter();
     public final SyncReports syncReports = new SyncReports(this);
@@ -93,6 +95,7 @@ public final class RaftLoop {
         this.outbox = outbox;
         this.peerStatus = peerStatus;
         this.storage = storage;
+        this.spillRing = new SpillRing(storage.getScratchFile(), settings.maxLogBytes());
         this.witness = witness;
         this.rollbackDetector = rollbackDetector;
         this.placement = placement;

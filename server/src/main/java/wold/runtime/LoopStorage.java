@@ -26,6 +26,8 @@ public interface LoopStorage {
     /** Returns the store of {@code shard}, which is empty if it was never written. */
     ShardStore getStore(int shard);
 
+    ScratchFile getScratchFile();
+
     /** Returns whether the node should admit new writes. Records and applied rows are accepted regardless. */
     Pressure getPressure();
 

@@ -138,6 +138,7 @@ public final class NodeStorage implements AutoCloseable {
     @Override
     public void close() {
         context.environment().shutdown().run();
+        loops.forEach(loop -> loop.scratchFile.closeFile());
         disk.segments().close();
         disk.engine().close();
         context.environment().disk().close();

@@ -9,6 +9,7 @@ import wold.runtime.ByteWriter;
 import wold.runtime.Invariants;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
+import wold.runtime.ScratchFile;
 import wold.runtime.ShardStore;
 import wold.runtime.StorageException;
 import wold.storage.buffer.WriteBuffer;
@@ -28,6 +29,7 @@ public final class StorageLoop implements LoopStorage {
     private final InstallCommitter committer;
     private final LoopRows rows;
     private final RowLoader loader;
+    final DiskScratchFile scratchFile;
     private final Int2ObjectHashMap<CachedShardStore> stores = new Int2ObjectHashMap<>();
     private final ArrayDeque<ByteWriter> pooledBatches = new ArrayDeque<>();
     private ByteWriter openBatch = new ByteWriter(INITIAL_BATCH_BYTES);
@@ -48,6 +50,7 @@ public final class StorageLoop implements LoopStorage {
         this.checkpointer = checkpointer;
         this.committer = committer;
         this.rows = rows;
+        this.scratchFile = new DiskScratchFile(rows.context, loop);
         this.loader = new RowLoader(rows, loop.clock());
     }
 
@@ -131,6 +134,11 @@ public final class StorageLoop implements LoopStorage {
             rows.preloader.addStore(store);
             return store;
         });
+    }
+
+    @Override
+    public ScratchFile getScratchFile() {
+        return scratchFile;
     }
 
     @Override

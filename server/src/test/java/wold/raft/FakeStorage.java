@@ -15,6 +15,7 @@ import wold.runtime.ByteWriter;
 import wold.runtime.KeyRange;
 import wold.runtime.LoopStorage;
 import wold.runtime.Row;
+import wold.runtime.ScratchFile;
 import wold.runtime.ShardStore;
 
 /** One process's storage in memory. Only what it puts into its {@link Disk} survives a crash. */
@@ -36,6 +37,8 @@ final class FakeStorage implements LoopStorage {
         }
     }
 
+    final FakeScratchFile scratchFile;
+
     private final TestNode node;
     private final Disk disk;
     private final Map<Integer, Store> stores = new TreeMap<>();
@@ -51,6 +54,7 @@ final class FakeStorage implements LoopStorage {
 
     FakeStorage(TestNode node, Disk disk) {
         this.node = node;
+        this.scratchFile = new FakeScratchFile(node::scheduleDiskTask);
         this.disk = disk;
     }
 
@@ -58,6 +62,11 @@ final class FakeStorage implements LoopStorage {
     public void start(Listener newListener) {
         listener = newListener;
         disk.records.forEach(record -> listener.replayRecord(record.shard(), new ByteReader(record.body())));
+    }
+
+    @Override
+    public ScratchFile getScratchFile() {
+        return scratchFile;
     }
 
     @Override

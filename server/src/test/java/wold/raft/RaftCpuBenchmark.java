@@ -15,6 +15,7 @@ import wold.runtime.FaultInjector;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.Outbox;
+import wold.runtime.ScratchFile;
 import wold.runtime.ShardStore;
 
 /**
@@ -206,6 +207,11 @@ final class RaftCpuBenchmark {
 
         @Override
         public void start(Listener listener) {}
+
+        @Override
+        public ScratchFile getScratchFile() {
+            return new FakeScratchFile(Runnable::run);
+        }
 
         @Override
         public long getDiskIdentity() {

@@ -26,6 +26,7 @@ import wold.runtime.LoopStorage;
 import wold.runtime.ManualClock;
 import wold.runtime.Outbox;
 import wold.runtime.Row;
+import wold.runtime.ScratchFile;
 import wold.runtime.ShardStore;
 import wold.transaction.loop.Watermarks;
 import wold.transaction.protocol.Operation;
@@ -437,6 +438,11 @@ final class CommitCpuBenchmark {
     private static final class EmptyStorage implements LoopStorage, ShardStore {
         @Override
         public void start(Listener listener) {}
+
+        @Override
+        public ScratchFile getScratchFile() {
+            throw new UnsupportedOperationException();
+        }
 
         @Override
         public long getDiskIdentity() {

@@ -60,6 +60,11 @@ public final class RaftLog {
         return baseIndex;
     }
 
+    /** Returns the lowest index for which {@link #getTerm} is known. */
+    long getFirstIndexWithTerm() {
+        return termRuns.getFirst().firstIndex();
+    }
+
     public long getLastIndex() {
         return lastIndex;
     }

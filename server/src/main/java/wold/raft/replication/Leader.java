@@ -162,15 +162,6 @@ public final class Leader {
         return isClosed ? 0 : log.prefetchSpan(writtenIndex, log.getLastIndex());
     }
 
-    public boolean isServingCatchUp() {
-        for (Progress member : members) {
-            if (member.isReadingBacklog()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     public @Nullable Progress findMember(int nodeId) {
         for (Progress member : members) {
             if (member.nodeId == nodeId) {
@@ -337,7 +328,7 @@ public final class Leader {
                 reachableWeight += member.weight;
                 countedWeight += member.isRecovering() ? 0 : member.weight;
             }
-            if (member.retainedIndex >= log.getBaseIndex()) {
+            if (member.retainedIndex >= group.spilledLog.getBaseIndex()) {
                 newRetainedIndex = Math.min(newRetainedIndex, member.retainedIndex);
             }
         }

@@ -19,6 +19,8 @@ public final class Progress {
         PROBING,
         /** Old entries are sent as the peer's window allows. */
         CATCHING_UP,
+        /** The next old entries are being read from the disk. */
+        READING_SPILL,
         /** A snapshot is queued or being sent. */
         SNAPSHOT,
         CLOSED
@@ -32,7 +34,7 @@ public final class Progress {
     long quorumIndex;
     /** The highest round acknowledged while not recovering. */
     long quorumRound;
-    /** The member needs no entry through this index. Below the log's base, no entry of the log helps it. */
+    /** The member needs no entry through this index. Below the spilled log's base, it needs a snapshot. */
     long retainedIndex;
 
     private final RaftLoop loop;
@@ -50,6 +52,9 @@ public final class Progress {
     private long replyNanos;
     private long windowBytes;
     private long windowEndIndex;
+    /** The part of the peer's window that the running read of spilled entries holds. */
+    private int reservedBytes;
+
     private @Nullable SnapshotSender snapshotSender;
 
     Progress(RaftGroup group, Leader leader, int nodeId) {
@@ -60,7 +65,7 @@ public final class Progress {
         this.nodeId = nodeId;
         this.peer = loop.getPeer(nodeId);
         this.sentIndex = leader.getWrittenIndex();
-        this.retainedIndex = log.getBaseIndex();
+        this.retainedIndex = group.spilledLog.getBaseIndex();
         this.replyNanos = loop.nowNanos;
         if (peer.isSuspected()) {
             mode = Mode.PROBING;
@@ -81,10 +86,6 @@ public final class Progress {
 
     boolean isRecovering() {
         return (flags & Message.RECOVERING_FLAG) != 0;
-    }
-
-    boolean isReadingBacklog() {
-        return mode == Mode.CATCHING_UP || snapshotSender != null;
     }
 
     /** Returns whether the member counts toward the leader's contact with a majority. */
@@ -118,15 +119,16 @@ public final class Progress {
     /** A leader whose disk is stalled sends nothing, so that its followers time out. {@link #sweep} resumes. */
     void streamEntries() {
         while (mode == Mode.STREAMING && sentIndex < leader.getWrittenIndex() && !loop.isDiskStalled) {
-            sendEntries();
+            sendEntries(log);
         }
     }
 
     /** Sends the round and the commit index. A follower that lacks what was sent before rejects it. */
     public void sendHeartbeat() {
         if (!loop.isDiskStalled) {
-            long previousIndex = Math.max(sentIndex, log.getBaseIndex());
-            sendAppend(previousIndex, previousIndex);
+            long previousIndex =
+                    sentIndex >= log.getBaseIndex() ? sentIndex : Math.max(sentIndex, group.spilledLog.getBaseIndex());
+            sendAppend(log, previousIndex, previousIndex);
         }
     }
 
@@ -147,7 +149,7 @@ public final class Progress {
         }
         matchIndex = Math.max(matchIndex, index);
         retainedIndex = Math.max(retainedIndex, index);
-        if (windowBytes > 0 && matchIndex >= log.getBaseIndex()) {
+        if (windowBytes > 0 && matchIndex >= Math.min(windowEndIndex, log.getBaseIndex())) {
             shrinkWindow(matchIndex >= windowEndIndex ? 0 : log.getByteCount(matchIndex, windowEndIndex));
         }
         if (mode == Mode.CATCHING_UP) {
@@ -155,7 +157,7 @@ public final class Progress {
         } else if (mode == Mode.PROBING && index >= sentIndex) {
             resumeAfter(index);
         } else if (mode == Mode.SNAPSHOT
-                && index >= (snapshotSender != null ? snapshotSender.lastIndex : log.getBaseIndex())) {
+                && index >= (snapshotSender != null ? snapshotSender.lastIndex : group.spilledLog.getBaseIndex())) {
             resumeAfter(index);
         }
     }
@@ -171,7 +173,7 @@ public final class Progress {
             matchIndex = 0;
             quorumIndex = 0;
         }
-        if (rejection.hintIndex() < matchIndex && matchIndex >= log.getBaseIndex()) {
+        if (rejection.hintIndex() < matchIndex && matchIndex >= group.spilledLog.getBaseIndex()) {
             // Either the rejection was overtaken by an acknowledgement, or entries were lost; a probe tells which.
             probeAt(matchIndex);
         } else {
@@ -182,7 +184,7 @@ public final class Progress {
     /** Continues from the last position that may be common with a log that has the given position. */
     void seekPosition(long term, long index) {
         long commonIndex = log.findIndexAtMost(term, Math.min(index, leader.getWrittenIndex()));
-        if (commonIndex < log.getBaseIndex() || log.getTerm(commonIndex) == term) {
+        if (commonIndex < group.spilledLog.getBaseIndex() || log.getTerm(commonIndex) == term) {
             resumeAfter(commonIndex);
         } else if (mode != Mode.PROBING || commonIndex != sentIndex) {
             probeAt(commonIndex);
@@ -202,15 +204,12 @@ public final class Progress {
 
     /** Sends one message of old entries, and returns whether more remain. */
     boolean sendCatchUp() {
-        if (mode == Mode.CATCHING_UP && sentIndex < log.getBaseIndex()) {
+        if (mode == Mode.CATCHING_UP && sentIndex < group.spilledLog.getBaseIndex()) {
             resumeAfter(sentIndex);
+        } else if (mode == Mode.CATCHING_UP && sentIndex < log.getBaseIndex()) {
+            readSpilledEntries();
         } else if (mode == Mode.CATCHING_UP) {
-            long previousIndex = sentIndex;
-            sendEntries();
-            int byteCount = log.getByteCount(previousIndex, sentIndex);
-            peer.acquireWindow(byteCount);
-            windowBytes += byteCount;
-            windowEndIndex = sentIndex;
+            sendOldEntries(log);
             if (sentIndex == leader.getWrittenIndex()) {
                 mode = Mode.STREAMING;
             }
@@ -251,6 +250,38 @@ public final class Progress {
         enterMode(Mode.CLOSED, sentIndex);
     }
 
+    private void readSpilledEntries() {
+        mode = Mode.READING_SPILL;
+        int readEpoch = epoch;
+        reservedBytes = group.spilledLog.readSpan(sentIndex, entries -> {
+            if (epoch != readEpoch) {
+                return;
+            }
+            cancelReservation();
+            while (entries != null && sentIndex < entries.getLastIndex()) {
+                sendOldEntries(entries);
+            }
+            mode = Mode.CATCHING_UP;
+            // A shard that finishes first stops adding to the backlog.
+            peer.catchUpQueue.addFirst(this);
+        });
+        peer.acquireWindow(reservedBytes);
+    }
+
+    private void cancelReservation() {
+        peer.acquireWindow(-reservedBytes);
+        reservedBytes = 0;
+    }
+
+    private void sendOldEntries(RaftLog source) {
+        long previousIndex = sentIndex;
+        sendEntries(source);
+        int byteCount = source.getByteCount(previousIndex, sentIndex);
+        peer.acquireWindow(byteCount);
+        windowBytes += byteCount;
+        windowEndIndex = sentIndex;
+    }
+
     private void probeAt(long index) {
         enterMode(Mode.PROBING, index);
         loop.sendClockStamp(nodeId, group.shard);
@@ -259,11 +290,12 @@ public final class Progress {
 
     private void resumeAfter(long index) {
         retainedIndex = index;
-        if (index < log.getBaseIndex()) {
+        if (index < group.spilledLog.getBaseIndex()) {
             enterMode(Mode.SNAPSHOT, index);
             peer.snapshotQueue.add(this);
-        } else if (log.getByteCount(index, leader.getWrittenIndex())
-                <= loop.settings.maxAppendBytes() / SMALL_BACKLOG_DIVISOR) {
+        } else if (index >= log.getBaseIndex()
+                && log.getByteCount(index, leader.getWrittenIndex())
+                        <= loop.settings.maxAppendBytes() / SMALL_BACKLOG_DIVISOR) {
             enterMode(Mode.STREAMING, index);
             streamEntries();
         } else {
@@ -277,6 +309,7 @@ public final class Progress {
         sentIndex = newSentIndex;
         epoch = (epoch + 1) & Integer.MAX_VALUE;
         shrinkWindow(0);
+        cancelReservation();
         if (snapshotSender != null) {
             snapshotSender.close();
             snapshotSender = null;
@@ -290,13 +323,14 @@ public final class Progress {
         }
     }
 
-    private void sendEntries() {
-        long endIndex = log.findSpanEnd(sentIndex, leader.getWrittenIndex(), loop.settings.maxAppendBytes());
-        sendAppend(sentIndex, endIndex);
+    private void sendEntries(RaftLog source) {
+        long endIndex = source.findSpanEnd(
+                sentIndex, Math.min(leader.getWrittenIndex(), source.getLastIndex()), loop.settings.maxAppendBytes());
+        sendAppend(source, sentIndex, endIndex);
         sentIndex = endIndex;
     }
 
-    private void sendAppend(long previousIndex, long endIndex) {
+    private void sendAppend(RaftLog source, long previousIndex, long endIndex) {
         long unsyncedBatch = leader.getUnsyncedBatch();
         ByteWriter writer = loop.outbox
                 .beginMessage(nodeId, group.shard, Message.APPEND)
@@ -310,7 +344,7 @@ public final class Progress {
             writer.writeLong(loop.nonce);
             peer.recordAwaitedBatch(group.shard, unsyncedBatch);
         }
-        log.writeSpan(writer, previousIndex, endIndex);
+        source.writeSpan(writer, previousIndex, endIndex);
         loop.outbox.endMessage();
         sendNanos = loop.nowNanos;
     }

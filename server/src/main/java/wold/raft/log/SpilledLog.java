@@ -1,0 +1,95 @@
+package wold.raft.log;
+
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+
+/**
+ * The applied entries just before a {@link RaftLog}'s base that a member still lacks. They are on disk, so that a member
+ * can be away for longer than the memory lasts and still need no snapshot (journal/catch-up.md).
+ */
+public final class SpilledLog {
+    private record Span(long previousIndex, long endIndex, SpillRing.Extent extent) {}
+
+    private final SpillRing ring;
+    private final RaftLog log;
+    /** Contiguous, and the last one ends at the log's base. */
+    private final TreeMap<Long, Span> spansByPreviousIndex = new TreeMap<>();
+
+    public SpilledLog(SpillRing ring, RaftLog log) {
+        this.ring = ring;
+        this.log = log;
+    }
+
+    /** Returns the index after which every entry is on disk or in memory, and whose term is known. */
+    public long getBaseIndex() {
+        return spansByPreviousIndex.isEmpty()
+                ? log.getBaseIndex()
+                : Math.max(spansByPreviousIndex.firstKey(), log.getFirstIndexWithTerm());
+    }
+
+    /** Drops the entries through {@code index}, which must be applied, and those that the ring has overwritten. */
+    public void discardThrough(long index) {
+        while (!spansByPreviousIndex.isEmpty()) {
+            Span first = spansByPreviousIndex.firstEntry().getValue();
+            if (first.endIndex() > index && !ring.isOverwritten(first.extent())) {
+                break;
+            }
+            spansByPreviousIndex.pollFirstEntry();
+            ring.releaseExtent();
+        }
+        log.compactThrough(index);
+    }
+
+    public void discardSpans() {
+        discardThrough(log.getBaseIndex());
+    }
+
+    /** Moves the entries through {@code index}, which must be applied, to the disk. Drops them if it refuses them. */
+    public void spillThrough(long index, int maxSpanBytes) {
+        for (long previousIndex = log.getBaseIndex(); previousIndex < index; ) {
+            long endIndex = log.findSpanEnd(previousIndex, index, maxSpanBytes);
+            var writer = new ByteWriter(0);
+            log.writeSpan(writer, previousIndex, endIndex);
+            SpillRing.Extent extent = ring.appendBytes(writer.toByteArray());
+            if (extent == null) {
+                discardSpans();
+                break;
+            }
+            spansByPreviousIndex.put(previousIndex, new Span(previousIndex, endIndex, extent));
+            previousIndex = endIndex;
+        }
+        log.compactThrough(index);
+    }
+
+    /**
+     * Reads the span that holds the entry after {@code previousIndex}, which is at least {@link #getBaseIndex} and
+     * below the log's base.
+     *
+     * @param onRead receives the span as a log; or null if it is lost, and then all spans have been discarded
+     * @return the size of the span
+     */
+    public int readSpan(long previousIndex, Consumer<@Nullable RaftLog> onRead) {
+        SpillRing.Extent extent = Objects.requireNonNull(spansByPreviousIndex.floorEntry(previousIndex))
+                .getValue()
+                .extent();
+        ring.readExtent(extent, bytes -> {
+            if (bytes == null) {
+                discardSpans();
+            }
+            onRead.accept(bytes == null ? null : decodeSpan(new ByteReader(bytes)));
+        });
+        return extent.length();
+    }
+
+    private static RaftLog decodeSpan(ByteReader span) {
+        long previousIndex = span.readVarlong();
+        var entries = new RaftLog();
+        entries.reset(span.readVarlong(), previousIndex);
+        entries.mergeRuns(previousIndex, span, 0);
+        return entries;
+    }
+}

@@ -1,0 +1,69 @@
+package wold.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The load appends 650 bytes/s to a log that holds 600 bytes in memory and 9,600 on disk. */
+class SpilledLogTest {
+    private final TestCluster cluster = TestCluster.startCluster(3, 3, 1, TestCluster.SMALL_SETTINGS);
+    private final FakeScratchFile leaderFile = cluster.getNode(1).storage.scratchFile;
+
+    @BeforeEach
+    void stopFollower() {
+        cluster.getNode(3).crash();
+    }
+
+    @Test
+    void catchesUpFromTheDiskAndThenDeletesTheFile() {
+        cluster.runUnderLoad(8_000);
+        assertThat(cluster.getNode(1).host.getStatistics().logBytes()).isLessThan(1_000);
+
+        assertThat(countSnapshotsOfRestart()).isZero();
+        cluster.runFor(1_000);
+        assertThat(leaderFile.content).isEmpty();
+    }
+
+    @Test
+    void catchesUpFromTheDiskOfANewLeader() {
+        cluster.runUnderLoad(8_000);
+        cluster.leaderPreference = List.of(2, 1, 3);
+        cluster.runUntil(5_000, () -> cluster.isEveryShardServedBy(2));
+
+        assertThat(countSnapshotsOfRestart()).isZero();
+    }
+
+    @Test
+    void stopsSpillingOnceTheRingHasOverwrittenTheFirstMissingEntry() {
+        cluster.runUnderLoad(20_000);
+        assertThat(leaderFile.content).isEmpty();
+
+        assertThat(countSnapshotsOfRestart()).isOne();
+    }
+
+    @Test
+    void sendsASnapshotIfTheFileIsDamaged() {
+        cluster.runUnderLoad(8_000);
+        Arrays.fill(leaderFile.content, 1_000, 1_010, (byte) -1);
+
+        assertThat(countSnapshotsOfRestart()).isOne();
+    }
+
+    @Test
+    void spillsNothingToANearlyFullDisk() {
+        leaderFile.freeDiskBytes = 10_000;
+        cluster.runUnderLoad(8_000);
+        assertThat(leaderFile.content).isEmpty();
+
+        assertThat(countSnapshotsOfRestart()).isOne();
+    }
+
+    private long countSnapshotsOfRestart() {
+        cluster.getNode(3).start();
+        cluster.runUntil(10_000, cluster::hasConverged);
+        return cluster.countSnapshots();
+    }
+}
