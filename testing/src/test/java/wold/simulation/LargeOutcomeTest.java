@@ -1,0 +1,99 @@
+package wold.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import wold.expression.ExpressionCompiler;
+import wold.expression.ReturnValues;
+import wold.expression.WriteAction;
+import wold.item.Digest;
+import wold.item.Items;
+import wold.item.KeySchema;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.Result;
+import wold.transaction.protocol.WriteId;
+
+/** Writes that return a 100 KB item, on nodes whose ledger memory could hold three of them. */
+class LargeOutcomeTest {
+    private static final int MAX_LEDGER_BYTES = 300_000;
+    private static final Result THROTTLED = new Result.Cancelled(List.of(Reason.THROTTLED), -1);
+    private static final byte[] KEY = Items.encode(Map.of("pk", "large", "sk", "0"));
+
+    private final Simulation simulation = new Simulation(new Scheduler(1, null), createSettings());
+    private final KeySchema schema = new KeySchema(simulation.startCluster());
+    private long requestCount;
+
+    @Test
+    void throttlesOnlyRequestsThatReturnLargeItemsUntilThoseExpire() {
+        sendWrite(
+                WriteAction.createPut(Items.encode(Map.of("pk", "large", "sk", "0", "t", "x".repeat(100_000)))), false);
+        for (int count = 0; count < 20; count++) {
+            assertThat(sendWrite(createIncrement(ReturnValues.UPDATED_NEW), false))
+                    .isInstanceOf(Result.Written.class);
+        }
+        for (int count = 0; count < 6; count++) {
+            assertThat(sendWrite(createIncrement(ReturnValues.ALL_OLD), false)).isInstanceOf(Result.Written.class);
+        }
+        assertThat(sendWrite(createIncrement(ReturnValues.ALL_OLD), false)).isEqualTo(THROTTLED);
+        WriteAction check = WriteAction.createConditionCheck(KEY)
+                .setCondition("attribute_not_exists(t)")
+                .setReturnOldOnConditionFailure(true);
+        assertThat(sendWrite(check, true)).isEqualTo(THROTTLED);
+        assertThat(sendWrite(createIncrement(ReturnValues.NONE), true)).isEqualTo(new Result.Committed());
+
+        simulation.scheduler.runFor(11 * 60 * Scheduler.SECOND);
+        var written = (Result.Written) sendWrite(createIncrement(ReturnValues.ALL_OLD), false);
+        assertThat(Items.getLong(written.oldItem(), "n")).isEqualTo(27);
+    }
+
+    private static WriteAction createIncrement(ReturnValues returnValues) {
+        return WriteAction.createUpdate(KEY)
+                .setUpdate("ADD n :one")
+                .setValues(Items.encode(Map.of(":one", 1)))
+                .setReturnValues(returnValues);
+    }
+
+    /** Waits first, so that every earlier outcome is applied and counted. */
+    private Result sendWrite(WriteAction action, boolean isTransaction) {
+        var operation = new Operation(action.encodeKey(schema), new ExpressionCompiler().compileWrite(schema, action));
+        Digest id = RecordingClient.computeDigest("request-" + ++requestCount);
+        return simulation.cluster.awaitResult(
+                () -> "no answer for id=" + id,
+                callback -> simulation.cluster.connectClient(
+                        Scheduler.SECOND,
+                        SimulatedCluster.ANY_MACHINE,
+                        loop -> loop.<Result>startCall(
+                                answer -> {
+                                    if (isTransaction) {
+                                        loop.getDatabase().writeTransaction(id, id, List.of(operation), answer);
+                                    } else {
+                                        loop.getDatabase().writeItem(new WriteId(id, 0), operation, answer);
+                                    }
+                                },
+                                new Result.Unknown(),
+                                callback)));
+    }
+
+    private static SimulationSettings createSettings() {
+        SimulationSettings standard = SimulationSettings.createStandard(1, 1);
+        return new SimulationSettings(
+                standard.nodeCountBySite(),
+                standard.gatewaysPerSite(),
+                standard.shardCount(),
+                standard.replicaCount(),
+                standard.maxLoopCount(),
+                standard.siteDelayNanos(),
+                standard.tickNanos(),
+                standard.maxLoopDelayNanos(),
+                standard.preemptionProbability(),
+                standard.hasSmallLimits(),
+                standard.transaction()
+                        .withMemoryLimits(
+                                MAX_LEDGER_BYTES, standard.transaction().maxRequestBytes()),
+                standard.forwarding(),
+                standard.replacementDelayNanos());
+    }
+}
