@@ -16,7 +16,7 @@ final class ShadowScenario implements AutoCloseable {
     private static final int POLL_MILLIS = 300;
     private static final int CONGESTION_MILLIS = 300;
     private static final int TABLE_TIMEOUT_MILLIS = 3000;
-    private static final int BACKUP_MILLIS = 900;
+    private static final int BACKUP_TIMEOUT_MILLIS = 10_000;
 
     /** A pause lengthens the suspicion timeout for 10 s, so the two faults after it are ones that need no timeout. */
     enum Fault {
@@ -30,7 +30,7 @@ final class ShadowScenario implements AutoCloseable {
     private final ShadowCluster cluster;
     private final ShadowClient client;
     private int roundCount;
-    private long snapshotPageCount;
+    private long backupCount;
 
     ShadowScenario(long seed, int replicaCount) {
         cluster = new ShadowCluster(seed, replicaCount);
@@ -41,8 +41,8 @@ final class ShadowScenario implements AutoCloseable {
         return client.getCommitCount();
     }
 
-    long getSnapshotPageCount() {
-        return snapshotPageCount;
+    long getBackupCount() {
+        return backupCount;
     }
 
     /** Counts those of the second and third site, whose nodes never restart. */
@@ -91,8 +91,13 @@ final class ShadowScenario implements AutoCloseable {
         client.sendRequest(ShadowRequests.createMapChangeRequest(roundCount++));
         NodeLoop followerLoop =
                 cluster.getNode(ShadowCluster.NODES_PER_SITE + nodeIndex).node.getLoop(0);
-        new ShadowBackup(followerLoop, new Digest(0, roundCount), () -> snapshotPageCount++).createSnapshot();
-        runSteps(BACKUP_MILLIS, REQUESTS_PER_STEP);
+        var backup = new ShadowBackup(followerLoop, new Digest(0, roundCount));
+        backup.createSnapshot();
+        for (int millis = 0; millis < BACKUP_TIMEOUT_MILLIS && !backup.isReleased(); millis += POLL_MILLIS) {
+            backup.sendDueReads();
+            runSteps(POLL_MILLIS, REQUESTS_PER_STEP);
+        }
+        backupCount += backup.isReleased() ? 1 : 0;
     }
 
     /** Sends about {@code requestCount} requests without a fault, in the larger batches of a busy node. */

@@ -15,11 +15,11 @@ class ShadowScenarioTest {
             for (ShadowScenario.Fault fault : ShadowScenario.Fault.values()) {
                 long commitCount = scenario.getCommitCount();
                 long electionCount = scenario.countElections();
-                long pageCount = scenario.getSnapshotPageCount();
+                long backupCount = scenario.getBackupCount();
                 scenario.runRound(fault);
-                assertThat(scenario.getSnapshotPageCount())
-                        .as("snapshot pages, fault=%s", fault)
-                        .isGreaterThan(pageCount);
+                assertThat(scenario.getBackupCount())
+                        .as("backups, fault=%s", fault)
+                        .isGreaterThan(backupCount);
                 assertThat(scenario.getCommitCount() - commitCount)
                         .as("commits, fault=%s", fault)
                         .isGreaterThan(1000);
