@@ -66,6 +66,7 @@ class LoadBalancingTest {
         cluster.runUntil(3_000, () -> countShedShards() == 128);
         assertMapIsStable();
         cluster.cpuShareByNodeId.clear();
+        cluster.runUntil(3_000, () -> countShedShards() < 128);
         cluster.runUntil(3_000, () -> countShedShards() == 0);
     }
 
