@@ -1,5 +1,6 @@
 package wold.raft;
 
+import wold.runtime.Outbox;
 import wold.raft.membership.Configuration;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
@@ -19,7 +20,7 @@ public sealed interface Message {
     int TERM_QUERY = 22;
     int TERM_REPLY = 23;
     int REMOVAL = 24;
-    int SNAPSHOT_CHUNK = 25;
+    int SNAPSHOT_CHUNK = Outbox.BULK_TYPE;
     int SNAPSHOT_REPLY = 26;
     int TERM_NOTICE = 27;
     int SYNC_REPORT = 28;

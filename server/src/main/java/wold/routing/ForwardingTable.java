@@ -48,7 +48,7 @@ public final class ForwardingTable implements Routes {
     /** For a node of the own site, the relays through which this node or its relay reaches it, in order of preference. */
     private final Int2ObjectHashMap<int[]> relayIdsByNodeId = new Int2ObjectHashMap<>();
 
-    private final IntHashSet sharedLinkIds = new IntHashSet();
+    private boolean forwardsMessages;
     private int[] ownRelayIds = {};
     private boolean hasRelays;
     private long nextRefreshNanos = Long.MIN_VALUE;
@@ -71,7 +71,7 @@ public final class ForwardingTable implements Routes {
     public void setTopology(Topology topology) {
         entryPathByNodeId.clear();
         relayIdsByNodeId.clear();
-        sharedLinkIds.clear();
+        forwardsMessages = false;
         hasRelays = false;
         Int2IntCounterMap shardCountByPeerId = countCommonShards(topology);
         for (String site : topology.getSites()) {
@@ -82,7 +82,7 @@ public final class ForwardingTable implements Routes {
             if (members.size() < settings.minForwardingNodeCount()) {
                 continue;
             }
-            members.forEach(member -> sharedLinkIds.add(member.id()));
+            forwardsMessages = true;
             int[] relayIds = selectRelays(members);
             hasRelays |= relayIds.length > 0;
             if (site.equals(self.site())) {
@@ -95,7 +95,6 @@ public final class ForwardingTable implements Routes {
         shardCountByPeerId.forEach((peerId, _) -> {
             entryPathByNodeId.remove(peerId);
             relayIdsByNodeId.remove(peerId);
-            sharedLinkIds.remove(peerId);
         });
     }
 
@@ -111,7 +110,7 @@ public final class ForwardingTable implements Routes {
 
     @Override
     public int getNextHop(int nodeId) {
-        if (sharedLinkIds.isEmpty() || nodeId == self.id()) {
+        if (!forwardsMessages || nodeId == self.id()) {
             return nodeId;
         }
         EntryPath entryPath = entryPathByNodeId.get(nodeId);
@@ -130,8 +129,8 @@ public final class ForwardingTable implements Routes {
     }
 
     @Override
-    public boolean isSharedLink(int nodeId) {
-        return sharedLinkIds.contains(nodeId);
+    public boolean sharesLinks() {
+        return forwardsMessages;
     }
 
     @Override
@@ -245,8 +244,7 @@ public final class ForwardingTable implements Routes {
                 .flatMapToInt(member -> IntStream.generate(member::id).limit(shardCountByPeerId.get(member.id())))
                 .toArray();
         List<Member> destinations = members.stream()
-                .filter(member -> !shardCountByPeerId.containsKey(member.id())
-                        && Arrays.stream(counterpartIds).noneMatch(nodeId -> nodeId == member.id()))
+                .filter(member -> !shardCountByPeerId.containsKey(member.id()))
                 .toList();
         for (int index = 0; index < destinations.size(); index++) {
             int preferredId = peerIdByCommonShard.length == 0

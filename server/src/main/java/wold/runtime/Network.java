@@ -5,12 +5,15 @@ public interface Network {
     /** The lane of the failure detector, which loop 0 uses and which never queues behind another lane. */
     int PROBE_LANE = -1;
 
+    /** The lane of the first link thread. Lower lanes belong to the loops. */
+    int FIRST_LINK_LANE = 64;
+
     int MAX_FRAME_BYTES = 64 << 20;
 
     /**
      * Sends a copy of the first {@code length} bytes of {@code array} to another node.
      *
-     * @param lane the index of the calling loop, or {@link #PROBE_LANE}
+     * @param lane that of the calling thread, or {@link #PROBE_LANE}
      */
     void sendFrame(int lane, int nodeId, byte[] array, int length);
 

@@ -5,6 +5,9 @@ package wold.runtime;
  * delayed, reordered and duplicated. A message to the own node is delivered later too, never inside this call.
  */
 public interface Outbox {
+    /** Messages of this type use the loop's own connection, so that they do not delay a link that loops share. */
+    int BULK_TYPE = 47;
+
     /**
      * Starts a message, whose body the caller appends to the returned writer before {@link #endMessage}.
      *

@@ -5,8 +5,8 @@ public interface Routes {
     /** Returns the node to which a message for {@code nodeId} is sent, which is {@code nodeId} on a direct path. */
     int getNextHop(int nodeId);
 
-    /** Returns whether the node's loops send to {@code nodeId} together and at a limited rate, not each by itself. */
-    boolean isSharedLink(int nodeId);
+    /** Returns whether the node's loops send together and at a limited rate, not each by itself. */
+    boolean sharesLinks();
 
     /** Returns whether some paths pass through relays, so that their round trips are longer and vary more. */
     boolean hasRelays();

@@ -1,5 +1,6 @@
 package wold.transport;
 
+import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +29,10 @@ public final class LoopTransport implements Outbox {
     private static final int PREFETCHED_MESSAGES = 64;
 
     private final Transport transport;
-    private final Network network;
-    private final SharedLinks sharedLinks;
     private final LoopContext context;
     private final long maxInboxBytes;
     private final FrameOutbox peerOutbox;
+    private final FrameOutbox bulkOutbox;
     private final FrameOutbox siblingOutbox;
     private final FrameOutbox ownOutbox;
     private final ArrayDeque<byte[]> ownFrames = new ArrayDeque<>();
@@ -41,7 +41,10 @@ public final class LoopTransport implements Outbox {
 
     private @Nullable Routes routes;
     private @Nullable Forwarder forwarder;
-    private long lastFlushNanos;
+    /** Null once link threads send on the shared links. */
+    private @Nullable SharedLinks ownedLinks;
+
+    private FrameOutbox.Sink sharedSink;
 
     @SuppressWarnings("UnusedVariable")
     private long prefetchSum;
@@ -51,15 +54,19 @@ public final class LoopTransport implements Outbox {
         throw Invariants.createViolation("message type=%d arrived before setHandler", type);
     };
 
-    LoopTransport(Transport transport, LoopContext context, Network network, TransportSettings settings) {
+    LoopTransport(Transport transport, LoopContext context, TransportSettings settings) {
         this.transport = transport;
         this.context = context;
         maxInboxBytes = settings.maxInboxBytes();
-        this.network = network;
-        lastFlushNanos = context.clock().getNanos();
 
         peerOutbox = new FrameOutbox(this::dispatchFrame);
-        sharedLinks = new SharedLinks(this::sendFrame, settings.sharedFramesPerSecond() / context.loopCount());
+        bulkOutbox = new FrameOutbox(this::sendFrame);
+        if (context.loopIndex() == 0) {
+            ownedLinks = transport.createSharedLinks(Network.FIRST_LINK_LANE, context.executor());
+            sharedSink = ownedLinks::addFrame;
+        } else {
+            sharedSink = Objects.requireNonNull(transport.getLoop(0).ownedLinks)::postFrame;
+        }
         siblingOutbox = new FrameOutbox(
                 (loopIndex, frame) -> transport.getLoop(loopIndex).postLocalFrame(frame.toByteArray()));
         ownOutbox = new FrameOutbox((_, frame) -> ownFrames.add(frame.toByteArray()));
@@ -91,7 +98,7 @@ public final class LoopTransport implements Outbox {
             destination = address % context.loopCount();
             openOutbox = destination == context.loopIndex() ? ownOutbox : siblingOutbox;
         } else {
-            openOutbox = peerOutbox;
+            openOutbox = type == BULK_TYPE ? bulkOutbox : peerOutbox;
         }
         return openOutbox.beginMessage(destination, address, type);
     }
@@ -120,13 +127,12 @@ public final class LoopTransport implements Outbox {
 
     /** Sends the iteration's frames. Messages that remain for this loop post a task, so another iteration follows. */
     public void flush() {
-        long nowNanos = context.clock().getNanos();
-        long elapsedNanos = nowNanos - lastFlushNanos;
-        lastFlushNanos = nowNanos;
-
         siblingOutbox.flushFrames();
         peerOutbox.flushFrames();
-        sharedLinks.flushFrames(elapsedNanos);
+        bulkOutbox.flushFrames();
+        if (ownedLinks != null) {
+            ownedLinks.flushFrames();
+        }
         if (context.loopIndex() == 0) {
             transport.getDetector().flushProbes();
         }
@@ -148,25 +154,21 @@ public final class LoopTransport implements Outbox {
         });
     }
 
+    void setSharedLinks(SharedLinks links) {
+        ownedLinks = null;
+        sharedSink = links::postFrame;
+    }
+
     private void dispatchFrame(int nodeId, ByteWriter frame) {
-        if (routes == null || !routes.isSharedLink(nodeId)) {
+        if (routes != null && routes.sharesLinks()) {
+            sharedSink.acceptFrame(nodeId, frame);
+        } else {
             sendFrame(nodeId, frame);
-            return;
         }
-        // Both ends choose the same lane, so that TCP acknowledgements travel with data.
-        LoopTransport owner =
-                transport.getLoop((int) ((Integer.toUnsignedLong(nodeId) + context.nodeId()) % context.loopCount()));
-        if (owner.context.loopIndex() == context.loopIndex()) {
-            sharedLinks.addFrame(nodeId, frame.getArray(), frame.getLength());
-            return;
-        }
-        byte[] copy = frame.toByteArray();
-        owner.context.executor().execute(() -> owner.sharedLinks.addFrame(nodeId, copy, copy.length));
     }
 
     private void sendFrame(int nodeId, ByteWriter frame) {
-        transport.getCounters().recordSentFrame(frame.getLength());
-        network.sendFrame(context.loopIndex(), nodeId, frame.getArray(), frame.getLength());
+        transport.sendFrame(context.loopIndex(), nodeId, frame);
     }
 
     /** Only large frames are subject to the inbox limit, so that the loops of a node lose no message under normal load. */

@@ -3,32 +3,58 @@ package wold.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.concurrent.Executor;
+import wold.runtime.ByteWriter;
+import wold.runtime.Clock;
+
 /**
- * The shared links that one loop sends on. It merges the frames of all loops for each link, and sends the oldest ones
+ * The links that several loops share, owned by one thread. It merges their frames for each link, and sends the oldest ones
  * within a budget of frames per second, so that packets grow larger instead of more frequent. Below the budget nothing
  * waits.
  */
-final class SharedLinks {
+public final class SharedLinks {
     /** Longer than an iteration of a busy loop, which could otherwise not spend its budget. */
     private static final long BURST_NANOS = MILLISECONDS.toNanos(20);
 
     private final FrameOutbox outbox;
+    private final Executor owner;
+    private final Clock clock;
     private final long nanosPerFrame;
-    private long budgetNanos;
+    /** The time through which the budget is spent. */
+    private long spentNanos;
 
-    SharedLinks(FrameOutbox.Sink sink, int framesPerSecond) {
+    SharedLinks(FrameOutbox.Sink sink, Executor owner, Clock clock, int framesPerSecond) {
         outbox = new FrameOutbox(sink);
-        nanosPerFrame = SECONDS.toNanos(1) / Math.max(1, framesPerSecond);
+        this.owner = owner;
+        this.clock = clock;
+        nanosPerFrame = SECONDS.toNanos(1) / framesPerSecond;
+        spentNanos = clock.getNanos();
     }
 
-    void addFrame(int nodeId, byte[] array, int length) {
-        outbox.appendMessages(nodeId, array, length);
-    }
-
-    void flushFrames(long elapsedNanos) {
-        budgetNanos = Math.min(budgetNanos + elapsedNanos, BURST_NANOS + nanosPerFrame);
-        for (; budgetNanos >= nanosPerFrame && outbox.hasMessages(); budgetNanos -= nanosPerFrame) {
+    /** The owner calls it at the end of each iteration. */
+    public void flushFrames() {
+        if (!hasFrames()) {
+            return;
+        }
+        long nowNanos = clock.getNanos();
+        spentNanos = Math.max(spentNanos, nowNanos - BURST_NANOS - nanosPerFrame);
+        for (; spentNanos + nanosPerFrame <= nowNanos && hasFrames(); spentNanos += nanosPerFrame) {
             outbox.flushOldestFrame();
         }
+    }
+
+    public boolean hasFrames() {
+        return outbox.hasMessages();
+    }
+
+    /** Only the owner may call it. */
+    void addFrame(int nodeId, ByteWriter frame) {
+        outbox.appendMessages(nodeId, frame.getArray(), frame.getLength());
+    }
+
+    /** Any thread may call it. */
+    void postFrame(int nodeId, ByteWriter frame) {
+        byte[] copy = frame.toByteArray();
+        owner.execute(() -> outbox.appendMessages(nodeId, copy, copy.length));
     }
 }

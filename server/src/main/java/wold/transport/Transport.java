@@ -1,5 +1,8 @@
 package wold.transport;
 
+import wold.runtime.Clock;
+import wold.runtime.ByteWriter;
+import java.util.concurrent.Executor;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -13,7 +16,10 @@ import wold.runtime.PeerStatus;
 
 /** The sans-IO transport of one node: it hands each inbound frame to the loops that its messages address. */
 public final class Transport implements Network.Receiver {
-    public static final int MAX_LOOP_COUNT = 64;
+    public static final int MAX_LOOP_COUNT = Network.FIRST_LINK_LANE;
+    /** Compression, TLS and system calls take a quarter of a leader's CPU time (journal/link-threads.md). */
+    public static final int LOOPS_PER_LINK_THREAD = 3;
+
     static final int MAX_TRANSPORT_TYPE = 15;
     private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
 
@@ -21,6 +27,9 @@ public final class Transport implements Network.Receiver {
     private final TransportCounters counters = new TransportCounters();
 
     private final FailureDetector detector;
+    private final Network network;
+    private final Clock clock;
+    private final int sharedFramesPerSecond;
     private final ClusterClock clusterClock;
 
     /** Creates the transport for {@code contexts}, which holds every loop of the node in index order. */
@@ -29,10 +38,28 @@ public final class Transport implements Network.Receiver {
             throw Invariants.createViolation("loopCount=%d exceeds %d", contexts.size(), MAX_LOOP_COUNT);
         }
         clusterClock = new ClusterClock(contexts.getFirst().clock());
+        this.network = network;
+        clock = contexts.getFirst().clock();
+        sharedFramesPerSecond = settings.sharedFramesPerSecond();
         detector = new FailureDetector(contexts.getFirst(), network, settings, clusterClock);
         for (LoopContext context : contexts) {
-            loops.add(new LoopTransport(this, context, network, settings));
+            loops.add(new LoopTransport(this, context, settings));
         }
+    }
+
+    /** Returns how many link threads a node needs. A single loop has no frames to merge, and owns its links itself. */
+    public static int countLinkThreads(int loopCount) {
+        return loopCount == 1 ? 0 : Math.ceilDiv(loopCount, LOOPS_PER_LINK_THREAD);
+    }
+
+    /** Moves the shared links of {@link #LOOPS_PER_LINK_THREAD} loops from loop 0 to {@code thread}, before any loop runs. */
+    public SharedLinks attachLinkThread(int threadIndex, Executor thread) {
+        SharedLinks links = createSharedLinks(Network.FIRST_LINK_LANE + threadIndex, thread);
+        loops.stream()
+                .skip((long) threadIndex * LOOPS_PER_LINK_THREAD)
+                .limit(LOOPS_PER_LINK_THREAD)
+                .forEach(loop -> loop.setSharedLinks(links));
+        return links;
     }
 
     public LoopTransport getLoop(int loopIndex) {
@@ -78,6 +105,15 @@ public final class Transport implements Network.Receiver {
     @Override
     public void onConnectionFailed(int nodeId) {
         detector.postConnectionFailure(nodeId);
+    }
+
+    SharedLinks createSharedLinks(int lane, Executor owner) {
+        return new SharedLinks((nodeId, frame) -> sendFrame(lane, nodeId, frame), owner, clock, sharedFramesPerSecond);
+    }
+
+    void sendFrame(int lane, int nodeId, ByteWriter frame) {
+        counters.recordSentFrame(frame.getLength());
+        network.sendFrame(lane, nodeId, frame.getArray(), frame.getLength());
     }
 
     FailureDetector getDetector() {

@@ -10,7 +10,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param suspicionTimeoutNanos the silence after which a node is suspected
  * @param monitorDurationNanos how long a node stays monitored after the last query about it
  * @param maxInboxBytes the size of the undelivered peer frames of one loop above which further frames are dropped
- * @param sharedFramesPerSecond how many frames a node sends on all its shared links together
+ * @param sharedFramesPerSecond how many frames one thread sends on all its shared links together
  */
 public record TransportSettings(
         long pingIntervalNanos,
@@ -19,5 +19,5 @@ public record TransportSettings(
         long maxInboxBytes,
         int sharedFramesPerSecond) {
     public static final TransportSettings DEFAULT = new TransportSettings(
-            MILLISECONDS.toNanos(50), MILLISECONDS.toNanos(300), SECONDS.toNanos(5), 128L << 20, 6000);
+            MILLISECONDS.toNanos(50), MILLISECONDS.toNanos(300), SECONDS.toNanos(5), 128L << 20, 2000);
 }

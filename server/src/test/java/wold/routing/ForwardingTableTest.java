@@ -77,7 +77,7 @@ class ForwardingTableTest {
         assertThat(IntStream.range(0, 10).mapToObj(index -> findPath(3, 3 * index + 1)))
                 .filteredOn(path -> path.size() == 2)
                 .extracting(List::getFirst)
-                .containsExactly(1, 1, 4, 4, 7);
+                .containsExactly(1, 1, 1, 4, 4, 4, 7);
     }
 
     @Test

@@ -50,7 +50,7 @@ class ForwarderTest {
         });
         advanceTime(10 * MILLISECOND, () -> {});
         assertThat(last.deliveries).hasSize(20_000);
-        assertThat(first.dataFrameCount).isLessThan(TransportSettings.DEFAULT.sharedFramesPerSecond());
+        assertThat(first.dataFrameCount).isEqualTo(TransportSettings.DEFAULT.sharedFramesPerSecond());
     }
 
     @ParameterizedTest
@@ -142,7 +142,7 @@ class ForwarderTest {
         }
 
         @Override
-        public boolean isSharedLink(int peerId) {
+        public boolean sharesLinks() {
             return true;
         }
 

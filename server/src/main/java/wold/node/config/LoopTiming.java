@@ -16,4 +16,12 @@ public record LoopTiming(
         long maxPeriodNanos,
         int periodPerWait,
         long tickSlackNanos,
-        long toleratedLagNanos) {}
+        long toleratedLagNanos) {
+    /** A link thread has no timers, and is idle in a small cluster. */
+    private static final long LINK_TICK_SLACK_NANOS = 20_000_000;
+
+    /** Every message waits for a link thread twice, so its period does not grow with the wait for a core. */
+    public LoopTiming forLinkThread() {
+        return new LoopTiming(minPeriodNanos, busyPeriodNanos, 0, 0, LINK_TICK_SLACK_NANOS, 0);
+    }
+}

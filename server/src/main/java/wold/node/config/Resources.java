@@ -39,8 +39,9 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
     /** Returns an equal part of the usable cores and of 70% of the memory; the rest is for the page cache. */
     public static Resources computeShare(int nodesPerMachine) {
         int coreCount = Runtime.getRuntime().availableProcessors() / nodesPerMachine;
+        int linkThreadCount = Math.ceilDiv(coreCount, Transport.LOOPS_PER_LINK_THREAD + 1);
         return new Resources(
-                coreCount <= MAX_CORES_FOR_ONE_LOOP ? 1 : Math.min(coreCount, Transport.MAX_LOOP_COUNT),
+                coreCount <= MAX_CORES_FOR_ONE_LOOP ? 1 : Math.min(coreCount - linkThreadCount, Transport.MAX_LOOP_COUNT),
                 Math.clamp(getMachineMemoryMib() * 7 / 10 / nodesPerMachine, MIN_MEMORY_MIB, MAX_MEMORY_MIB),
                 coreCount == 0);
     }
@@ -100,7 +101,7 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
                 sharesCore ? TimeUnit.MILLISECONDS.toNanos(500) : defaults.suspicionTimeoutNanos(),
                 defaults.monitorDurationNanos(),
                 Math.min(defaults.maxInboxBytes(), getHeapBytes() / Math.max(8, 4 * loopCount)),
-                defaults.sharedFramesPerSecond() / (sharesCore ? 3 : 1));
+                defaults.sharedFramesPerSecond());
     }
 
     /**

@@ -29,6 +29,11 @@ final class BasePeriod {
         return nanos;
     }
 
+    /** A link thread's iteration is cheap, and its frames have their own budget. */
+    long getLinkNanos() {
+        return Math.max(timing.minPeriodNanos(), nanos / 4);
+    }
+
     void recordUtilization(double utilization) {
         level = Math.clamp(level + GAIN * (utilization - UTILIZATION_THRESHOLD + SAVED_UTILIZATION * level), 0, 1);
         long minNanos = timing.minPeriodNanos();
