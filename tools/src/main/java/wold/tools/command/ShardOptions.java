@@ -1,12 +1,13 @@
 package wold.tools.command;
 
+import wold.tools.cluster.LocalClusterOptions;
 import picocli.CommandLine.Option;
 import wold.node.NodeIdentity;
 
 /** The settings that are fixed when a cluster is created. */
 final class ShardOptions {
-    @Option(names = "--shards", paramLabel = "N", description = "Cannot be changed later. Default: ${DEFAULT-VALUE}.")
-    int shardCount = NodeIdentity.DEFAULT_SHARD_COUNT;
+    @Option(names = "--shards", paramLabel = "N", description = "Cannot be changed later. Default: 120 for every four nodes of the largest site, at most 1024.")
+    int shardCount = LocalClusterOptions.AUTOMATIC;
 
     @Option(
             names = "--replicas",
