@@ -1,10 +1,10 @@
 package wold.raft;
 
-import wold.runtime.Outbox;
 import wold.raft.membership.Configuration;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.DecodingException;
+import wold.runtime.Outbox;
 
 /**
  * The messages off the hot path. Appends, acknowledgements and sync reports have no object: {@link Progress},

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntHashSet;
 import wold.runtime.Clock;
 import wold.runtime.Routes;
 

@@ -1,7 +1,7 @@
 package wold.transport;
 
-import java.util.Objects;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,12 +1,12 @@
 package wold.transport;
 
-import wold.runtime.Clock;
-import wold.runtime.ByteWriter;
-import java.util.concurrent.Executor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wold.runtime.ByteWriter;
+import wold.runtime.Clock;
 import wold.runtime.ClusterClock;
 import wold.runtime.DecodingException;
 import wold.runtime.Invariants;

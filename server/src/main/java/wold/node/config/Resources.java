@@ -41,7 +41,9 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
         int coreCount = Runtime.getRuntime().availableProcessors() / nodesPerMachine;
         int linkThreadCount = Math.ceilDiv(coreCount, Transport.LOOPS_PER_LINK_THREAD + 1);
         return new Resources(
-                coreCount <= MAX_CORES_FOR_ONE_LOOP ? 1 : Math.min(coreCount - linkThreadCount, Transport.MAX_LOOP_COUNT),
+                coreCount <= MAX_CORES_FOR_ONE_LOOP
+                        ? 1
+                        : Math.min(coreCount - linkThreadCount, Transport.MAX_LOOP_COUNT),
                 Math.clamp(getMachineMemoryMib() * 7 / 10 / nodesPerMachine, MIN_MEMORY_MIB, MAX_MEMORY_MIB),
                 coreCount == 0);
     }

@@ -14,8 +14,10 @@ final class RetrySchedule {
     private static final double MARGIN_PER_JITTER = 2.5;
 
     private static final double MAX_JITTER_MARGIN_MILLIS = 3;
-    /** A deferral is an in-site round trip, and the jitter of a retry's arrival grows with that. */
-    private static final double MARGIN_PER_DEFERRAL = 0.45;
+    /** A deferral is up to two in-site round trips, and the jitter of a retry's arrival grows with that. */
+    private static final double MARGIN_PER_DEFERRAL = 0.25;
+    /** A writer that is late anyway leaves the item to timely ones for this many holds (journal/retry-jitter.md). */
+    private static final int LATE_WRITER_HOLD_COUNT = 8;
 
     /** {@code deadlineMillis} is the last time at which the writer can take the item and finish within its timeout. */
     private record Slot(double timeMillis, int writerId, double deadlineMillis) {
@@ -33,14 +35,39 @@ final class RetrySchedule {
 
     /** Returns the time of the writer's slot, or NaN if the schedule is full. */
     double assignSlot(Conflict conflict, HoldEstimate.Hold hold, double deferralMillis) {
-        double holdMillis = hold.meanMillis();
-        double jitterMillis = hold.jitterMillis();
-        double deadlineMillis = removeDueSlots(conflict, holdMillis + 2 * deferralMillis);
+        double deadlineMillis = removeDueSlots(conflict, hold.meanMillis() + 2 * deferralMillis);
         double marginMillis = Math.max(
-                Math.min(MARGIN_PER_JITTER * jitterMillis, MAX_JITTER_MARGIN_MILLIS),
+                Math.min(MARGIN_PER_JITTER * hold.jitterMillis(), MAX_JITTER_MARGIN_MILLIS),
                 MARGIN_PER_DEFERRAL * deferralMillis);
         // The travel time is a median, so a retry can be a little faster.
-        double earliestMillis = conflict.nowMillis + conflict.travelMillis - jitterMillis;
+        double earliestMillis = conflict.nowMillis + conflict.travelMillis - hold.jitterMillis();
+        double timeMillis = findSlotTime(conflict, hold, marginMillis, earliestMillis, deadlineMillis);
+        if (timeMillis > deadlineMillis) {
+            if (slots.size() >= MAX_SLOT_COUNT) {
+                return Double.NaN;
+            }
+            double yieldMillis = earliestMillis + LATE_WRITER_HOLD_COUNT * hold.meanMillis();
+            // The quarter of a hold leaves room for a timely writer in front of it.
+            timeMillis = findSlotTime(
+                            conflict,
+                            hold,
+                            marginMillis,
+                            Math.max(yieldMillis, deadlineMillis),
+                            Double.NEGATIVE_INFINITY)
+                    + hold.meanMillis() / 4;
+        }
+        addSlot(new Slot(timeMillis, conflict.writerId, deadlineMillis));
+        return timeMillis;
+    }
+
+    private double findSlotTime(
+            Conflict conflict,
+            HoldEstimate.Hold hold,
+            double marginMillis,
+            double earliestMillis,
+            double deadlineMillis) {
+        double holdMillis = hold.meanMillis();
+        double jitterMillis = hold.jitterMillis();
         double freeMillis = Math.max(conflict.markMillis + holdMillis, conflict.nowMillis);
         double timeMillis = Math.max(earliestMillis, freeMillis + marginMillis);
         for (Slot slot : slots) {
@@ -61,14 +88,6 @@ final class RetrySchedule {
             freeMillis = slot.timeMillis + holdMillis + jitterMillis;
             timeMillis = Math.max(earliestMillis, freeMillis + marginMillis);
         }
-        if (timeMillis > deadlineMillis) {
-            // Leaves room for a timely writer in front of it.
-            timeMillis += holdMillis / 4;
-            if (slots.size() >= MAX_SLOT_COUNT) {
-                return Double.NaN;
-            }
-        }
-        addSlot(new Slot(timeMillis, conflict.writerId, deadlineMillis));
         return timeMillis;
     }
 

@@ -14,6 +14,11 @@ final class PrepareSender {
     /** A last agent that has found this many final Prepares stale gets an ordinary one, which always yields a vote. */
     private static final int MAX_FINAL_PREPARE_COUNT = 4;
 
+    /** Outside this range a wait lengthens the attempt by more than it shortens the hold (journal/retry-jitter.md). */
+    private static final int MIN_JITTER_WAIT_MILLIS = 8;
+
+    private static final int MAX_JITTER_WAIT_MILLIS = 25;
+
     private final LoopServices services;
 
     PrepareSender(LoopServices services) {
@@ -33,13 +38,26 @@ final class PrepareSender {
         sendPrepare(attempt, part, Message.Prepare.Kind.LATER, 0);
     }
 
-    /** The other participants received their Prepare one in-site round trip ago, which is the delay that was requested. */
+    /**
+     * The hot mark lasts until this coordinator has the other durable votes, and its ConditionalCommit has arrived. The
+     * Deferral's round trip covers those two messages, and a further wait of the same length covers their jitter.
+     */
     void handleDeferral(Attempt attempt, Message.Deferral deferral) {
         Part part = attempt.getPart(deferral.participantShard());
         if (!part.hot && !part.voteDurable && !attempt.isPrepareWithheld(part)) {
             part.hot = true;
             attempt.hasHotPart = true;
-            sendPrepare(attempt, part, Message.Prepare.Kind.LATER, deferral.timeMicros());
+            Runnable sendDeferredPrepare = () -> {
+                if (attempt.leader.isServing() && attempt.outcome == null && part.voteIndex == 0) {
+                    sendPrepare(attempt, part, Message.Prepare.Kind.LATER, deferral.timeMicros());
+                }
+            };
+            long ageMillis = services.timers.getNowMillis() - attempt.startMillis;
+            if (ageMillis < MIN_JITTER_WAIT_MILLIS || attempt.isReleased() || attempt.hasDurableYesVotesExcept(part)) {
+                sendDeferredPrepare.run();
+            } else {
+                services.timers.scheduleTask(Math.min(ageMillis, MAX_JITTER_WAIT_MILLIS), sendDeferredPrepare);
+            }
             services.reachFaultPoint("coordinator.afterDeferral");
         }
     }

@@ -65,7 +65,8 @@ class TcpNetworkTest {
             var self = new PeerIdentity(nodeId, "node" + nodeId, "site" + nodeId, "127.0.0.1:" + port);
             network = new TcpNetwork(
                     new TcpSettings(clusterId, self, null, conditions),
-                    loops.stream().map(LoopThread::getEventLoop).toList(), List.of());
+                    loops.stream().map(LoopThread::getEventLoop).toList(),
+                    List.of());
             network.setReceiver(this);
             acceptor.set(network);
             peers.add(this);

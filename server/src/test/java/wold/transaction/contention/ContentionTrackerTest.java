@@ -58,7 +58,7 @@ class ContentionTrackerTest {
             clock.nowNanos += delayMillis * MILLISECOND_NANOS;
             delayMillis = assignSlot(1, 42);
         }
-        assertThat(delayMillis).isEqualTo(55);
+        assertThat(delayMillis).isEqualTo(41 + 8 * 42 + 11);
         assertThat(assignSlot(2, 42)).isEqualTo(45);
     }
 
@@ -125,7 +125,7 @@ class ContentionTrackerTest {
         tracker.recordHold(hotItem, clock.nowNanos - 42 * MILLISECOND_NANOS);
         IntStream.range(0, 100).forEach(_ -> tracker.recordDeferral(16));
 
-        assertThat(assignSlot(1, 0)).isEqualTo(42 + 7 - 16);
+        assertThat(assignSlot(1, 0)).isEqualTo(42 + 4 - 16);
         assertThat(tracker.shouldDefer(hotItem, OptionalLong.of(clock.nowNanos - 20 * MILLISECOND_NANOS)))
                 .isFalse();
         assertThat(tracker.shouldDefer(hotItem, OptionalLong.of(clock.nowNanos - 30 * MILLISECOND_NANOS)))

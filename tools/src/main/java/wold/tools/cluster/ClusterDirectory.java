@@ -59,10 +59,16 @@ public final class ClusterDirectory {
 
     /** Writes {@code cluster.toml}, the nodes of {@code file} as the founders and, for TLS, the authority. */
     void createConfig(
-            ClusterFile file, int requestedShardCount, int replicaCount, NetworkProfile profile, @Nullable Path isolationFile) {
+            ClusterFile file,
+            int requestedShardCount,
+            int replicaCount,
+            NetworkProfile profile,
+            @Nullable Path isolationFile) {
         List<Member> founders =
                 file.nodes().stream().map(ClusterDirectory::createMember).toList();
-        int shardCount = requestedShardCount == LocalClusterOptions.AUTOMATIC ? ShardCounts.computeDefault(founders) : requestedShardCount;
+        int shardCount = requestedShardCount == LocalClusterOptions.AUTOMATIC
+                ? ShardCounts.computeDefault(founders)
+                : requestedShardCount;
         try {
             Topology.createFounding(founders, shardCount, replicaCount);
         } catch (IllegalArgumentException exception) {

@@ -24,6 +24,7 @@ final class ShardCounts {
                 .values()
                 .stream()
                 .reduce(1L, Math::max);
-        return (int) Math.min(SHARDS_PER_STEP * Math.ceilDiv(largestNodeCount, NODES_PER_STEP), NodeIdentity.DEFAULT_SHARD_COUNT);
+        return (int) Math.min(
+                SHARDS_PER_STEP * Math.ceilDiv(largestNodeCount, NODES_PER_STEP), NodeIdentity.DEFAULT_SHARD_COUNT);
     }
 }

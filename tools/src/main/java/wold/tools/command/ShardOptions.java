@@ -1,12 +1,16 @@
 package wold.tools.command;
 
-import wold.tools.cluster.LocalClusterOptions;
 import picocli.CommandLine.Option;
 import wold.node.NodeIdentity;
+import wold.tools.cluster.LocalClusterOptions;
 
 /** The settings that are fixed when a cluster is created. */
 final class ShardOptions {
-    @Option(names = "--shards", paramLabel = "N", description = "Cannot be changed later. Default: 120 for every four nodes of the largest site, at most 1024.")
+    @Option(
+            names = "--shards",
+            paramLabel = "N",
+            description =
+                    "Cannot be changed later. Default: 120 for every four nodes of the largest site, at most 1024.")
     int shardCount = LocalClusterOptions.AUTOMATIC;
 
     @Option(
