@@ -82,22 +82,18 @@ public final class KeyFilter {
     }
 
     /**
-     * Called before a loop can look for the keys. Adding many at once overlaps their cache misses. For a {@code count}
-     * of up to 64, bit i of the result is set if key i had not been added before.
-     */
-    public synchronized long addKeys(long[] hashes, int count) {
+     * Called before a loop can look for the keys. Adding many at once overlaps their cache misses. */
+    public synchronized void addKeys(long[] hashes, int count) {
         long newBitCount = 0;
-        long newKeyBits = 0;
+
         for (int i = 0; i < count; i++) {
             long index = getWordIndex(hashes[i]);
             long word = words.getAtIndex(JAVA_LONG_UNALIGNED, index);
             long mask = createMask(hashes[i]);
             words.setAtIndex(JAVA_LONG_UNALIGNED, index, word | mask);
             newBitCount += Long.bitCount(mask & ~word);
-            newKeyBits |= (mask & ~word) == 0 ? 0 : 1L << i;
         }
         countNewBits(newBitCount);
-        return newKeyBits;
     }
 
     long getByteCount() {

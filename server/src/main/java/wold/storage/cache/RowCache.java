@@ -48,6 +48,9 @@ public final class RowCache {
     private long lapEnd;
     private boolean hasWrapped;
 
+    /** Never read; it keeps the compiler from removing the prefetching loads. */
+    int prefetchSum;
+
     public RowCache(LongFunction<MemorySegment> allocator, long budgetBytes) {
         long totalBytes = Math.min(budgetBytes, MAX_RING_BYTES);
         slotCount = Math.max(MIN_SLOT_COUNT, totalBytes / BYTES_PER_SLOT);
@@ -134,27 +137,48 @@ public final class RowCache {
 
     /**
      * Pulls the slots and then the entries of some keys into the processor's cache. Java has no prefetch instruction,
-     * but the loads of a short loop overlap. The caller keeps the result, so that the compiler keeps the loads.
+     * but the loads of a short loop overlap. Returns how many hashes have no entry, and copies those to {@code uncachedHashes}.
      */
-    int prefetchEntries(long[] hashes, int count) {
+    int prefetchEntries(long[] hashes, int count, long[] uncachedHashes) {
         int sum = 0;
         for (int i = 0; i < count; i++) {
             sum += (int) getSlot(getHomeIndex((int) hashes[i]));
         }
+        // The unpredictable branches of this loop would keep the loads of the next one from overlapping.
+        int uncachedCount = 0;
+        int firstEntryIndex = count;
         for (int i = 0; i < count; i++) {
-            long index = getHomeIndex((int) hashes[i]);
-            long slot = getSlot(index);
-            while (slot != 0 && (int) (slot >>> Integer.SIZE) != (int) hashes[i]) {
-                index = getNextIndex(index);
-                slot = getSlot(index);
-            }
-            if (slot != 0) {
-                long entry = getEntry(slot);
-                sum += ring.get(JAVA_BYTE, entry)
-                        + ring.get(JAVA_BYTE, Math.min(entry + CACHE_LINE_BYTES, ring.byteSize() - 1));
+            long slot = findSlotOfHash((int) hashes[i]);
+            if (slot == 0) {
+                uncachedHashes[uncachedCount++] = hashes[i];
+            } else {
+                uncachedHashes[--firstEntryIndex] = getEntry(slot);
             }
         }
-        return sum;
+        long lastOffset = ring.byteSize() - 1;
+        for (int i = firstEntryIndex; i < count; i++) {
+            long entry = uncachedHashes[i];
+            sum += ring.get(JAVA_BYTE, entry)
+                    + ring.get(JAVA_BYTE, Math.min(entry + CACHE_LINE_BYTES, lastOffset))
+                    + ring.get(JAVA_BYTE, Math.min(entry + 2 * CACHE_LINE_BYTES, lastOffset));
+        }
+        prefetchSum = sum;
+        return uncachedCount;
+    }
+
+    /** Returns false only if no key with {@code hash} is cached. */
+    boolean containsHash(long hash) {
+        return findSlotOfHash((int) hash) != 0;
+    }
+
+    /** Returns the content of the first slot with {@code hash}, or 0. */
+    private long findSlotOfHash(int hash) {
+        for (long index = getHomeIndex(hash); ; index = getNextIndex(index)) {
+            long slot = getSlot(index);
+            if (slot == 0 || (int) (slot >>> Integer.SIZE) == hash) {
+                return slot;
+            }
+        }
     }
 
     private static long getEntry(long slot) {

@@ -25,7 +25,7 @@ class FilteredCacheTest {
             assertThat(((CachedShardStore) store).findInMemory(key)).isSameAs(ShardStore.NOT_CACHED);
             LoopRows rows = ((StorageLoop) node.getLoop(0)).getRows();
             rows.cache.admitValue(rows.lookupKey, null);
-            // Inserts make the table's keys predicted absent, and fill the cache, so that it admits no further insert.
+            // Inserts fill the cache, so that it admits no further insert.
             for (int row = 0; row < 4000; row++) {
                 store.put(createKey(1, row), VALUE);
             }
