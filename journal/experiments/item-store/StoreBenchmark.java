@@ -19,21 +19,30 @@ import wold.storage.environment.StorageSettings;
  * each thread. Usage: ./wold java StoreBenchmark.java DIRECTORY MEMORY_MIB ACCOUNT_COUNT TRANSACTION_COUNT READ_COUNT
  */
 public class StoreBenchmark implements Clock, LoopStorage.Listener {
-    private static final int SHARD_COUNT = 1024;
-    private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
-    private final SplittableRandom random = new SplittableRandom(1);
-    private final ByteBuffer row = ByteBuffer.allocate(1 << 16);
-    private NodeStorage storage;
-    private LoopStorage loop;
-    private int accountCount;
-    private int pendingLoadCount;
+    int shardCount = 1024;
+    final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+    final SplittableRandom random = new SplittableRandom(1);
+    final ByteBuffer row = ByteBuffer.allocate(1 << 16);
+    NodeStorage storage;
+    LoopStorage loop;
+    int accountCount;
+    int pendingLoadCount;
 
     public static void main(String[] arguments) throws Exception {
         new StoreBenchmark().run(arguments);
         System.exit(0);
     }
 
-    private void run(String[] arguments) throws Exception {
+    void run(String[] arguments) throws Exception {
+        openStorage(arguments);
+        measure("load", accountCount, this::putAccount);
+        for (int i = 0; i < 2; i++) {
+            measure("write", Integer.parseInt(arguments[3]), this::writeTransaction);
+            measure("read", Integer.parseInt(arguments[4]), _ -> loadAccount(), () -> storage.getStatistics().diskReadCount());
+        }
+    }
+
+    void openStorage(String[] arguments) {
         Path directory = Path.of(arguments[0]);
         StorageSettings settings = StorageSettings.DEFAULT.withMemoryBytes(Long.parseLong(arguments[1]) << 20);
         accountCount = Integer.parseInt(arguments[2]);
@@ -43,14 +52,9 @@ public class StoreBenchmark implements Clock, LoopStorage.Listener {
                 List.of(new LoopContext(1, 0, 1, this, random.split(), tasks::add, FaultInjector.NONE)));
         loop = storage.getLoopStorage(0);
         loop.start(this);
-        measure("load", accountCount, this::putAccount);
-        for (int i = 0; i < 2; i++) {
-            measure("write", Integer.parseInt(arguments[3]), this::writeTransaction);
-            measure("read", Integer.parseInt(arguments[4]), _ -> loadAccount(), () -> storage.getStatistics().diskReadCount());
-        }
     }
 
-    private void measure(String name, int count, java.util.function.IntConsumer operation, LongSupplier... unit) throws Exception {
+    void measure(String name, int count, java.util.function.IntConsumer operation, LongSupplier... unit) throws Exception {
         Map<String, Double> before = readCounters();
         long unitCount = unit.length == 0 ? 0 : unit[0].getAsLong();
         long startNanos = getNanos();
@@ -64,7 +68,7 @@ public class StoreBenchmark implements Clock, LoopStorage.Listener {
             }
         }
         double seconds = (getNanos() - startNanos) / 1e9;
-        for (double cpu = -1; cpu != (cpu = Math.floor(readCounters().getOrDefault("rocksdb:low", 0.0) / 1e5)); ) {
+        for (double cpu = -1; cpu != (cpu = Math.floor(readCounters().getOrDefault("rocksdb:low", 0.0) / 1e5) + Math.floor(readCounters().get("wold-checkpoint") / 1e4)); ) {
             for (int i = 0; i < 200; i++) {
                 runTasks(5);
             }
@@ -78,7 +82,7 @@ public class StoreBenchmark implements Clock, LoopStorage.Listener {
         System.out.println(line);
     }
 
-    private void runTasks(int timeoutMillis) throws InterruptedException {
+    void runTasks(int timeoutMillis) throws InterruptedException {
         storage.tick(0);
         loop.flush();
         for (Runnable task = tasks.poll(timeoutMillis, TimeUnit.MILLISECONDS); task != null; task = tasks.poll()) {
@@ -87,7 +91,7 @@ public class StoreBenchmark implements Clock, LoopStorage.Listener {
     }
 
     /** Returns the CPU microseconds by thread name, and the bytes read from and written to the disk. */
-    private static Map<String, Double> readCounters() throws Exception {
+    static Map<String, Double> readCounters() throws Exception {
         Map<String, Double> counters = new TreeMap<>();
         try (var threads = Files.list(Path.of("/proc/self/task"))) {
             for (Path thread : threads.toList()) {
@@ -103,23 +107,15 @@ public class StoreBenchmark implements Clock, LoopStorage.Listener {
         return counters;
     }
 
-    private int chooseAccount() {
+    int chooseAccount() {
         return random.nextInt(5) > 0 ? random.nextInt(accountCount / 5) * 5 : random.nextInt(accountCount);
     }
 
-    private void writeTransaction(int index) {
+    void writeTransaction(int index) {
         int account = chooseAccount();
         for (int i = index % 3 == 0 ? 2 : 1; i > 0; i--, account = chooseAccount()) {
             putAccount(account);
-            byte[] eventId = new UUID(random.nextLong(), random.nextLong()).toString().getBytes();
-            ShardStore store = beginRow(3, account);
-            int keyLength = row.put(eventId).position();
-            putField("amount", 3);
-            putField("created_at", 4);
-            putField("detail", 40);
-            row.put("event_id".getBytes()).put(eventId).put("member_id".getBytes()).put(row.array(), 8, 10);
-            putField("merchant_id", 5);
-            store.put(row.array(), 0, keyLength, keyLength, row.position() - keyLength);
+            putEvent(account);
         }
         ShardStore store = beginRow(5, random.nextInt(accountCount / 6));
         int keyLength = row.position();
@@ -130,11 +126,23 @@ public class StoreBenchmark implements Clock, LoopStorage.Listener {
         if (index % 700 == 0) {
             byte[] chunk = new byte[32 << 10];
             random.nextBytes(chunk);
-            loop.getStore(index / 700 % SHARD_COUNT).put(ByteBuffer.allocate(13).putInt(0).put((byte) 2).putLong(index).array(), chunk);
+            loop.getStore(index / 700 % shardCount).put(ByteBuffer.allocate(13).putInt(0).put((byte) 2).putLong(index).array(), chunk);
         }
     }
 
-    private void putAccount(int account) {
+    void putEvent(int account) {
+        byte[] eventId = new UUID(random.nextLong(), random.nextLong()).toString().getBytes();
+        ShardStore store = beginRow(3, account);
+        int keyLength = row.put(eventId).position();
+        putField("amount", 3);
+        putField("created_at", 4);
+        putField("detail", 40);
+        row.put("event_id".getBytes()).put(eventId).put("member_id".getBytes()).put(row.array(), 8, 10);
+        putField("merchant_id", 5);
+        store.put(row.array(), 0, keyLength, keyLength, row.position() - keyLength);
+    }
+
+    void putAccount(int account) {
         ShardStore store = beginRow(2, account);
         int keyLength = row.position();
         putField("balance", 4);
@@ -145,20 +153,20 @@ public class StoreBenchmark implements Clock, LoopStorage.Listener {
         store.put(row.array(), 0, keyLength, keyLength, row.position() - keyLength);
     }
 
-    private void loadAccount() {
+    void loadAccount() {
         ShardStore store = beginRow(2, random.nextInt(accountCount));
         byte[] key = java.util.Arrays.copyOf(row.array(), row.position());
         pendingLoadCount++;
         store.load(List.of(key), () -> pendingLoadCount -= store.get(key) == null ? 0 : 1);
     }
 
-    private ShardStore beginRow(int tableId, int id) {
+    ShardStore beginRow(int tableId, int id) {
         int hash = Integer.rotateLeft(id * 0x9E3779B9, 13) * 0x85EBCA6B;
         row.clear().putInt(tableId).putInt(hash).put((byte) 9).put(Integer.toString(100_000_000 + id).getBytes());
-        return loop.getStore(hash >>> 22);
+        return loop.getStore((int) (Integer.toUnsignedLong(hash) * shardCount >>> 32));
     }
 
-    private void putField(String name, int randomByteCount) {
+    void putField(String name, int randomByteCount) {
         row.put((byte) name.length()).put(name.getBytes()).put((byte) 1).put((byte) randomByteCount);
         for (int i = 0; i < randomByteCount; i += Long.BYTES) {
             row.putLong(row.position() + i, random.nextLong());

@@ -17,6 +17,7 @@ public record BufferedRows(MemorySegment[] pages) {
     static final int HEADER_BYTES = 8;
     static final int HASH_SHIFT = 40;
 
+    private static final int CACHE_LINE_BYTES = 64;
     private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(PagePool.MAX_PAGE_BYTES);
     static final int MAX_PAGE_COUNT = 1 << (HASH_SHIFT - OFFSET_BITS);
     private static final ValueLayout.OfInt BIG_ENDIAN_INT = JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
@@ -54,6 +55,19 @@ public record BufferedRows(MemorySegment[] pages) {
             word = word << Byte.SIZE | (i < remaining ? page.get(JAVA_BYTE, offset + i) & 0xFF : 0);
         }
         return word;
+    }
+
+    /**
+     * Loads the first three cache lines of a row. The loads of consecutive calls overlap. The caller keeps the result,
+     * so that the compiler keeps the loads.
+     */
+    public int prefetchRow(long reference) {
+        MemorySegment page = getPage(reference);
+        long offset = (long) getKeyOffset(reference) - HEADER_BYTES;
+        long lastOffset = page.byteSize() - 1;
+        return page.get(JAVA_BYTE, offset)
+                + page.get(JAVA_BYTE, Math.min(offset + CACHE_LINE_BYTES, lastOffset))
+                + page.get(JAVA_BYTE, Math.min(offset + 2 * CACHE_LINE_BYTES, lastOffset));
     }
 
     byte[] copyKey(long reference) {

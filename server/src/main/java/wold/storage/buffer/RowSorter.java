@@ -10,10 +10,20 @@ import wold.storage.format.EngineLayout;
 final class RowSorter {
     private static final int MAX_INSERTION_SORT_COUNT = 8;
 
+    /** The table id and the partition key hash order most rows, and one sequential pass reads both. */
+    private static final int CACHED_DEPTH = EngineLayout.PREFIX_BYTES + 2 * Integer.BYTES;
+
+    private static final int PREFETCH_ITEM_COUNT = 128;
+
     private final BufferedRows rows;
     private final long[] writes;
     private long[] result = new long[0];
     private int resultCount;
+    private int[] cachedWords = new int[0];
+    private int firstWriteIndex;
+
+    /** Never read; see {@link BufferedRows#prefetchRow}. */
+    int prefetchSum;
 
     RowSorter(BufferedRows rows, long[] writes) {
         this.rows = rows;
@@ -25,6 +35,12 @@ final class RowSorter {
         long[] items = new long[toIndex - fromIndex];
         Arrays.setAll(items, i -> (long) fromIndex + i);
         result = new long[items.length];
+        firstWriteIndex = fromIndex;
+        cachedWords = new int[2 * items.length];
+        for (int i = 0; i < items.length; i++) {
+            cachedWords[2 * i] = rows.getKeyWord(writes[fromIndex + i], EngineLayout.PREFIX_BYTES);
+            cachedWords[2 * i + 1] = rows.getKeyWord(writes[fromIndex + i], EngineLayout.PREFIX_BYTES + Integer.BYTES);
+        }
 
         sortGroup(items, 0, items.length, EngineLayout.PREFIX_BYTES);
         return Arrays.copyOf(result, resultCount);
@@ -33,17 +49,13 @@ final class RowSorter {
     /** Emits the items from {@code start} to {@code end}, whose keys agree before {@code depth}. */
     private void sortGroup(long[] items, int start, int end, int depth) {
         if (end - start > MAX_INSERTION_SORT_COUNT) {
-            int maxKeyLength = 0;
-            for (int i = start; i < end; i++) {
-                long reference = getReference(items[i]);
-                maxKeyLength = Math.max(maxKeyLength, rows.getKeyLength(reference));
-                int word = rows.getKeyWord(reference, depth) ^ Integer.MIN_VALUE;
-                items[i] = (long) word << Integer.SIZE | (int) items[i];
-            }
-            if (depth < maxKeyLength) {
+            if (loadWords(items, start, end, depth)) {
                 Arrays.sort(items, start, end);
                 for (int groupStart = start, i = start + 1; i <= end; i++) {
-                    if (i == end || (items[i] ^ items[groupStart]) >>> Integer.SIZE != 0) {
+                    if (depth + Integer.BYTES == CACHED_DEPTH && (i - start) % PREFETCH_ITEM_COUNT == 1) {
+                        prefetchTiedRows(items, i, Math.min(i + PREFETCH_ITEM_COUNT, end));
+                    }
+                    if (i == end || !hasSameWord(items[i], items[groupStart])) {
                         sortGroup(items, groupStart, i, depth + Integer.BYTES);
                         groupStart = i;
                     }
@@ -52,6 +64,37 @@ final class RowSorter {
             }
         }
         insertGroup(items, start, end);
+    }
+
+    /** Puts the key bytes at {@code depth} into the items. Returns false only if every key ends before them. */
+    private boolean loadWords(long[] items, int start, int end, int depth) {
+        boolean hasBytes = depth < CACHED_DEPTH;
+        int wordIndex = (depth - EngineLayout.PREFIX_BYTES) / Integer.BYTES;
+        for (int i = start; i < end; i++) {
+            int word;
+            if (depth < CACHED_DEPTH) {
+                word = cachedWords[2 * ((int) items[i] - firstWriteIndex) + wordIndex];
+            } else {
+                long reference = getReference(items[i]);
+                hasBytes |= depth < rows.getKeyLength(reference);
+                word = rows.getKeyWord(reference, depth);
+            }
+            items[i] = (long) (word ^ Integer.MIN_VALUE) << Integer.SIZE | (int) items[i];
+        }
+        return hasBytes;
+    }
+
+    private void prefetchTiedRows(long[] items, int start, int end) {
+        for (int i = start; i < end; i++) {
+            if (hasSameWord(items[i - 1], items[i])) {
+                prefetchSum +=
+                        rows.getKeyLength(getReference(items[i - 1])) + rows.getKeyLength(getReference(items[i]));
+            }
+        }
+    }
+
+    private static boolean hasSameWord(long left, long right) {
+        return (left ^ right) >>> Integer.SIZE == 0;
     }
 
     /** Insertion sort that replaces equal keys. A large group has at most a few distinct keys here. */

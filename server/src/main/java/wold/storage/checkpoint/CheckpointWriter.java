@@ -23,6 +23,7 @@ import wold.storage.engine.StoreMetadata;
 /** Moves frozen write buffers into one new file for each partition, in steps that can be repeated after a full disk. */
 final class CheckpointWriter {
     private static final int STEP_BYTES = 256 << 10;
+    private static final int PREFETCH_ROW_COUNT = 64;
 
     private final Engine engine;
     private final StoreMetadata.Checkpoint checkpoint;
@@ -35,6 +36,9 @@ final class CheckpointWriter {
     private int runIndex;
     private byte[] row = new byte[256];
     private long rowCount;
+
+    /** Never read; see {@link BufferedRows#prefetchRow}. */
+    int prefetchSum;
 
     CheckpointWriter(Engine engine, List<WriteBuffer> buffers, StoreMetadata.Checkpoint checkpoint) {
         this.engine = engine;
@@ -80,6 +84,11 @@ final class CheckpointWriter {
         BufferedRows rows = run.rows();
         long[] references = run.references();
         for (int stepBytes = 0; stepBytes < STEP_BYTES && runIndex < references.length; runIndex++) {
+            if (runIndex % PREFETCH_ROW_COUNT == 0) {
+                for (int i = runIndex; i < Math.min(runIndex + PREFETCH_ROW_COUNT, references.length); i++) {
+                    prefetchSum += rows.prefetchRow(references[i]);
+                }
+            }
             long reference = references[runIndex];
             int keyLength = rows.getKeyLength(reference);
             int valueLength = rows.getValueLength(reference);
