@@ -186,3 +186,29 @@ Commit 82facc4 has the conditional commit, which 1,500 seeds installed 23,451 ti
 
 Commit 6f17da2 failed one of seeds 1 to 100,032, seed 54363 above. With its fix, 89e1cd1 passes seeds 1 to 100,020. A new random draw has
 given every seed another schedule, so the older entries of `failed-seeds.csv` no longer replay their bugs.
+
+## From seeds to scripts
+
+A list of 30 seeds that once failed checked nothing once the code had moved them to other schedules, so it was deleted. Each
+product defect among them now has a scripted test, and a mutation that restores the defect and fails that test. Seeds 1204 and 1809
+were the snapshot livelock at a small catch-up window, and the rest were defects of the simulator.
+
+| seeds | mutation |
+| --- | --- |
+| 3, 12, 22, 74, 123, 143, 148, 186, 193, 198 | `SCAN_VALIDATES_EMPTY_SHARDS` |
+| 60, 180 | `LEADERLESS_HINT_EXPIRES` |
+| 338 | `SECOND_PASS_IS_REPEATABLE` |
+| 810, 828 | `LATER_ATTEMPTS_WAIT_LONGER` |
+| 1307 | `JOINT_QUORUM_DURING_MOVE` |
+| 1392 | `RECOVERY_ASKS_CANDIDATE` |
+| 2534 | `LEADER_CONFIRMS_NO_WATCH` |
+| 3974 | `STALE_MAP_CHANGES_NO_MEMBER` |
+| 22948 | `DEPOSED_LEADER_PREFETCHES_NOTHING` |
+| 54363 | `REPAIR_BEFORE_BALANCING` |
+
+`FENCE`, `COMMIT_VOTE_ID`, `ORPHAN_DECISION_COMMITTED` and `READ_CONFIRMS_TERM` survived 600 seeds, and got scripts too.
+`SITE_READ_CONFIRMS_TERM` survived its own script: the successor's write first reached the deposed leader, whose tail could then
+never commit, so the rule was not needed. The write now goes to the successor directly.
+
+`MutationTest` checks in CI that every mutation still matches the source, and runs six. With checked transitions in `Attempt`,
+`OUTCOME_AFTER_BEGIN_COMMITS` fails at seed 3 instead of 112, in the step that breaks the rule.

@@ -1,5 +1,8 @@
 package wold.raft;
 
+import wold.runtime.ByteReader;
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,6 +62,29 @@ class ReplicationTest {
 
         slow.runUntil(10_000, slow::hasConverged);
         assertThat(slow.getNode(1).host.getStatistics().sentSnapshotCount()).isOne();
+    }
+
+    @Test
+    void flushesNoEntryThatASuccessorTruncatedInTheSameIteration() {
+        cluster.isolatedNodeIds.add(1);
+        var oldLeader = getLeader();
+        cluster.appendCommands(200, 100);
+        List<TestCluster.Envelope> appends = new ArrayList<>();
+        cluster.isLost = envelope -> envelope.senderId() == 1 || (envelope.targetId() == 1 && (envelope.type() != Message.APPEND || appends.add(envelope)));
+cluster.runUntil(2000, () -> cluster.getNode(2).getStatus(0).term() > cluster.getNode(1).getStatus(0).term());
+        cluster.isolatedNodeIds.clear();
+        cluster.runUntil(2000, () -> !appends.isEmpty());
+        TestNode node = cluster.getNode(1);
+        assertThat(node.getStatus(0).isServing()).isTrue();
+
+        node.runIteration(() -> {
+            oldLeader.appendCommand(1, 100, true);
+            appends.forEach(append -> node.host.handleMessage(append.senderId(), 0, append.type(), new ByteReader(append.body())));
+        });
+
+        assertThat(node.getStatus(0).lastIndex()).isLessThan(10);
+        cluster.isLost = _ -> false;
+        cluster.runUntil(2000, cluster::hasConverged);
     }
 
     @Test

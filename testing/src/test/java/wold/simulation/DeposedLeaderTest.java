@@ -66,14 +66,7 @@ class DeposedLeaderTest {
     @Test
     void answersNoRemoteReadAfterItsSuccessorCommitted() {
         SimulatedMachine gateway = cluster.listSite(SITE_C).getFirst();
-        // The followers suspect the leader, which still receives their heartbeats.
-        cluster.addPartition(
-                (sender, receiver) -> sender.equals(oldLeader) && receiver.site != SITE_A && !receiver.equals(gateway));
-        cluster.network.addFilter((_, receiver, type, _) ->
-                receiver.equals(oldLeader) && Scenario.isRaftMessage(type) ? MessageFilter.DROP : MessageFilter.PASS);
-        scenario.waitUntil("site b elects a leader", () -> scenario.getLeader(REMOTE_SHARD).site == SITE_B);
-        Write write = scenario.createPlainWrite(key);
-        scenario.commitWrite(SITE_B, write);
+        commitWriteAtSuccessor(gateway);
 
         AtomicInteger noticeCount = scenario.countMessages(NOTICE);
         var results = new ArrayList<Result>();
@@ -83,6 +76,13 @@ class DeposedLeaderTest {
 
         assertThat(noticeCount).hasValue(1);
         assertThat(results).isEmpty();
+    }
+
+    @Test
+    void answersNoLocalReadAfterItsSuccessorCommitted() {
+        commitWriteAtSuccessor(cluster.listSite(SITE_C).getFirst());
+
+        assertThat(readAtOldLeader()).isEmpty();
     }
 
     /** The no vote could be overwritten and the yes vote commit, and then the gateway would report the notice. */
@@ -132,6 +132,26 @@ class DeposedLeaderTest {
         scenario.waitUntil(
                 "the write is released",
                 () -> scenario.simulation.inspector.sumStatistic(TransactionStatistics::undecidedCount) == 0);
+    }
+
+    /** The old leader keeps serving, and still reaches {@code gateway}. */
+    private void commitWriteAtSuccessor(SimulatedMachine gateway) {
+        // The followers suspect the leader, which still receives their heartbeats.
+        cluster.addPartition(
+                (sender, receiver) -> sender.equals(oldLeader) && receiver.site != SITE_A && !receiver.equals(gateway));
+        cluster.network.addFilter((_, receiver, type, _) ->
+                receiver.equals(oldLeader) && Scenario.isRaftMessage(type) ? MessageFilter.DROP : MessageFilter.PASS);
+        scenario.waitUntil("site b elects a leader", () -> scenario.getLeader(REMOTE_SHARD).site == SITE_B);
+        // Through another gateway, the write could first reach the old leader, whose tail would then never commit.
+        Write write = scenario.createPlainWrite(key);
+        scenario.simulation.repeatUntil(Result.Written.class, scenario.getLeader(REMOTE_SHARD)::equals, (loop, answer) -> scenario.client.sendWrite(loop, write, answer));
+    }
+
+    private List<Result> readAtOldLeader() {
+        List<Result> results = new ArrayList<>();
+        cluster.connectClient(0, oldLeader::equals, loop -> scenario.client.readItems(loop, List.of(key), false, results::add));
+        scenario.scheduler.runFor(200 * MILLISECOND);
+        return results;
     }
 
     private long getVoteCount() {

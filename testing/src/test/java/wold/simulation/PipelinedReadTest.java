@@ -84,18 +84,19 @@ class PipelinedReadTest {
     @Test
     void excludesNoAttemptWhoseLastAgentVotesBetweenThePasses() {
         String counter = counters.get(Scenario.REMOTE_SHARD);
-        RecordingClient.Write first = scenario.createTransaction(accounts.get(0), counter);
-        RecordingClient.Write second = scenario.createTransaction(accounts.get(1), counter);
+        scenario.simulation.waitUntilQuiescent();
+RecordingClient.Write first = scenario.createTransaction(accounts.get(0), counter);
+        RecordingClient.Write second = scenario.createTransaction(accounts.get(COUNTER_COUNT), counter);
         scenario.sendUntilFault(Scenario.SITE_A, first, "coordinator.afterDelegationRequest", _ -> {});
         Runnable passPrepares = scenario.cluster.network.addFilter(
                 (_, _, type, _) -> type == Scenario.PREPARE ? 170 * MILLISECOND : SimulatedNetwork.MessageFilter.PASS);
         scenario.startWrite(Scenario.SITE_A, second, _ -> {});
-        scheduler.runFor(10 * MILLISECOND);
-        passPrepares.run();
+        scenario.waitUntil("both accounts are marked", () -> scenario.getMarkCount() == 2);
+        scheduler.scheduleTask(10 * MILLISECOND, passPrepares);
 
-        assertThat(scenario.readItems(Scenario.SITE_A, accounts.subList(0, 2), false))
+        assertThat(scenario.readItems(Scenario.SITE_A, List.of(accounts.get(0), accounts.get(COUNTER_COUNT)), false))
                 .isInstanceOf(Result.Items.class);
-        assertThat(scenario.client.getLastSeen(accounts.get(1)).writeIds())
+        assertThat(scenario.client.getLastSeen(accounts.get(COUNTER_COUNT)).writeIds())
                 .containsExactly(second.request().id());
         assertThat(scenario.client.getLastSeen(accounts.get(0)).writeIds())
                 .containsExactly(first.request().id());

@@ -109,7 +109,7 @@ public final class JsonReader {
             }
         }
         throw new ValidationException("Value '" + text + "' of " + memberName + " is not supported; expected one of "
-                + Arrays.toString(allowedValues));
+                + Arrays.stream(allowedValues).map(Enum::name).toList());
     }
 
     public boolean readBoolean() {

@@ -1,5 +1,7 @@
 package wold.transaction.participant;
 
+import wold.transaction.protocol.Request;
+import java.util.Arrays;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WritePrograms;
@@ -97,12 +99,18 @@ final class HotItemPolicy {
         }
     }
 
+    /** Records the conflict of a plain write, and returns the delay from its evaluation to its retry's. */
+    int planPlainRetry(ShardLeader leader, Request.Write write) {
+        Operation operation = write.operation();
+        return planRetry(leader, operation, new RejectedWriter(Arrays.hashCode(operation.program()), write.roundTripMillis(), 0, false, null));
+    }
+
     /**
      * The sender of an operation that met a conflict.
      *
      * @param marksPipelinedItems whether its retry will mark a hot pipelined item, because that is not at its last agent
      */
-    record RejectedWriter(
+    private record RejectedWriter(
             int id,
             int retryTravelMillis,
             double deferralMillis,
@@ -110,7 +118,7 @@ final class HotItemPolicy {
             @Nullable Contention hotItem) {}
 
     /** Records the conflict of {@code operation}, and returns the delay from its evaluation to its retry's. */
-    int planRetry(ShardLeader leader, Operation operation, RejectedWriter writer) {
+    private int planRetry(ShardLeader leader, Operation operation, RejectedWriter writer) {
         var key = new ItemKey(operation.key());
         // A reservation rejects an operation without a mark.
         Mark mark = items.findConflictingMark(leader, operation);

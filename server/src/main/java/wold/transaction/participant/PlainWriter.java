@@ -29,6 +29,7 @@ public final class PlainWriter {
     private final LoopServices services;
     private final TailItems items;
     private final TailTokens tokens;
+private final HotItemPolicy hotItems;
     private final WriteEvaluator evaluator = new WriteEvaluator();
 
     public PlainWriter(LoopServices services, TailItems items, TailTokens tokens) {
@@ -36,6 +37,7 @@ public final class PlainWriter {
 
         this.items = items;
         this.tokens = tokens;
+hotItems = new HotItemPolicy(services, items);
     }
 
     public void handleWrite(ShardLeader leader, Caller caller, Request.Write write) {
@@ -82,7 +84,7 @@ public final class PlainWriter {
                     operation.program().length,
                     () -> handleWrite(leader, caller, write));
         } else if (!refuseWithoutMemory(leader, caller, operation.key().length + effect.getItemBytes())) {
-            appendWrite(leader, caller, operation.program(), freeKey, payload, effect);
+            appendWrite(leader, caller, write, freeKey, payload, effect);
         }
     }
 
@@ -131,8 +133,7 @@ public final class PlainWriter {
     private void appendWrite(
             ShardLeader leader,
             Caller caller,
-            byte[] program,
-            @Nullable Digest ledgerKey,
+            Request.Write write, @Nullable Digest ledgerKey,
             Digest payload,
             TailItems.Effect effect) {
         if (effect.reason().code() == Reason.Code.THROTTLED) {
@@ -143,7 +144,7 @@ public final class PlainWriter {
         ItemChange change = effect.change();
         Result result = change == null
                 ? new Result.Cancelled(List.of(effect.reason()), -1)
-                : createResult(program, effect.oldItem(), change.value());
+                : createResult(write.operation().program(), effect.oldItem(), change.value());
         if (ledgerKey != null
                 && result instanceof Result.Written(byte[] oldItem, byte[] newItem)
                 && !TailTokens.canRecordItem(services, oldItem != null ? oldItem : newItem)) {
@@ -160,7 +161,8 @@ public final class PlainWriter {
         }
         services.admission.addUndecided(1);
         leader.uncommittedWriteCount++;
-        leader.replyAfterCommit(caller, result);
+        // The retry slot belongs to this reply, and not to the ledger.
+leader.replyAfterCommit(caller, effect.reason().code() == Reason.Code.CONFLICT ? new Result.Cancelled(List.of(effect.reason()), hotItems.planPlainRetry(leader, write)) : result);
         leader.awaitCommit(() -> releaseWrites(leader, 1));
         services.reachFaultPoint("writer.afterWriteAppended");
     }

@@ -16,7 +16,7 @@ public sealed interface Request {
 
     record Revoke(Digest token) implements Request {}
 
-    record Write(@Nullable WriteId requestId, Operation operation) implements Request {}
+    record Write(@Nullable WriteId requestId, Operation operation, int roundTripMillis) implements Request {}
 
     record DropTable(int tableId) implements Request {}
 

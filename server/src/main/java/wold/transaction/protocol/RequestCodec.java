@@ -46,6 +46,7 @@ final class RequestCodec {
                     writer.writeInt(write.requestId().firstAttemptHash());
                 }
                 FieldCodec.writeOperation(writer, write.operation());
+writer.writeVarint(write.roundTripMillis());
             }
             case Request.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
             case Request.Read read -> writeSelection(writeType(writer, Type.READ), read.selection());
@@ -81,7 +82,7 @@ final class RequestCodec {
             case WRITE ->
                 new Request.Write(
                         reader.readBoolean() ? new WriteId(readDigest(reader), reader.readInt()) : null,
-                        FieldCodec.readOperation(reader));
+                        FieldCodec.readOperation(reader), reader.readVarint());
             case DROP_TABLE -> new Request.DropTable(reader.readVarint());
             case READ -> new Request.Read(readSelection(reader));
             case COLLECT ->
