@@ -11,6 +11,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -86,6 +87,54 @@ class ArchitectureTest {
                         "the target is a system clock or a random source",
                         (JavaMethodCall call) -> NONDETERMINISTIC_METHODS.contains(
                                 call.getTarget().getFullName())))
+                .check(CLASSES);
+    }
+
+    /** The one exception is {@code ShardLeader}, which holds each role's state of a shard to save cache misses. */
+    @Test
+    void transactionPackagesImportOnlyFromThoseBelow() {
+        List<String> packages = Stream.of(
+                        "",
+                        ".snapshot",
+                        ".read",
+                        ".coordinator",
+                        ".participant",
+                        ".replica",
+                        ".client",
+                        ".loop",
+                        ".contention",
+                        ".protocol",
+                        ".support")
+                .map(suffix -> "wold.transaction" + suffix)
+                .toList();
+        classes()
+                .that()
+                .resideInAPackage("wold.transaction..")
+                .should()
+                .resideInAnyPackage(packages.toArray(String[]::new))
+                .check(CLASSES);
+        for (int index = 1; index < packages.size(); index++) {
+            noClasses()
+                    .that()
+                    .resideInAPackage(packages.get(index))
+                    .and()
+                    .doNotHaveSimpleName("ShardLeader")
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAnyPackage(packages.subList(0, index).toArray(String[]::new))
+                    .check(CLASSES);
+        }
+    }
+
+    @Test
+    void onlyVoterAppendsVotes() {
+        noClasses()
+                .that()
+                .doNotHaveSimpleName("Voter")
+                .should()
+                .callMethodWhere(DescribedPredicate.describe(
+                        "the target appends a vote",
+                        (JavaMethodCall call) -> call.getName().equals("appendYesVote")))
                 .check(CLASSES);
     }
 

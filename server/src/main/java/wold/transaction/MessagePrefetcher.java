@@ -50,12 +50,12 @@ final class MessagePrefetcher {
                     leader.announceAppend();
                 }
             } else if (messages[index] instanceof Message.Resolve resolve) {
-                participant.announceVote(leader, resolve.attempt());
+                participant.queueVotePrefetch(leader, resolve.attempt());
             } else if (messages[index] instanceof Message.Prepare prepare) {
                 prepareIndexes[prepareCount++] = index;
-                participant.announceVote(leader, prepare.attempt());
+                participant.queueVotePrefetch(leader, prepare.attempt());
                 for (int position = 0; position < prepare.operations().size(); position++) {
-                    items.announceItem(
+                    items.queueItemPrefetch(
                             leader, prepare.operations().get(position).key());
                 }
             } else if (messages[index] instanceof Message.Call call) {
@@ -63,9 +63,9 @@ final class MessagePrefetcher {
                 if (call.request() instanceof Request.Submit submit) {
                     tokenLows[submitCount] = submit.token().low();
                     submitIndexes[submitCount++] = index;
-                    attempts.announceToken(submit.token());
+                    attempts.queueTokenPrefetch(submit.token());
                 } else if (call.request() instanceof Request.Write write) {
-                    items.announceItem(leader, write.operation().key());
+                    items.queueItemPrefetch(leader, write.operation().key());
                 }
             }
         }
@@ -80,8 +80,8 @@ final class MessagePrefetcher {
             sum += leaders[prepareIndexes[index]].marks.prefetchEnd();
         }
         return sum
-                + participant.prefetchAnnounced()
-                + attempts.prefetchAnnounced()
+                + participant.prefetchQueued()
+                + attempts.prefetchQueued()
                 + attempts.prefetchAttempts(attemptHashes, reportCount);
     }
 }

@@ -84,7 +84,7 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
                 && services.timers.getNowMillis() - arrivalMillis < services.settings.resendMillis() / 2) {
             holdMessage(new HeldMessage(senderId, message, arrivalMillis));
         } else {
-            services.redirectMessage(
+            services.sender.redirectMessage(
                     senderId, replica.getShard(), message, electing ? PeerStatus.NO_NODE : replica.getLeaderId());
         }
     }

@@ -1,15 +1,15 @@
 package wold.raft;
 
-import wold.runtime.ByteReader;
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import wold.runtime.ByteReader;
 
 class ReplicationTest {
     private final TestCluster cluster = TestCluster.startCluster(3, 3, 1, RaftSettings.DEFAULT);
@@ -70,8 +70,12 @@ class ReplicationTest {
         var oldLeader = getLeader();
         cluster.appendCommands(200, 100);
         List<TestCluster.Envelope> appends = new ArrayList<>();
-        cluster.isLost = envelope -> envelope.senderId() == 1 || (envelope.targetId() == 1 && (envelope.type() != Message.APPEND || appends.add(envelope)));
-cluster.runUntil(2000, () -> cluster.getNode(2).getStatus(0).term() > cluster.getNode(1).getStatus(0).term());
+        cluster.isLost = envelope -> envelope.senderId() == 1
+                || (envelope.targetId() == 1 && (envelope.type() != Message.APPEND || appends.add(envelope)));
+        cluster.runUntil(
+                2000,
+                () -> cluster.getNode(2).getStatus(0).term()
+                        > cluster.getNode(1).getStatus(0).term());
         cluster.isolatedNodeIds.clear();
         cluster.runUntil(2000, () -> !appends.isEmpty());
         TestNode node = cluster.getNode(1);
@@ -79,7 +83,8 @@ cluster.runUntil(2000, () -> cluster.getNode(2).getStatus(0).term() > cluster.ge
 
         node.runIteration(() -> {
             oldLeader.appendCommand(1, 100, true);
-            appends.forEach(append -> node.host.handleMessage(append.senderId(), 0, append.type(), new ByteReader(append.body())));
+            appends.forEach(append ->
+                    node.host.handleMessage(append.senderId(), 0, append.type(), new ByteReader(append.body())));
         });
 
         assertThat(node.getStatus(0).lastIndex()).isLessThan(10);

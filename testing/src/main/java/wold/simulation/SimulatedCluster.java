@@ -210,7 +210,7 @@ final class SimulatedCluster {
             scheduler.addCoverage("raft.installedSnapshot", raft.installedSnapshotCount());
             TransactionStatistics transactions =
                     loop.getNodeLoop().getTransactions().getStatistics();
-            scheduler.addCoverage("transaction.void", transactions.voidCount());
+            scheduler.addCoverage("transaction.abandoned", transactions.abandonedCount());
             scheduler.addCoverage("transaction.conflict", transactions.conflictCount());
         }
     }

@@ -48,7 +48,7 @@ public class TransactionModel {
         KEEP_VOTE_UNTIL_FINALIZE,
         NO_COMMIT_AFTER_RELEASE,
         OUTCOME_AFTER_BEGIN_COMMITS,
-        RELEASED_VOTE_IS_VOID,
+        RELEASED_VOTE_IS_ABANDONED,
         FINALIZE_AFTER_DECISION_COMMITS,
         END_AFTER_ACKNOWLEDGEMENTS,
         NO_COMMITTED_NOTICE_AFTER_RELEASE,
@@ -156,7 +156,7 @@ public class TransactionModel {
         UNDECIDED,
         COMMITTED,
         CANCELLED,
-        VOID,
+        ABANDONED,
         REVOKED
     }
 
@@ -176,7 +176,7 @@ public class TransactionModel {
     /** The outcome of an attempt with the reason and vote id of each participant. */
     record Result(Outcome outcome, Reason reason1, Reason reason2, int voteId1, int voteId2) {
         static final Result UNDECIDED = new Result(Outcome.UNDECIDED, Reason.NO_VOTE, Reason.NO_VOTE, 0, 0);
-        static final Result VOID = new Result(Outcome.VOID, Reason.NO_VOTE, Reason.NO_VOTE, 0, 0);
+        static final Result ABANDONED = new Result(Outcome.ABANDONED, Reason.NO_VOTE, Reason.NO_VOTE, 0, 0);
         static final Result REVOKED = new Result(Outcome.REVOKED, Reason.NO_VOTE, Reason.NO_VOTE, 0, 0);
 
         static Result combineVotes(Vote first, Vote second) {
@@ -680,7 +680,7 @@ public class TransactionModel {
             ShardState tail = getLeader(COORDINATOR, term).getTail();
             appendEntry(COORDINATOR, term, tail.setAttempt(attemptId, new Attempt(attemptId, result, false)), finalize);
             if (!isEnabled(Rule.FINALIZE_AFTER_DECISION_COMMITS)) sendMessage(finalize);
-            if (result.outcome != Outcome.VOID) sendMessage(new ClientReply(attemptId, result));
+            if (result.outcome != Outcome.ABANDONED) sendMessage(new ClientReply(attemptId, result));
             sendMessage(
                     result.outcome == Outcome.COMMITTED
                             ? new Commit(term, attemptId, result)
@@ -716,10 +716,10 @@ public class TransactionModel {
                         getLeader(COORDINATOR, term).committed.findAttempt(attemptId) != null;
                 if (!isBeginCommitted && isEnabled(Rule.OUTCOME_AFTER_BEGIN_COMMITS)) return;
                 for (Result result : listResults(attemptId, true)) {
-                    boolean isVoid = result.outcome == Outcome.COMMITTED
+                    boolean isAbandoned = result.outcome == Outcome.COMMITTED
                             && wasReleased
                             && isEnabled(Rule.NO_COMMIT_AFTER_RELEASE);
-                    actions.add(new Decide(term, attemptId, isVoid ? Result.VOID : result));
+                    actions.add(new Decide(term, attemptId, isAbandoned ? Result.ABANDONED : result));
                 }
                 if (!isEnabled(Rule.DEFERRED_SHARD_VOTES))
                     addCancellationsWithoutDeferredVote(actions, term, attemptId);
@@ -732,17 +732,17 @@ public class TransactionModel {
             }
             for (QueryReply first : replies) {
                 if (first.vote.equals(Vote.ABSENT)) {
-                    actions.add(new Decide(term, attemptId, Result.VOID));
+                    actions.add(new Decide(term, attemptId, Result.ABANDONED));
                     continue;
                 }
                 for (QueryReply second : replies) {
                     if (first.shard != 1 || second.shard != 2 || second.vote.equals(Vote.ABSENT)) continue;
                     Result result = Result.combineVotes(first.vote, second.vote);
-                    boolean hasReleasedVote = isEnabled(Rule.RELEASED_VOTE_IS_VOID)
+                    boolean hasReleasedVote = isEnabled(Rule.RELEASED_VOTE_IS_ABANDONED)
                             && (first.vote.resolution == Resolution.RELEASED
                                     || second.vote.resolution == Resolution.RELEASED);
-                    boolean isVoid = result.outcome == Outcome.COMMITTED && (hasReleasedVote || wasReleased);
-                    actions.add(new Decide(term, attemptId, isVoid ? Result.VOID : result));
+                    boolean isAbandoned = result.outcome == Outcome.COMMITTED && (hasReleasedVote || wasReleased);
+                    actions.add(new Decide(term, attemptId, isAbandoned ? Result.ABANDONED : result));
                 }
             }
         }
@@ -851,10 +851,11 @@ public class TransactionModel {
             for (Attempt attempt : leader.getTail().attempts) {
                 int attemptId = attempt.attemptId;
                 Outcome outcome = attempt.result.outcome;
-                if (outcome != Outcome.VOID && (outcome != Outcome.REVOKED || isEnabled(Rule.NO_BEGIN_AFTER_REVOKE))) {
+                if (outcome != Outcome.ABANDONED
+                        && (outcome != Outcome.REVOKED || isEnabled(Rule.NO_BEGIN_AFTER_REVOKE))) {
                     blockedTokens |= 1 << getToken(attemptId);
                 }
-                if (outcome != Outcome.VOID
+                if (outcome != Outcome.ABANDONED
                         && (outcome != Outcome.UNDECIDED || isEnabled(Rule.NO_REVOKE_WHILE_RUNNING))) {
                     irrevocableTokens |= 1 << getToken(attemptId);
                 }
@@ -877,7 +878,7 @@ public class TransactionModel {
                 if (!attempt.hasEnd && isAcknowledged) actions.add(new AppendEnd(term, attemptId));
                 if (bounds.hasExpiry
                         && !isQuiescing
-                        && outcome != Outcome.VOID
+                        && outcome != Outcome.ABANDONED
                         && (attempt.hasEnd || !isEnabled(Rule.EXPIRY_AFTER_END))) {
                     actions.add(new Expire(getToken(attemptId)));
                 }
@@ -932,7 +933,7 @@ public class TransactionModel {
             Attempt attempt = (isEnabled(Rule.ORPHAN_DECISION_COMMITTED) ? leader.committed : leader.getTail())
                     .findAttempt(attemptId);
             return attempt != null
-                    && (attempt.result.outcome == Outcome.CANCELLED || attempt.result.outcome == Outcome.VOID);
+                    && (attempt.result.outcome == Outcome.CANCELLED || attempt.result.outcome == Outcome.ABANDONED);
         }
 
         /** Sends every orphan answer and gateway reply as early as permitted; network delay covers all later times. */
@@ -966,7 +967,7 @@ public class TransactionModel {
                 case FinalPrepare prepare -> handlePrepare(shard, term, attemptId, isFirstVote(term, prepare.deferral));
                 case Commit commit -> appendEntry(shard, term, resolveVote(shard, tail, vote, commit.result));
                 case ConditionalCommit commit -> handleConditionalCommit(shard, term, commit);
-                case Release _ -> appendEntry(shard, term, resolveVote(shard, tail, vote, Result.VOID));
+                case Release _ -> appendEntry(shard, term, resolveVote(shard, tail, vote, Result.ABANDONED));
                 case Finalize finalize -> {
                     var acknowledgement = new FinalizeAcknowledgement(shard, attemptId);
                     if (isEnabled(Rule.FINAL_COUNTS_FINALIZE_DROPS)) recordDrop(shard, term, attemptId);
@@ -994,7 +995,7 @@ public class TransactionModel {
                         appendEntry(
                                 shard,
                                 term,
-                                resolveVote(shard, tail, vote, Result.VOID).setVote(attemptId, null));
+                                resolveVote(shard, tail, vote, Result.ABANDONED).setVote(attemptId, null));
                     }
                 }
             }
@@ -1008,7 +1009,7 @@ public class TransactionModel {
             if (vote == null || !vote.isPending()) return;
             if (vote.voteId != commit.result.getVoteId(shard) && isEnabled(Rule.CONDITIONAL_VOTE_ID)) {
                 if (!isEnabled(Rule.CONDITIONAL_KEEPS_OTHER_VOTE))
-                    appendEntry(shard, term, resolveVote(shard, tail, vote, Result.VOID));
+                    appendEntry(shard, term, resolveVote(shard, tail, vote, Result.ABANDONED));
                 return;
             }
             Vote committedVote = leader.committed.findVote(commit.attemptId);
@@ -1237,7 +1238,7 @@ public class TransactionModel {
                 case CommitEntry(int shard) -> commitEntry(shard);
                 case Failover(int shard, int retainedCount) -> electLeader(shard, retainedCount);
                 case ReleaseEarly(int term, int attemptId) -> sendMessage(new Release(term, attemptId));
-                case Abandon(int term, int attemptId) -> decideAttempt(term, attemptId, Result.VOID);
+                case Abandon(int term, int attemptId) -> decideAttempt(term, attemptId, Result.ABANDONED);
                 case SendNotice(int attemptId, Result result) -> sendMessage(new Notice(attemptId, result));
                 case SendConditionalCommit(ConditionalCommit commit) -> sendMessage(commit);
                 case Defer(int shard, int term, int attemptId) -> {
@@ -1260,7 +1261,7 @@ public class TransactionModel {
                     appendEntry(
                             shard,
                             term,
-                            resolveVote(shard, tail, tail.findVote(attemptId), Result.VOID)
+                            resolveVote(shard, tail, tail.findVote(attemptId), Result.ABANDONED)
                                     .setVote(attemptId, null));
                 }
                 case Expire(int token) -> expireToken(token);

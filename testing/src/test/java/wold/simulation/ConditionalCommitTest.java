@@ -82,7 +82,7 @@ class ConditionalCommitTest {
 
         passReplication.run();
         scenario.commitWrite(SITE_A, transaction);
-        assertThat(scenario.simulation.inspector.sumStatistic(TransactionStatistics::voidCount))
+        assertThat(scenario.simulation.inspector.sumStatistic(TransactionStatistics::abandonedCount))
                 .isZero();
     }
 

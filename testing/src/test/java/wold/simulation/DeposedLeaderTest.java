@@ -117,7 +117,7 @@ class DeposedLeaderTest {
         passReplication.run();
         scenario.commitWrite(SITE_A, transaction);
 
-        assertThat(scenario.simulation.inspector.sumStatistic(TransactionStatistics::voidCount))
+        assertThat(scenario.simulation.inspector.sumStatistic(TransactionStatistics::abandonedCount))
                 .isEqualTo(1);
     }
 
@@ -144,12 +144,16 @@ class DeposedLeaderTest {
         scenario.waitUntil("site b elects a leader", () -> scenario.getLeader(REMOTE_SHARD).site == SITE_B);
         // Through another gateway, the write could first reach the old leader, whose tail would then never commit.
         Write write = scenario.createPlainWrite(key);
-        scenario.simulation.repeatUntil(Result.Written.class, scenario.getLeader(REMOTE_SHARD)::equals, (loop, answer) -> scenario.client.sendWrite(loop, write, answer));
+        scenario.simulation.repeatUntil(
+                Result.Written.class,
+                scenario.getLeader(REMOTE_SHARD)::equals,
+                (loop, answer) -> scenario.client.sendWrite(loop, write, answer));
     }
 
     private List<Result> readAtOldLeader() {
         List<Result> results = new ArrayList<>();
-        cluster.connectClient(0, oldLeader::equals, loop -> scenario.client.readItems(loop, List.of(key), false, results::add));
+        cluster.connectClient(
+                0, oldLeader::equals, loop -> scenario.client.readItems(loop, List.of(key), false, results::add));
         scenario.scheduler.runFor(200 * MILLISECOND);
         return results;
     }

@@ -1,28 +1,28 @@
 package wold.simulation;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import wold.history.Mutation;
-import java.util.List;
-import wold.item.KeyLayout;
-import wold.transaction.protocol.Result;
-import wold.transaction.support.TransactionStatistics;
-import java.util.ArrayList;
-import org.junit.jupiter.api.Test;
-import wold.runtime.KeyRange;
-import org.junit.jupiter.api.AfterEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.COORDINATOR_SHARD;
-import static wold.simulation.Scenario.NEIGHBOR_SHARD;
+import static wold.simulation.Scenario.PREPARE;
 import static wold.simulation.Scenario.REMOTE_SHARD;
+import static wold.simulation.Scenario.RESOLVE;
 import static wold.simulation.Scenario.SITE_A;
 import static wold.simulation.Scenario.SITE_B;
-import static wold.simulation.Scenario.PREPARE;
-import static wold.simulation.Scenario.RESOLVE;
 import static wold.simulation.Scenario.VOTE_REPORT;
 import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import wold.history.Mutation;
+import wold.item.KeyLayout;
+import wold.runtime.KeyRange;
 import wold.simulation.RecordingClient.Write;
 import wold.simulation.SimulatedNetwork.MessageFilter;
+import wold.transaction.protocol.Result;
+import wold.transaction.support.TransactionStatistics;
 
 /** Rules against messages that arrive late or come from a deposed coordinator. Random schedules rarely reach them. */
 class LateMessageTest {
@@ -43,9 +43,11 @@ class LateMessageTest {
     @Test
     void ignoresAPrepareThatArrivesAfterTheSuccessorsQuery() {
         delayMessages(PREPARE, Integer.MAX_VALUE, LATE_NANOS);
-        scenario.cluster.connectClient(0, coordinator::equals, loop -> scenario.client.sendWrite(loop, transaction, _ -> {}));
+        scenario.cluster.connectClient(
+                0, coordinator::equals, loop -> scenario.client.sendWrite(loop, transaction, _ -> {}));
         scheduler.runFor(100 * MILLISECOND);
-        scenario.cluster.addPartition((sender, receiver) -> sender.site != receiver.site && (sender.equals(coordinator) || receiver.equals(coordinator)));
+        scenario.cluster.addPartition((sender, receiver) ->
+                sender.site != receiver.site && (sender.equals(coordinator) || receiver.equals(coordinator)));
         AtomicInteger voteCount = scenario.countMessages(VOTE_REPORT);
         AtomicInteger queryCount = scenario.countMessages(Scenario.QUERY);
         scheduler.runFor(3 * SECOND);
@@ -72,7 +74,11 @@ class LateMessageTest {
     @Test
     void keepsAnOrphanNoVoteUntilTheDecisionHasCommitted() {
         Write debit = scenario.createTransaction(List.of(Mutation.createDebit(key, 1)));
-        scenario.sendUntilFault(SITE_A, debit, "coordinator.afterVotesDurable", _ -> scenario.dropReplication(coordinator, COORDINATOR_SHARD));
+        scenario.sendUntilFault(
+                SITE_A,
+                debit,
+                "coordinator.afterVotesDurable",
+                _ -> scenario.dropReplication(coordinator, COORDINATOR_SHARD));
         AtomicInteger queryCount = scenario.countMessages(Scenario.ORPHAN_QUERY);
         scenario.waitUntil("the participant asks about its vote", () -> queryCount.get() > 0);
         scheduler.runFor(200 * MILLISECOND);
@@ -87,19 +93,26 @@ class LateMessageTest {
     void returnsNoPartOfATransactionInAPageThatSpansAnEmptyShard() {
         String firstKey = scenario.createKey(COORDINATOR_SHARD);
         KeyRange range = ItemModel.createTableRange(KeyLayout.getTableId(scenario.client.model.getEncodedKey(key)));
-        scenario.cluster.network.addFilter((_, _, type, address) -> type == Scenario.CALL && address == REMOTE_SHARD ? 150 * MILLISECOND : MessageFilter.PASS);
+        scenario.cluster.network.addFilter((_, _, type, address) ->
+                type == Scenario.CALL && address == REMOTE_SHARD ? 150 * MILLISECOND : MessageFilter.PASS);
         List<Result> results = new ArrayList<>();
-        scenario.cluster.connectClient(0, coordinator::equals, loop -> scenario.client.readRange(loop, range, false, 10, results::add));
+        scenario.cluster.connectClient(
+                0, coordinator::equals, loop -> scenario.client.readRange(loop, range, false, 10, results::add));
         scheduler.runFor(30 * MILLISECOND);
         scenario.commitWrite(SITE_A, scenario.createTransaction(firstKey, key));
         scenario.waitUntil("the scan has a result", () -> !results.isEmpty());
 
-        assertThat(results.getFirst()).isInstanceOfSatisfying(Result.Page.class, page -> assertThat(page.rows().getFirst().key()).isEqualTo(scenario.client.model.getEncodedKey(firstKey)));
+        assertThat(results.getFirst())
+                .isInstanceOfSatisfying(
+                        Result.Page.class,
+                        page -> assertThat(page.rows().getFirst().key())
+                                .isEqualTo(scenario.client.model.getEncodedKey(firstKey)));
     }
 
     private void delayMessages(int delayedType, int messageCount, long delayNanos) {
         var count = new AtomicInteger();
-        scenario.cluster.network.addFilter((_, _, type, _) -> type == delayedType && count.incrementAndGet() <= messageCount ? delayNanos : MessageFilter.PASS);
+        scenario.cluster.network.addFilter((_, _, type, _) ->
+                type == delayedType && count.incrementAndGet() <= messageCount ? delayNanos : MessageFilter.PASS);
     }
 
     private long getVoteCount() {

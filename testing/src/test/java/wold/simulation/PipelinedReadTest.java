@@ -85,7 +85,7 @@ class PipelinedReadTest {
     void excludesNoAttemptWhoseLastAgentVotesBetweenThePasses() {
         String counter = counters.get(Scenario.REMOTE_SHARD);
         scenario.simulation.waitUntilQuiescent();
-RecordingClient.Write first = scenario.createTransaction(accounts.get(0), counter);
+        RecordingClient.Write first = scenario.createTransaction(accounts.get(0), counter);
         RecordingClient.Write second = scenario.createTransaction(accounts.get(COUNTER_COUNT), counter);
         scenario.sendUntilFault(Scenario.SITE_A, first, "coordinator.afterDelegationRequest", _ -> {});
         Runnable passPrepares = scenario.cluster.network.addFilter(

@@ -1,25 +1,18 @@
 package wold.simulation;
 
-import wold.history.Condition;
-import org.junit.jupiter.params.provider.CsvSource;
-import wold.history.Mutation;
-import wold.transaction.protocol.Result;
-import wold.item.ConflictMode;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
-import static wold.simulation.Scenario.COORDINATOR_SHARD;
-import static wold.simulation.Scenario.NEIGHBOR_SHARD;
 import static wold.simulation.Scenario.REMOTE_SHARD;
 import static wold.simulation.Scenario.SITE_A;
-import static wold.simulation.Scenario.SITE_B;
-import static wold.simulation.Scenario.PREPARE;
-import static wold.simulation.Scenario.RESOLVE;
-import static wold.simulation.Scenario.VOTE_REPORT;
 import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
-import wold.simulation.RecordingClient.Write;
-import wold.simulation.SimulatedNetwork.MessageFilter;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import wold.history.Condition;
+import wold.history.Mutation;
+import wold.item.ConflictMode;
+import wold.transaction.protocol.Result;
 
 /** Plain writes of a merchant's row, which purchases check continuously. All clients follow their retry hints. */
 class PlainWriteRetryTest {
@@ -32,7 +25,9 @@ class PlainWriteRetryTest {
     @ParameterizedTest
     @CsvSource({"EXCLUSIVE, 10", "PIPELINED, 50"})
     void appliesRejectedWritesAtTheirRetryHints(ConflictMode mode, int checksPerSecond) {
-        String key = mode == ConflictMode.PIPELINED ? scenario.createKey(scenario.createPipelinedTable(), REMOTE_SHARD) : scenario.createKey(REMOTE_SHARD);
+        String key = mode == ConflictMode.PIPELINED
+                ? scenario.createKey(scenario.createPipelinedTable(), REMOTE_SHARD)
+                : scenario.createKey(REMOTE_SHARD);
         scenario.commitWrite(SITE_A, scenario.createPlainWrite(key));
         scheduleChecks(Mutation.createCheck(key, new Condition.BalanceAtLeast(0)), checksPerSecond);
         int rejectedCount = 0;
@@ -50,10 +45,9 @@ class PlainWriteRetryTest {
         }
         checking = false;
 
-
         assertThat(rejectedCount).isGreaterThan(WRITE_COUNT / 4);
         // Random delays need 1.9 retries for each rejected write of the exclusive item.
-assertThat((double) retryCount / rejectedCount).isLessThan(1.7);
+        assertThat((double) retryCount / rejectedCount).isLessThan(1.7);
         scenario.finishScenario();
     }
 

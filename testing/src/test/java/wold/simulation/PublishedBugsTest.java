@@ -64,12 +64,12 @@ class PublishedBugsTest {
 
     /** CockroachDB 46596: a write of an earlier attempt counted as a vote for the next one. */
     @Test
-    void evaluatesConditionsAgainInTheAttemptAfterAVoidOne() {
+    void evaluatesConditionsAgainInTheAttemptAfterAnAbandonedOne() {
         Write guarded = scenario.createTransaction(List.of(
                 Mutation.createAppend(neighborKey, 1, new Condition.Absent()), Scenario.createAppend(remoteKey)));
         Runnable passPrepares = scenario.dropMessages(Scenario.PREPARE);
         assertThat(scenario.sendOnce(SITE_A, guarded)).isEqualTo(new Result.InProgress());
-        scenario.waitUntil("the void attempts have released their items", () -> scenario.getMarkCount() == 0);
+        scenario.waitUntil("the abandoned attempts have released their items", () -> scenario.getMarkCount() == 0);
         Write rival = scenario.createPlainWrite(neighborKey);
         scenario.commitWrite(SITE_A, rival);
         passPrepares.run();

@@ -26,7 +26,7 @@ import wold.runtime.KeyRange;
 import wold.runtime.Row;
 import wold.simulation.RecordingClient.Write;
 import wold.transaction.protocol.Result;
-import wold.transaction.snapshot.AppliedSnapshot;
+import wold.transaction.replica.AppliedSnapshot;
 import wold.transaction.snapshot.SnapshotClient;
 import wold.transaction.snapshot.SnapshotHost;
 import wold.transaction.snapshot.SnapshotResult;

@@ -104,7 +104,7 @@ final class Metrics {
                         "committed", snapshot.sumTransactions(TransactionStatistics::committedCount),
                         "declined", snapshot.sumTransactions(TransactionStatistics::declinedCount),
                         "conflict", snapshot.sumTransactions(TransactionStatistics::conflictCount),
-                        "void", snapshot.sumTransactions(TransactionStatistics::voidCount),
+                        "void", snapshot.sumTransactions(TransactionStatistics::abandonedCount),
                         "refused", snapshot.sumTransactions(TransactionStatistics::refusedCount)));
         addGauge(
                 "pending_marks",

@@ -173,7 +173,7 @@ public final class RequestRouter {
             isPolled |= isVisible;
             // An idle loop needs the answer to wake it.
             if (!isVisible || !isBusy) {
-                services.sendMessage(
+                services.sender.sendMessage(
                         replicaId,
                         position.shard(),
                         new Message.Watch(
@@ -290,7 +290,7 @@ public final class RequestRouter {
     private void transmitRequest(PendingRequest pending) {
         pending.sendNanos = services.context.clock().getNanos();
         int timeoutMillis = (int) Math.max(0, pending.deadlineMillis - services.timers.getNowMillis());
-        pending.targetId = services.sendToShard(
+        pending.targetId = services.sender.sendToShard(
                 pending.shard,
                 new Message.Call(
                         pending.id,

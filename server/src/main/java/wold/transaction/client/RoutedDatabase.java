@@ -35,7 +35,10 @@ public final class RoutedDatabase implements Database {
 
     @Override
     public void writeItem(@Nullable WriteId requestId, Operation operation, Consumer<Result> callback) {
-        requests.sendRequest(getKeyShard(operation.key()), new Request.Write(requestId, operation, requests.getRoundTripMillis()), callback);
+        requests.sendRequest(
+                getKeyShard(operation.key()),
+                new Request.Write(requestId, operation, requests.getRoundTripMillis()),
+                callback);
     }
 
     @Override

@@ -115,7 +115,7 @@ public final class ContentionTracker {
     /**
      * Records a conflict and returns by how much the writer's retry should follow its rejected request.
      *
-     * @param retryTravelMillis the least time until the writer's retry can be here
+     * @param retryLatencyMillis the least time until the writer's retry can be here
      * @param writerId equal for a transaction and its retries under new tokens
      * @param deferralMillis for how long the rejected Prepare was deferred
      * @param hotItem the first hot item of the Prepare, which records the holds of all its items
@@ -123,7 +123,7 @@ public final class ContentionTracker {
     public int assignSlot(
             ItemKey key,
             long markNanos,
-            int retryTravelMillis,
+            int retryLatencyMillis,
             int writerId,
             double deferralMillis,
             @Nullable Contention hotItem) {
@@ -131,10 +131,10 @@ public final class ContentionTracker {
         double nowMillis = clock.getNanos() / 1e6;
         // A slot is the time of an evaluation, which follows the retry's arrival by a deferral.
         double plannedMillis = getPlannedDeferralMillis();
-        double travelMillis = retryTravelMillis + plannedMillis;
+        double latencyMillis = retryLatencyMillis + plannedMillis;
         Hold hold = computeHold(hotItem == null ? contention : hotItem);
         double slotMillis = contention.schedule.assignSlot(
-                new RetrySchedule.Conflict(writerId, nowMillis, markNanos / 1e6, travelMillis, clientTimeoutMillis),
+                new RetrySchedule.Conflict(writerId, nowMillis, markNanos / 1e6, latencyMillis, clientTimeoutMillis),
                 hold,
                 plannedMillis);
         return Double.isNaN(slotMillis)
@@ -154,10 +154,10 @@ public final class ContentionTracker {
     }
 
     /** Overlapping shared marks could starve a writer, so its rejection reserves the item until its retry is due. */
-    public void reserveForWriter(ItemKey key, int retryTravelMillis) {
+    public void reserveForWriter(ItemKey key, int retryLatencyMillis) {
         Contention contention = recordConflicts(key, MIN_HOT_CONFLICT_COUNT);
         // A check beside a last agent holds its mark for two round trips.
-        double lengthMillis = 2 * (computeHold(contention).meanMillis() + retryTravelMillis);
+        double lengthMillis = 2 * (computeHold(contention).meanMillis() + retryLatencyMillis);
         contention.pipelined.reserveUntil(
                 timers.getNowMillis() + (long) Math.min(lengthMillis, MAX_RESERVATION_MILLIS));
     }

@@ -12,6 +12,7 @@ import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.Invariants;
 import wold.runtime.PeerStatus;
+import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Message;
@@ -44,8 +45,8 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     }
 
     /** One participant. */
-    public static final class Part {
-        public final int shard;
+    static final class Part {
+        final int shard;
 
         long voteTerm;
         /** 0 while there is no vote. */
@@ -67,8 +68,8 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         /** The size of its items that the coordinator has accepted; see {@link Message.Prepare}. */
         int allowedBytes;
 
-        public int lastTargetId = PeerStatus.NO_NODE;
-        public long lastSendMillis;
+        int lastTargetId = PeerStatus.NO_NODE;
+        long lastSendMillis;
 
         Part(int shard) {
             this.shard = shard;
@@ -77,6 +78,12 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         @Nullable
         Position getVoteId() {
             return voteIndex == 0 ? null : new Position(shard, voteTerm, voteIndex);
+        }
+
+        /** Records where and when {@code message} was sent, for the {@link wold.transaction.loop.ResendPolicy}. */
+        void sendMessage(LoopServices services, Message message) {
+            lastTargetId = services.sender.sendToShard(shard, message);
+            lastSendMillis = services.timers.getNowMillis();
         }
 
         void setVoteId(@Nullable Position voteId) {
@@ -128,11 +135,11 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
 
     boolean watermarkQueued;
 
-    int retryTravelMillis;
+    int retryLatencyMillis;
     private Phase phase;
 
     @Nullable
-    Position voidAttempt;
+    Position abandonedAttempt;
     /** Set with the Decision. */
     @Nullable
     Outcome outcome;
@@ -230,8 +237,8 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     }
 
     /** Returns whether the token is free for another attempt. */
-    boolean isVoid() {
-        return outcome instanceof Outcome.Voided && hasCommittedDecision();
+    boolean isAbandoned() {
+        return outcome instanceof Outcome.Abandoned && hasCommittedDecision();
     }
 
     /** Removes every waiting caller and passes it to {@code answer}. */
@@ -334,7 +341,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
 
     void recordDecision(Outcome newOutcome, long newDecisionIndex) {
         boolean isFixedByVotes = hasAllDurableVotes() && leader.isCommitted(index);
-        boolean isPermitted = newOutcome instanceof Outcome.Voided
+        boolean isPermitted = newOutcome instanceof Outcome.Abandoned
                 ? isFixedByVotes || (released && mayTimeOut())
                 : isFixedByVotes
                         && (newOutcome.isCommitted() ? !released && hasDurableYesVotesExcept(null) : hasDurableNo());
@@ -441,14 +448,14 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         boolean rejected = false;
         for (Part part : parts) {
             if (part.voteIndex == 0) {
-                return new Outcome.Voided(getId());
+                return new Outcome.Abandoned(getId());
             }
             rejected |= !part.reasons.isEmpty();
         }
         if (rejected) {
             return new Outcome.Final(new Result.Cancelled(mergeReasons(), -1));
         }
-        return released ? new Outcome.Voided(getId()) : Outcome.Final.COMMITTED;
+        return released ? new Outcome.Abandoned(getId()) : Outcome.Final.COMMITTED;
     }
 
     /** Returns the vote ids held now, in participant order. */

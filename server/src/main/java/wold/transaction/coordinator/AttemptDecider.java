@@ -95,7 +95,7 @@ final class AttemptDecider {
     /** Stops waiting for the missing votes. */
     void handleTimeout(Attempt attempt) {
         releaseAttempt(attempt);
-        appendDecision(attempt, new Outcome.Voided(attempt.getId()), false);
+        appendDecision(attempt, new Outcome.Abandoned(attempt.getId()), false);
     }
 
     /** Lets a hot participant clear its mark when its own vote is durable, without a round trip to here. */
@@ -106,7 +106,7 @@ final class AttemptDecider {
                 && !attempt.isReleased()
                 && !attempt.isDelegated()) {
             attempt.recordDelegation(part);
-            services.sendToShard(
+            services.sender.sendToShard(
                     part.shard,
                     new Message.ConditionalCommit(
                             attempt.getId(), Objects.requireNonNull(part.getVoteId()), attempt.getEpoch()));
@@ -157,7 +157,7 @@ final class AttemptDecider {
         ShardLeader leader = attempt.leader;
         byte[] voteIds = attempt.encodeVoteIds(outcome.isCommitted(), services.scratch);
         // Callers and participants already have an outcome that durable votes fixed in this term.
-        boolean isAwaited = isRecovered || outcome instanceof Outcome.Voided;
+        boolean isAwaited = isRecovered || outcome instanceof Outcome.Abandoned;
         long decisionIndex = leader.appendCommand(
                 new Command.Decision(
                         attempt.index, leader.getClockMillis(), outcome.encode(), voteIds, attempt.getEpoch()),
@@ -165,15 +165,15 @@ final class AttemptDecider {
         attempt.recordDecision(outcome, decisionIndex);
         attempt.setReservedBytes(services.memory, 0);
         services.admission.addUndecided(-1);
-        countOutcome(outcome);
+        services.outcomes.countOutcome(outcome);
         attempt.answerInspections();
         if (isAwaited) {
-            leader.awaitCommit(() -> announceDecision(attempt));
+            leader.awaitCommit(() -> handleDecisionCommit(attempt));
         }
         services.reachFaultPoint("coordinator.afterDecisionAppended");
     }
 
-    private void announceDecision(Attempt attempt) {
+    private void handleDecisionCommit(Attempt attempt) {
         services.reachFaultPoint("coordinator.afterDecisionCommitted");
         finisher.finalizeAttempt(attempt);
         attempt.answerInspections();
@@ -191,9 +191,9 @@ final class AttemptDecider {
         var resolve = new Message.Resolve(attempt.getId(), attempt.leader.term, voteId, false, attempt.getEpoch());
         if (voteId == null) {
             // The part may still wait for the answer to its Prepare.
-            services.sendToShard(part.shard, resolve);
+            services.sender.sendToShard(part.shard, resolve);
         } else {
-            services.sendToPart(part, resolve);
+            part.sendMessage(services, resolve);
         }
     }
 
@@ -203,14 +203,5 @@ final class AttemptDecider {
 
     void requestRetries(Attempt attempt) {
         attempt.answerCallers(caller -> attempt.leader.requestRetry(caller, true));
-    }
-
-    private void countOutcome(Outcome outcome) {
-        switch (outcome) {
-            case Outcome.Voided _ -> services.voidCount++;
-            case Outcome.Final(Result.Cancelled cancelled) when cancelled.hasConflict() -> services.conflictCount++;
-            case Outcome.Final(Result.Cancelled _) -> services.declinedCount++;
-            case Outcome.Final _ -> services.committedCount++;
-        }
     }
 }

@@ -40,12 +40,12 @@ final class AttemptFinisher {
                 ? leader.term >= query.attempt().term()
                 : attempt.hasCommittedDecision() && !attempt.isCommitted();
         if (abandoned) {
-            services.sendMessage(
+            services.sender.sendMessage(
                     senderId, query.participantShard(), new Message.OrphanRelease(query.attempt(), query.voteId()));
         } else if (attempt != null && attempt.isCommitted()) {
             // The participant lacks the Commit.
             Part part = attempt.getPart(query.participantShard());
-            services.sendMessage(
+            services.sender.sendMessage(
                     senderId,
                     part.shard,
                     new Message.Resolve(
@@ -98,16 +98,16 @@ final class AttemptFinisher {
         boolean isOverdue = attempt.getPhase() == Phase.FINALIZING
                 || services.timers.getNowMillis() - attempt.startMillis >= services.settings.getWatermarkWaitMillis();
         if (isOverdue
-                ? services.isResendDue(part.shard, part.lastTargetId, attempt.startMillis, part.lastSendMillis)
-                : services.isMisrouted(part.shard, part.lastTargetId, part.lastSendMillis)) {
+                ? services.resends.isResendDue(part.shard, part.lastTargetId, attempt.startMillis, part.lastSendMillis)
+                : services.resends.isMisrouted(part.shard, part.lastTargetId, part.lastSendMillis)) {
             attempt.startFinalizing();
             sendFinalize(attempt, part);
         }
     }
 
     private void sendFinalize(Attempt attempt, Part part) {
-        services.sendToPart(
-                part,
+        part.sendMessage(
+                services,
                 new Message.Resolve(
                         attempt.getId(),
                         attempt.leader.term,

@@ -36,8 +36,8 @@ public final class AttemptTable {
         byToken.removeEntry(attempt.tokenEntry);
     }
 
-    public void announceToken(Digest token) {
-        byToken.announceLookup(hashToken(token));
+    public void queueTokenPrefetch(Digest token) {
+        byToken.queuePrefetch(hashToken(token));
     }
 
     /** Reads the first {@code count} of {@code attempts}, and their slots. */
@@ -60,8 +60,8 @@ public final class AttemptTable {
         return byId.prefetchSlot(Attempt.hashId(id));
     }
 
-    public long prefetchAnnounced() {
-        return byToken.prefetchAnnounced();
+    public long prefetchQueued() {
+        return byToken.prefetchQueued();
     }
 
     /** Reads the attempts that the first {@code count} of {@code idHashes} probably denote. */

@@ -52,8 +52,8 @@ public final class Coordinator {
         return attempts.findByToken(leader, token);
     }
 
-    /** Must precede any new entry for the token, which the void attempt would otherwise hide or outlive. */
-    void forgetVoidAttempt(ShardLeader leader, Digest token) {
+    /** Must precede any new entry for the token, which the abandoned attempt would otherwise hide or outlive. */
+    void forgetAbandonedAttempt(ShardLeader leader, Digest token) {
         Attempt attempt = attempts.findByToken(leader, token);
         if (attempt != null) {
             attempts.removeToken(attempt);
@@ -73,7 +73,7 @@ public final class Coordinator {
             }
             attempt.restoreDecision(stored.decision());
             finisher.finalizeAttempt(attempt);
-            if (attempt.isVoid()) {
+            if (attempt.isAbandoned()) {
                 // The ledger has it, or the outcome of a later attempt.
                 attempts.removeToken(attempt);
             }
@@ -85,7 +85,7 @@ public final class Coordinator {
     }
 
     /** The leader's term has ended. */
-    public void abandonAttempts(ShardLeader leader) {
+    public void discardAttempts(ShardLeader leader) {
         leader.attempts.markAllAged();
         leader.attempts.sweepElements(attempt -> {
             attempts.removeAttempt(attempt);
@@ -104,18 +104,18 @@ public final class Coordinator {
             Request.Submit submit,
             OperationList operations,
             int[] operationShards,
-            @Nullable Position voidAttempt) {
-        if (voidAttempt != null) {
-            forgetVoidAttempt(leader, submit.token());
+            @Nullable Position abandonedAttempt) {
+        if (abandonedAttempt != null) {
+            forgetAbandonedAttempt(leader, submit.token());
         }
         var begin = new Command.Begin(submit.token(), submit.payload(), operationShards);
         Attempt attempt = addAttempt(leader, leader.getPosition(leader.appendCommand(begin, true)), begin);
         attempt.operations = operations;
         attempt.setReservedBytes(services.memory, operations.getByteCount());
-        attempt.voidAttempt = voidAttempt;
+        attempt.abandonedAttempt = abandonedAttempt;
         attempt.firstCaller = caller;
-        attempt.retryTravelMillis = submit.roundTripMillis();
-        attempt.reportsTentative = voidAttempt != null || leader.canUseNotice(caller);
+        attempt.retryLatencyMillis = submit.roundTripMillis();
+        attempt.reportsTentative = abandonedAttempt != null || leader.canUseNotice(caller);
         services.admission.addUndecided(1);
         prepares.sendFirstPrepares(attempt, operations);
         services.reachFaultPoint("coordinator.afterBeginAppended");
@@ -204,7 +204,8 @@ public final class Coordinator {
         for (Part part : attempt.parts) {
             if (!part.voteDurable
                     && !attempt.isPrepareWithheld(part)
-                    && services.isResendDue(part.shard, part.lastTargetId, attempt.startMillis, part.lastSendMillis)) {
+                    && services.resends.isResendDue(
+                            part.shard, part.lastTargetId, attempt.startMillis, part.lastSendMillis)) {
                 sendToPart(attempt, part);
             }
         }
@@ -213,11 +214,11 @@ public final class Coordinator {
 
     /**
      * A token's later attempts wait longer, and without limit once only the replication of their votes is missing.
-     * Otherwise a large transaction on slow nodes or links would be voided again and again.
+     * Otherwise a large transaction on slow nodes or links would be abandoned again and again.
      */
     private boolean hasTimedOut(Attempt attempt) {
         long ageMillis = services.timers.getNowMillis() - attempt.startMillis;
-        return attempt.voidAttempt == null
+        return attempt.abandonedAttempt == null
                 ? ageMillis > services.settings.voteTimeoutMillis()
                 : ageMillis > 4L * services.settings.voteTimeoutMillis()
                         && attempt.listVoteIds().size() < attempt.parts.length;
@@ -226,7 +227,7 @@ public final class Coordinator {
     /** Sends the message whose answer the undecided attempt waits for. */
     private void sendToPart(Attempt attempt, Part part) {
         if (attempt.getPhase() == Attempt.Phase.RECOVERING) {
-            services.sendToPart(part, new Message.Query(attempt.getId(), attempt.leader.term));
+            part.sendMessage(services, new Message.Query(attempt.getId(), attempt.leader.term));
         } else {
             prepares.sendLaterPrepare(attempt, part);
         }

@@ -89,7 +89,7 @@ final class PrepareSender {
 
     /**
      * Sends the next withheld Prepare whose preceding votes have arrived. A released attempt sends all of them, since
-     * recovery would find it void without a vote from each participant.
+     * recovery would abandon it without a vote from each participant.
      */
     void sendWithheldPrepares(Attempt attempt) {
         for (Part part : attempt.parts) {
@@ -123,7 +123,7 @@ final class PrepareSender {
             attempt.recordDelegation(part);
             agent.finalPrepareCount = 1;
             // A retry reaches this participant only after its other votes, too.
-            attempt.retryTravelMillis += (int) (services.timers.getNowMillis() - attempt.startMillis);
+            attempt.retryLatencyMillis += (int) (services.timers.getNowMillis() - attempt.startMillis);
             sendLaterPrepare(attempt, part);
             services.reachFaultPoint("coordinator.afterFinalPrepare");
         }
@@ -160,15 +160,15 @@ final class PrepareSender {
         boolean mustVote = attempt.isReleased()
                 || part.delegationDeclined
                 || (agent != null && isAgent && agent.finalPrepareCount == 0);
-        services.sendToPart(
-                part,
+        part.sendMessage(
+                services,
                 new Message.Prepare(
                         attempt.getId(),
                         attempt.getOperations(part),
-                        attempt.voidAttempt,
+                        attempt.abandonedAttempt,
                         attempt.isReleased(),
                         attempt.reportsTentative || part.hot,
-                        attempt.retryTravelMillis,
+                        attempt.retryLatencyMillis,
                         (int) attempt.payload.low(),
                         mustVote ? Message.Prepare.Kind.MUST_VOTE : kind,
                         deferralMicros,

@@ -16,6 +16,7 @@ import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
 import wold.transaction.replica.ShardLeader;
+import wold.transaction.replica.TailTokens;
 
 /** Answers the requests that name a token from the ledger or its running attempt, and starts an attempt otherwise. */
 public final class TokenRequests {
@@ -36,7 +37,7 @@ public final class TokenRequests {
         if (attempt != null) {
             if (!hasPayload(submit, attempt.payload)) {
                 leader.replyAfterCommit(caller, new Result.Mismatch());
-            } else if (attempt.isVoid()) {
+            } else if (attempt.isAbandoned()) {
                 startAttempt(leader, caller, submit, attempt.getId());
             } else {
                 coordinator.addCaller(attempt, caller);
@@ -53,8 +54,8 @@ public final class TokenRequests {
             tokens.replyFromEntry(leader, caller, submit.token(), new Result.Mismatch());
             return;
         }
-        if (outcome instanceof Outcome.Voided(Position voidAttempt)) {
-            startAttempt(leader, caller, submit, voidAttempt);
+        if (outcome instanceof Outcome.Abandoned(Position abandonedAttempt)) {
+            startAttempt(leader, caller, submit, abandonedAttempt);
         } else {
             tokens.replayEntry(leader, caller, submit.token(), entry);
         }
@@ -71,7 +72,7 @@ public final class TokenRequests {
             Result result = findRefusal(caller);
             if (result == null) {
                 result = new Result.Revoked();
-                coordinator.forgetVoidAttempt(leader, token);
+                coordinator.forgetAbandonedAttempt(leader, token);
                 tokens.appendResult(leader, token, TailTokens.NO_PAYLOAD, result, ItemChange.NO_CHANGES);
             }
             tokens.replyFromEntry(leader, caller, token, result);
@@ -92,12 +93,12 @@ public final class TokenRequests {
     /** Returns false if the token has neither an outcome nor a running attempt. */
     private boolean answerIfKnown(ShardLeader leader, Caller caller, Digest token) {
         Attempt attempt = coordinator.findAttempt(leader, token);
-        if (attempt != null && !attempt.isVoid()) {
+        if (attempt != null && !attempt.isAbandoned()) {
             coordinator.addCaller(attempt, caller);
             return true;
         }
         LedgerEntry entry = tokens.findEntry(leader, token);
-        if (entry != null && !(decodeInlineOutcome(entry) instanceof Outcome.Voided)) {
+        if (entry != null && !(decodeInlineOutcome(entry) instanceof Outcome.Abandoned)) {
             tokens.replayEntry(leader, caller, token, entry);
             return true;
         }
@@ -105,7 +106,7 @@ public final class TokenRequests {
     }
 
     private void startAttempt(
-            ShardLeader leader, Caller caller, Request.Submit submit, @Nullable Position voidAttempt) {
+            ShardLeader leader, Caller caller, Request.Submit submit, @Nullable Position abandonedAttempt) {
         if (submit.operations().isEmpty()) {
             leader.replyAfterConfirmation(caller, new Result.Absent());
             return;
@@ -136,7 +137,8 @@ public final class TokenRequests {
         }
         long costNanos = AdmissionQueue.estimateCostNanos(operations.size(), operations.getEncodedLength());
         switch (services.admission.admitWrite(caller, costNanos)) {
-            case START -> coordinator.startAttempt(leader, caller, submit, operations, operationShards, voidAttempt);
+            case START ->
+                coordinator.startAttempt(leader, caller, submit, operations, operationShards, abandonedAttempt);
             case WAIT -> services.admission.queueWrite(costNanos, () -> resumeSubmit(leader, caller, submit));
             case REFUSE -> {}
         }

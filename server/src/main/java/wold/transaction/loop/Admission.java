@@ -33,7 +33,8 @@ public final class Admission {
             return decision;
         }
         Result refusal = createRefusal(Result.Cause.OVERLOADED);
-        services.sendMessage(caller.nodeId(), caller.loopIndex(), new Message.Reply(caller.requestId(), refusal));
+        services.sender.sendMessage(
+                caller.nodeId(), caller.loopIndex(), new Message.Reply(caller.requestId(), refusal));
         return AdmissionQueue.Decision.REFUSE;
     }
 
@@ -54,7 +55,7 @@ public final class Admission {
     /** Tells the gateway of {@code caller} how much of this node's load to refuse, if it must refuse any. */
     public void reportLevel(Caller caller) {
         if (services.loadControl.isReportDue(caller.nodeId(), caller.loopIndex())) {
-            services.sendMessage(caller.nodeId(), caller.loopIndex(), new Message.LoadReport((int)
+            services.sender.sendMessage(caller.nodeId(), caller.loopIndex(), new Message.LoadReport((int)
                     (1000 * services.loadControl.getLevel())));
         }
     }
@@ -74,8 +75,8 @@ public final class Admission {
 
     /** Passes the coordinators' new conflicts to the queue. Runs on every tick. */
     public void reportConflicts() {
-        queue.addConflicts(services.conflictCount - reportedConflictCount);
-        reportedConflictCount = services.conflictCount;
+        queue.addConflicts(services.outcomes.getConflictCount() - reportedConflictCount);
+        reportedConflictCount = services.outcomes.getConflictCount();
     }
 
     /** Counts writes that wait for the election of a participant. */

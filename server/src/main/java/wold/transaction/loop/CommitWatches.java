@@ -77,7 +77,7 @@ public final class CommitWatches {
             return false;
         }
         if (replica.isCommitted(position.term(), position.index())) {
-            services.sendMessage(
+            services.sender.sendMessage(
                     pending.gatewayId,
                     pending.watch.loopIndex(),
                     new Message.Watched(pending.watch.requestId(), position));

@@ -35,9 +35,10 @@ public final class WatermarkExchange {
     public void answerReport(int senderId, int collectorShard, int senderLoopIndex) {
         if (ledShards.get(collectorShard)) {
             requestRounds();
-            services.sendMessage(senderId, senderLoopIndex, services.watermarks.createReport(streamAllShards(), null));
+            services.sender.sendMessage(
+                    senderId, senderLoopIndex, services.watermarks.createReport(streamAllShards(), null));
         } else {
-            services.sendMessage(
+            services.sender.sendMessage(
                     senderId,
                     senderLoopIndex,
                     new Message.NotLeader(collectorShard, services.router.getTarget(collectorShard)));
@@ -49,7 +50,7 @@ public final class WatermarkExchange {
         int firstShard = ledShards.nextSetBit(0);
         if (firstShard > 0) {
             boolean isCollector = ledShards.stream().anyMatch(shard -> shard % GROUP_SHARD_COUNT == 0);
-            services.sendToShard(
+            services.sender.sendToShard(
                     isCollector ? 0 : firstShard - firstShard % GROUP_SHARD_COUNT,
                     services.watermarks.createReport(
                             isCollector ? streamAllShards() : ledShards.stream(), services.context.loopIndex()));

@@ -50,7 +50,7 @@ public final class WatermarkSender {
         for (int count = 0; count < MAX_REPORTS_PER_INTERVAL && !waitingNodeIds.isEmpty(); count++) {
             int nodeId = waitingNodeIds.pollInt();
             waitingNodeIdSet.remove(nodeId);
-            services.sendMessage(nodeId, services.context.loopIndex(), report);
+            services.sender.sendMessage(nodeId, services.context.loopIndex(), report);
         }
         return waitingNodeIds.isEmpty();
     }

@@ -1,6 +1,5 @@
 package wold.transaction.participant;
 
-import wold.transaction.protocol.Request;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +10,7 @@ import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.Request;
 import wold.transaction.replica.ShardLeader;
 
 /**
@@ -82,7 +82,7 @@ final class HotItemPolicy {
             if (vote.reasons.get(index).code() == Reason.Code.CONFLICT) {
                 var writer = new RejectedWriter(
                         prepare.writerId(),
-                        prepare.retryTravelMillis(),
+                        prepare.retryLatencyMillis(),
                         deferralMillis,
                         prepare.kind() == Message.Prepare.Kind.MUST_VOTE && !prepare.released(),
                         vote.hotItem);
@@ -102,7 +102,10 @@ final class HotItemPolicy {
     /** Records the conflict of a plain write, and returns the delay from its evaluation to its retry's. */
     int planPlainRetry(ShardLeader leader, Request.Write write) {
         Operation operation = write.operation();
-        return planRetry(leader, operation, new RejectedWriter(Arrays.hashCode(operation.program()), write.roundTripMillis(), 0, false, null));
+        return planRetry(
+                leader,
+                operation,
+                new RejectedWriter(Arrays.hashCode(operation.program()), write.roundTripMillis(), 0, false, null));
     }
 
     /**
@@ -112,7 +115,7 @@ final class HotItemPolicy {
      */
     private record RejectedWriter(
             int id,
-            int retryTravelMillis,
+            int retryLatencyMillis,
             double deferralMillis,
             boolean marksPipelinedItems,
             @Nullable Contention hotItem) {}
@@ -127,13 +130,13 @@ final class HotItemPolicy {
         if (!needsSlot && WritePrograms.isWrite(operation.program())) {
             needsSlot = writer.marksPipelinedItems;
             if (items.hasOverlappingSharedMarks(leader, operation.key())) {
-                services.contention.reserveForWriter(key, writer.retryTravelMillis);
+                services.contention.reserveForWriter(key, writer.retryLatencyMillis);
                 services.reachFaultPoint("participant.afterReservation");
             }
         }
         return needsSlot
                 ? services.contention.assignSlot(
-                        key, markNanos, writer.retryTravelMillis, writer.id, writer.deferralMillis, writer.hotItem)
+                        key, markNanos, writer.retryLatencyMillis, writer.id, writer.deferralMillis, writer.hotItem)
                 : services.contention.planRetryAfterMark(key, markNanos);
     }
 

@@ -62,13 +62,13 @@ public final class Participant {
         }
     }
 
-    public void announceVote(ShardLeader leader, Position attempt) {
+    public void queueVotePrefetch(ShardLeader leader, Position attempt) {
         leader.announceAppend();
-        votes.announceLookup(leader, attempt);
+        votes.queuePrefetch(leader, attempt);
     }
 
-    public long prefetchAnnounced() {
-        return votes.prefetchAnnounced() + items.prefetchAnnounced();
+    public long prefetchQueued() {
+        return votes.prefetchQueued() + items.prefetchQueued();
     }
 
     /** Returns whether the leader provably has cast no vote for {@code attempt} since its DelegationRequest. */
@@ -97,6 +97,6 @@ public final class Participant {
                         vote.reasons,
                         vote.resolution == Resolution.RELEASED,
                         leader.getEpoch(vote.index));
-        leader.awaitCommit(() -> services.sendMessage(senderId, attempt.shard(), answer));
+        leader.awaitCommit(() -> services.sender.sendMessage(senderId, attempt.shard(), answer));
     }
 }

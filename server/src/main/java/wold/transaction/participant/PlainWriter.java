@@ -7,7 +7,6 @@ import wold.expression.WritePrograms;
 import wold.item.Digest;
 import wold.ledger.LedgerEntry;
 import wold.load.AdmissionQueue;
-import wold.transaction.coordinator.TailTokens;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
@@ -19,6 +18,7 @@ import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
 import wold.transaction.protocol.WriteId;
 import wold.transaction.replica.ShardLeader;
+import wold.transaction.replica.TailTokens;
 
 /** Writes one item in one log entry, without a mark. */
 public final class PlainWriter {
@@ -29,7 +29,7 @@ public final class PlainWriter {
     private final LoopServices services;
     private final TailItems items;
     private final TailTokens tokens;
-private final HotItemPolicy hotItems;
+    private final HotItemPolicy hotItems;
     private final WriteEvaluator evaluator = new WriteEvaluator();
 
     public PlainWriter(LoopServices services, TailItems items, TailTokens tokens) {
@@ -37,7 +37,7 @@ private final HotItemPolicy hotItems;
 
         this.items = items;
         this.tokens = tokens;
-hotItems = new HotItemPolicy(services, items);
+        hotItems = new HotItemPolicy(services, items);
     }
 
     public void handleWrite(ShardLeader leader, Caller caller, Request.Write write) {
@@ -95,7 +95,7 @@ hotItems = new HotItemPolicy(services, items);
     }
 
     /** The leader's term has ended, so its writes will not be seen to commit. */
-    public void abandonWrites(ShardLeader leader) {
+    public void discardWrites(ShardLeader leader) {
         releaseWrites(leader, leader.uncommittedWriteCount);
     }
 
@@ -133,7 +133,8 @@ hotItems = new HotItemPolicy(services, items);
     private void appendWrite(
             ShardLeader leader,
             Caller caller,
-            Request.Write write, @Nullable Digest ledgerKey,
+            Request.Write write,
+            @Nullable Digest ledgerKey,
             Digest payload,
             TailItems.Effect effect) {
         if (effect.reason().code() == Reason.Code.THROTTLED) {
@@ -162,7 +163,11 @@ hotItems = new HotItemPolicy(services, items);
         services.admission.addUndecided(1);
         leader.uncommittedWriteCount++;
         // The retry slot belongs to this reply, and not to the ledger.
-leader.replyAfterCommit(caller, effect.reason().code() == Reason.Code.CONFLICT ? new Result.Cancelled(List.of(effect.reason()), hotItems.planPlainRetry(leader, write)) : result);
+        leader.replyAfterCommit(
+                caller,
+                effect.reason().code() == Reason.Code.CONFLICT
+                        ? new Result.Cancelled(List.of(effect.reason()), hotItems.planPlainRetry(leader, write))
+                        : result);
         leader.awaitCommit(() -> releaseWrites(leader, 1));
         services.reachFaultPoint("writer.afterWriteAppended");
     }

@@ -17,7 +17,6 @@ import wold.runtime.KeyRange;
 import wold.runtime.ShardStore;
 import wold.runtime.TimerWheel;
 import wold.transaction.contention.ContentionTracker.Contention;
-import wold.transaction.coordinator.TailTokens;
 import wold.transaction.loop.Admission;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Command.Resolution;
@@ -25,9 +24,9 @@ import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Reason;
-import wold.transaction.read.CollectedReads;
 import wold.transaction.replica.LeaderLog;
 import wold.transaction.replica.ShardLeader;
+import wold.transaction.replica.TailTokens;
 import wold.transaction.support.ChainedTable;
 import wold.transaction.support.RequestMemory;
 
@@ -112,13 +111,13 @@ public final class TailItems {
                 .value();
     }
 
-    public void announceItem(ShardLeader leader, byte[] key) {
+    public void queueItemPrefetch(ShardLeader leader, byte[] key) {
         leader.store.announceRead(key);
-        table.announceLookup(hashKey(key));
+        table.queuePrefetch(hashKey(key));
     }
 
-    long prefetchAnnounced() {
-        return table.prefetchAnnounced();
+    long prefetchQueued() {
+        return table.prefetchQueued();
     }
 
     /** Returns the mark that makes {@code operation} a conflict; of several shared ones, the newest. */

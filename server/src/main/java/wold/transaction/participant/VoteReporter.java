@@ -19,7 +19,7 @@ public final class VoteReporter {
     }
 
     void sendReport(Vote vote, boolean durable) {
-        services.sendMessage(
+        services.sender.sendMessage(
                 vote.coordinatorId,
                 vote.attemptShard,
                 new Message.VoteReport(

@@ -1,5 +1,6 @@
 package wold.transaction.participant;
 
+import java.util.stream.Stream;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Command.Resolution;
@@ -38,7 +39,7 @@ final class VoteResolver {
                 // A deposed leader may lack the vote. It cannot commit this entry, so it cannot acknowledge.
                 leader.appendCommand(new Command.AdvanceClock(leader.getClockMillis()), false);
             }
-            leader.awaitCommit(() -> services.sendMessage(
+            leader.awaitCommit(() -> services.sender.sendMessage(
                     senderId, attempt.shard(), new Message.FinalizeAcknowledgement(attempt, leader.shard)));
         }
     }
@@ -78,7 +79,8 @@ final class VoteResolver {
     /** {@code epoch} is the highest snapshot epoch among the attempt's votes. */
     private void installVote(Vote vote, int epoch, boolean drop) {
         if (epoch != 0 && vote.isPending()) {
-            vote.leader.snapshot.prepareInstall(vote.index, vote.items, epoch);
+            vote.leader.snapshot.prepareInstall(
+                    vote.index, Stream.of(vote.items).map(item -> item.change).toList(), epoch);
         }
         resolveVote(vote, Resolution.INSTALLED, drop);
     }

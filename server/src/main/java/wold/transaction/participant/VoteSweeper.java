@@ -46,7 +46,7 @@ public final class VoteSweeper {
     }
 
     /** The leader's term has ended. */
-    public void abandonMarks(ShardLeader leader) {
+    public void discardMarks(ShardLeader leader) {
         leader.marks.markAllAged();
         leader.marks.sweepElements(mark -> {
             items.removeItems(mark);
@@ -90,9 +90,11 @@ public final class VoteSweeper {
         boolean isOverdue = vote.isPending()
                 ? vote.term < vote.leader.term || nowMillis - createdMillis >= services.settings.resendMillis()
                 : nowMillis - createdMillis >= services.settings.getWatermarkWaitMillis();
-        if (isOverdue && services.isResendDue(vote.attemptShard, vote.queryTargetId, createdMillis, vote.queryMillis)) {
+        if (isOverdue
+                && services.resends.isResendDue(
+                        vote.attemptShard, vote.queryTargetId, createdMillis, vote.queryMillis)) {
             var query = new Message.OrphanQuery(vote.getAttempt(), vote.getId());
-            vote.queryTargetId = services.sendToShard(vote.attemptShard, query);
+            vote.queryTargetId = services.sender.sendToShard(vote.attemptShard, query);
             vote.queryMillis = nowMillis;
         }
     }

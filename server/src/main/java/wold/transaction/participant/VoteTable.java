@@ -34,12 +34,12 @@ final class VoteTable {
         vote.leader.highestDroppedVoteIndex = Math.max(vote.leader.highestDroppedVoteIndex, vote.index);
     }
 
-    void announceLookup(ShardLeader leader, Position attempt) {
-        votes.announceLookup(Vote.computeHash(leader, attempt));
+    void queuePrefetch(ShardLeader leader, Position attempt) {
+        votes.queuePrefetch(Vote.computeHash(leader, attempt));
     }
 
-    long prefetchAnnounced() {
-        return votes.prefetchAnnounced();
+    long prefetchQueued() {
+        return votes.prefetchQueued();
     }
 
     int prefetchSlot(int hash) {

@@ -12,7 +12,6 @@ import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Reason;
-import wold.transaction.read.CollectedReads;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.support.RequestMemory;
 
@@ -54,9 +53,10 @@ final class Voter {
     }
 
     private void answerPrepare(ShardLeader leader, int senderId, Message.Prepare prepare) {
-        Vote voidVote = prepare.voidAttempt() == null ? null : votes.findVote(leader, prepare.voidAttempt());
-        if (voidVote != null) {
-            resolver.releaseVote(voidVote);
+        Vote abandonedVote =
+                prepare.abandonedAttempt() == null ? null : votes.findVote(leader, prepare.abandonedAttempt());
+        if (abandonedVote != null) {
+            resolver.releaseVote(abandonedVote);
         }
         Vote vote = votes.findVote(leader, prepare.attempt());
         boolean isRepeated = vote != null;
@@ -64,7 +64,7 @@ final class Voter {
             Contention hotItem = hotItems.findFirstHotItem(prepare);
             Message answer = createAnswerWithoutVote(leader, prepare, hotItem != null);
             if (answer != null) {
-                services.sendMessage(senderId, prepare.attempt().shard(), answer);
+                services.sender.sendMessage(senderId, prepare.attempt().shard(), answer);
                 return;
             }
             vote = castVote(leader, senderId, prepare, hotItem);
@@ -205,7 +205,7 @@ final class Voter {
                 operations.size(),
                 WritePrograms.getActionCount(operations.getFirst().program()));
         if (itemBytes > Math.max(smallBytes, prepare.allowedBytes())) {
-            services.sendMessage(
+            services.sender.sendMessage(
                     senderId,
                     prepare.attempt().shard(),
                     new Message.SizeReport(prepare.attempt(), leader.shard, itemBytes));

@@ -2,7 +2,6 @@ package wold.transaction.protocol;
 
 import java.util.List;
 import wold.item.Digest;
-import wold.transaction.snapshot.SnapshotState;
 
 /**
  * A log entry. The leader has evaluated it against its tail state, so replicas apply it without any check, and it

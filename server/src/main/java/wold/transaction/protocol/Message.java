@@ -61,10 +61,10 @@ public sealed interface Message {
     /**
      * Asks for a vote on the operations that the participant owns.
      *
-     * @param voidAttempt the token's previous attempt, whose marks this message releases
+     * @param abandonedAttempt the token's previous attempt, whose marks this message releases
      * @param released whether the attempt is already released, so that a yes vote must not keep its marks
      * @param reportsTentative whether the coordinator has a use for a yes vote before it is durable
-     * @param retryTravelMillis the least time from a conflict until the client's retry is back at the participant
+     * @param retryLatencyMillis the least time from a conflict until the client's retry is back at the participant
      * @param writerId part of the payload digest, by which the participant recognizes a retry under a new token
      * @param deferralMicros the time of the Deferral that this answers, or 0
      * @param allowedBytes 0, the size that answers a {@link SizeReport}, or {@link #TOO_LARGE}
@@ -73,10 +73,10 @@ public sealed interface Message {
     record Prepare(
             Position attempt,
             List<Operation> operations,
-            @Nullable Position voidAttempt,
+            @Nullable Position abandonedAttempt,
             boolean released,
             boolean reportsTentative,
-            int retryTravelMillis,
+            int retryLatencyMillis,
             int writerId,
             Kind kind,
             int deferralMicros,

@@ -108,12 +108,12 @@ public final class MessageCodec {
             case Message.Prepare prepare -> {
                 ByteWriter writer = beginMessage(nodeId, address, Type.PREPARE, prepare.attempt());
                 OperationList.writeOperations(writer, prepare.operations());
-                writeNullablePosition(writer, prepare.voidAttempt());
+                writeNullablePosition(writer, prepare.abandonedAttempt());
                 Message.Delegation delegation = prepare.delegation();
                 writer.writeByte((prepare.released() ? RELEASED_FLAG : 0)
                                 | (prepare.reportsTentative() ? REPORTS_TENTATIVE_FLAG : 0)
                                 | (delegation == null ? 0 : DELEGATION_FLAG))
-                        .writeVarint(prepare.retryTravelMillis())
+                        .writeVarint(prepare.retryLatencyMillis())
                         .writeInt(prepare.writerId())
                         .writeByte(prepare.kind().ordinal())
                         .writeVarint(prepare.deferralMicros())
@@ -270,12 +270,12 @@ public final class MessageCodec {
     private static Message.Prepare readPrepare(ByteReader reader) {
         Position attempt = readPosition(reader);
         List<Operation> operations = readList(reader, FieldCodec::readOperation);
-        Position voidAttempt = readNullablePosition(reader);
+        Position abandonedAttempt = readNullablePosition(reader);
         int flags = reader.readByte();
         return new Message.Prepare(
                 attempt,
                 operations,
-                voidAttempt,
+                abandonedAttempt,
                 (flags & RELEASED_FLAG) != 0,
                 (flags & REPORTS_TENTATIVE_FLAG) != 0,
                 reader.readVarint(),

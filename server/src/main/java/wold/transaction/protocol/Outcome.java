@@ -11,7 +11,7 @@ public sealed interface Outcome {
     }
 
     /** The attempt applied nothing and no client was told: a resend of the token starts a new attempt. */
-    record Voided(Position attempt) implements Outcome {}
+    record Abandoned(Position attempt) implements Outcome {}
 
     default boolean isCommitted() {
         return this instanceof Final(Result.Committed _);
@@ -25,7 +25,7 @@ public sealed interface Outcome {
         ByteWriter writer = new ByteWriter(32);
         switch (this) {
             case Final(Result result) -> ResultCodec.writeResult(writer.writeBoolean(true), result);
-            case Voided(Position attempt) -> FieldCodec.writePosition(writer.writeBoolean(false), attempt);
+            case Abandoned(Position attempt) -> FieldCodec.writePosition(writer.writeBoolean(false), attempt);
         }
         return writer.toByteArray();
     }
@@ -37,6 +37,6 @@ public sealed interface Outcome {
         ByteReader reader = new ByteReader(bytes);
         return reader.readBoolean()
                 ? new Final(ResultCodec.readResult(reader))
-                : new Voided(FieldCodec.readPosition(reader));
+                : new Abandoned(FieldCodec.readPosition(reader));
     }
 }

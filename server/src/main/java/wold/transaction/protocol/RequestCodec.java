@@ -46,7 +46,7 @@ final class RequestCodec {
                     writer.writeInt(write.requestId().firstAttemptHash());
                 }
                 FieldCodec.writeOperation(writer, write.operation());
-writer.writeVarint(write.roundTripMillis());
+                writer.writeVarint(write.roundTripMillis());
             }
             case Request.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
             case Request.Read read -> writeSelection(writeType(writer, Type.READ), read.selection());
@@ -82,7 +82,8 @@ writer.writeVarint(write.roundTripMillis());
             case WRITE ->
                 new Request.Write(
                         reader.readBoolean() ? new WriteId(readDigest(reader), reader.readInt()) : null,
-                        FieldCodec.readOperation(reader), reader.readVarint());
+                        FieldCodec.readOperation(reader),
+                        reader.readVarint());
             case DROP_TABLE -> new Request.DropTable(reader.readVarint());
             case READ -> new Request.Read(readSelection(reader));
             case COLLECT ->

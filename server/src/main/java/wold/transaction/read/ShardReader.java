@@ -14,6 +14,8 @@ import wold.runtime.Row;
 import wold.runtime.ShardStore;
 import wold.transaction.client.RequestRouter;
 import wold.transaction.loop.LoopServices;
+import wold.transaction.participant.CollectedReads;
+import wold.transaction.participant.CollectedReads.CollectedRead;
 import wold.transaction.participant.Mark;
 import wold.transaction.participant.TailItems;
 import wold.transaction.participant.Vote;
@@ -26,7 +28,6 @@ import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
-import wold.transaction.read.CollectedReads.CollectedRead;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.support.RequestMemory;
 
@@ -113,7 +114,7 @@ public final class ShardReader {
             getCollectedReads(leader)
                     .addRead(new CollectedRead(collect, evaluatedAt[0], returnedMarks, null, caller.deadlineMillis()));
         };
-        Consumer<Result> onResult = result -> services.sendMessage(
+        Consumer<Result> onResult = result -> services.sender.sendMessage(
                 caller.nodeId(),
                 caller.loopIndex(),
                 new Message.Collected(caller.requestId(), limitResult(result, collect.allowedBytes()), evaluatedAt[0]));
@@ -122,7 +123,7 @@ public final class ShardReader {
         switch (collect.selection()) {
             case Request.Keys keys
             when sumKnownBytes(leader, keys.keys()) > collect.allowedBytes() ->
-                services.sendMessage(
+                services.sender.sendMessage(
                         caller.nodeId(),
                         caller.loopIndex(),
                         new Message.Collected(
@@ -145,7 +146,7 @@ public final class ShardReader {
                             noKeys, leader.getTailPosition(), List.of(), collect.attempt(), caller.deadlineMillis()));
         }
         Result result = lacksVote ? new Result.Absent() : new Result.InProgress();
-        services.sendMessage(
+        services.sender.sendMessage(
                 caller.nodeId(),
                 caller.loopIndex(),
                 new Message.Collected(caller.requestId(), result, leader.getTailPosition()));
@@ -249,7 +250,7 @@ public final class ShardReader {
     }
 
     private void evaluateRead(Read read, Request.Range range) {
-        if (!isAbandoned(read)) {
+        if (!hasExpired(read)) {
             submitScan(smallScans, read, range, Math.min(range.maxBytes(), SMALL_SCAN_BYTES));
         }
     }
@@ -259,7 +260,7 @@ public final class ShardReader {
         List<byte[]> keys = selection.keys();
         Runnable retry = () -> readKeys(read, selection, hasWaitedForMark);
         int knownBytes = sumKnownBytes(read.leader, keys);
-        if (knownBytes > 0 && !isAbandoned(read) && delayWithoutMemory(read, knownBytes, retry)) {
+        if (knownBytes > 0 && !hasExpired(read) && delayWithoutMemory(read, knownBytes, retry)) {
             return;
         }
         List<byte @Nullable []> values = getValues(read, keys, retry);
@@ -328,7 +329,7 @@ public final class ShardReader {
      */
     @SuppressWarnings("ReferenceEquality")
     private @Nullable List<byte @Nullable []> getValues(Read read, List<byte[]> keys, Runnable onLoaded) {
-        if (isAbandoned(read)) {
+        if (hasExpired(read)) {
             return null;
         }
         List<byte @Nullable []> values = new ArrayList<>(keys.size());
@@ -381,7 +382,7 @@ public final class ShardReader {
 
     private void submitScan(ScanQueue queue, Read read, Request.Range selection, int scanBytes) {
         queue.submitScan(read.caller, freeSlot -> {
-            if (isAbandoned(read)
+            if (hasExpired(read)
                     || (scanBytes > SMALL_SCAN_BYTES
                             && delayWithoutMemory(
                                     read, scanBytes, () -> submitScan(queue, read, selection, scanBytes)))) {
@@ -450,7 +451,7 @@ public final class ShardReader {
         return List.copyOf(rowsByKey.values());
     }
 
-    private boolean isAbandoned(Read read) {
+    private boolean hasExpired(Read read) {
         return !read.leader.isServing() || services.timers.getNowMillis() > read.caller.deadlineMillis();
     }
 

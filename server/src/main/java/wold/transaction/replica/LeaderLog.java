@@ -163,7 +163,7 @@ public abstract class LeaderLog {
     }
 
     public void sendReply(Caller caller, Result result) {
-        services.sendMessage(caller.nodeId(), caller.loopIndex(), new Message.Reply(caller.requestId(), result));
+        services.sender.sendMessage(caller.nodeId(), caller.loopIndex(), new Message.Reply(caller.requestId(), result));
     }
 
     /** Returns whether the caller's own site can learn of a commit before a reply from here reaches it. */
@@ -175,7 +175,7 @@ public abstract class LeaderLog {
     }
 
     public void sendNotice(Caller caller, Result result, List<Position> positions, boolean confirmsTerm) {
-        services.sendMessage(
+        services.sender.sendMessage(
                 caller.nodeId(),
                 caller.loopIndex(),
                 new Message.Notice(caller.requestId(), result, positions, confirmsTerm));
@@ -183,7 +183,7 @@ public abstract class LeaderLog {
 
     public void requestRetry(Caller caller, boolean mayHaveStarted) {
         int leaderId = serving ? services.context.nodeId() : PeerStatus.NO_NODE;
-        services.sendMessage(
+        services.sender.sendMessage(
                 caller.nodeId(),
                 caller.loopIndex(),
                 new Message.Retry(caller.requestId(), caller.sendCount(), leaderId, mayHaveStarted));
@@ -215,14 +215,14 @@ public abstract class LeaderLog {
     public void stopServing() {
         serving = false;
         for (; firstCommitWaiter != null; firstCommitWaiter = firstCommitWaiter.next) {
-            abandonWaiter(firstCommitWaiter);
+            discardWaiter(firstCommitWaiter);
         }
         if (confirmationWaiters != null) {
-            confirmationWaiters.forEach(this::abandonWaiter);
+            confirmationWaiters.forEach(this::discardWaiter);
         }
     }
 
-    private void abandonWaiter(Waiter waiter) {
+    private void discardWaiter(Waiter waiter) {
         if (waiter.caller != null) {
             getBudget(waiter).addBytes(-waiter.resultBytes);
             requestRetry(waiter.caller, true);

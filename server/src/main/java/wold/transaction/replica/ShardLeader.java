@@ -10,11 +10,10 @@ import wold.raft.Replica;
 import wold.runtime.ShardStore;
 import wold.transaction.coordinator.Attempt;
 import wold.transaction.loop.LoopServices;
+import wold.transaction.participant.CollectedReads;
 import wold.transaction.participant.Mark;
 import wold.transaction.participant.Vote;
 import wold.transaction.protocol.Position;
-import wold.transaction.read.CollectedReads;
-import wold.transaction.snapshot.LeaderSnapshot;
 import wold.transaction.support.SweepList;
 
 /**
@@ -101,6 +100,17 @@ public final class ShardLeader extends LeaderLog {
     /** Returns whether {@code position} is of this term, and no vote that was appended after it has been dropped. */
     public boolean retainsVotesAfter(Position position) {
         return position.term() == term && highestDroppedVoteIndex <= position.index();
+    }
+
+    public boolean hasPendingVoteBefore(long logIndex) {
+        for (int index = 0; index < marks.getElementCount(); index++) {
+            if (marks.getElement(index) instanceof Vote vote
+                    && vote.isPending()
+                    && vote.getId().index() < logIndex) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public void addFence(int coordinatorShard, long fenceTerm) {

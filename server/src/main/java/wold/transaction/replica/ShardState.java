@@ -17,7 +17,6 @@ import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.CommandCodec;
 import wold.transaction.protocol.FieldCodec;
 import wold.transaction.protocol.ItemChange;
-import wold.transaction.snapshot.AppliedSnapshot;
 
 /** A shard's state after its committed commands, the same on every replica. */
 public final class ShardState {

@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
 import wold.item.KeyLayout;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
+import wold.transaction.protocol.SnapshotState;
+import wold.transaction.protocol.SnapshotState.Phase;
+import wold.transaction.replica.BeforeImages;
 import wold.transaction.replica.ShardState;
 import wold.transaction.snapshot.SnapshotResult.Failure;
-import wold.transaction.snapshot.SnapshotState.Phase;
 
 /**
  * Reads one page of a snapshot from a replica's store: first the items, then the before-images that replace some of

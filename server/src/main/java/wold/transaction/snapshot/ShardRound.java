@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import wold.runtime.PeerStatus;
 import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.SnapshotState;
 
 /** Repeats one request at the leader of each shard in a range, until every answer is final or one shard times out. */
 final class ShardRound {

@@ -10,8 +10,9 @@ import wold.item.Digest;
 import wold.item.KeyLayout;
 import wold.runtime.KeyRange;
 import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.SnapshotState;
+import wold.transaction.protocol.SnapshotState.Phase;
 import wold.transaction.snapshot.SnapshotResult.Failure;
-import wold.transaction.snapshot.SnapshotState.Phase;
 
 /**
  * Consistent snapshots of all data shards, as one loop of any node sees them. It keeps no state between calls, so each

@@ -5,6 +5,7 @@ import wold.runtime.ByteWriter;
 import wold.runtime.Invariants;
 import wold.runtime.KeyRange;
 import wold.transaction.protocol.FieldCodec;
+import wold.transaction.protocol.SnapshotState;
 
 /** The encoding of a {@link SnapshotRequest} and of a {@link SnapshotResult}. */
 final class SnapshotCodec {

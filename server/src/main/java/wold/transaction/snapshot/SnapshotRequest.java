@@ -2,6 +2,7 @@ package wold.transaction.snapshot;
 
 import wold.item.Digest;
 import wold.runtime.KeyRange;
+import wold.transaction.protocol.SnapshotState;
 
 /** What a gateway asks of a shard about snapshots. Every request is idempotent. */
 sealed interface SnapshotRequest {

@@ -2,6 +2,7 @@ package wold.transaction.snapshot;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wold.transaction.protocol.SnapshotState;
 
 /** The answer to a call of {@link SnapshotClient}. */
 public sealed interface SnapshotResult {

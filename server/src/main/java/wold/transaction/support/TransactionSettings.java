@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * @param clientTimeoutMillis how long clients wait for an outcome; under contention or overload, later requests yield
  * @param requestTimeoutMillis how long a gateway carries a request across failovers
  * @param resendMillis the silence after which a message is sent again, although its target has not changed
- * @param voteTimeoutMillis how long a coordinator waits for votes before it releases the items and voids the attempt
+ * @param voteTimeoutMillis how long a coordinator waits for votes before it releases the items and abandons the attempt
  * @param markWaitMillis how long a resent token waits for its outcome, and a read for all its items to be unmarked
  * @param maxAttempts the bound on undecided attempts, and separately on requests that wait for a leader
  * @param maxLedgerBytes the off-heap ledger memory above which new writes are refused
@@ -52,7 +52,7 @@ public record TransactionSettings(
 
     /**
      * Returns settings in which a message is resent after no less than twice {@code roundTripMillis}, but within half
-     * of the request's time. On a slow path, resends and void attempts would only add to the delay.
+     * of the request's time. On a slow path, resends and abandoned attempts would only add to the delay.
      */
     public TransactionSettings withTimeoutsFor(int roundTripMillis) {
         int newResendMillis = Math.min(2 * roundTripMillis, requestTimeoutMillis / 2);

@@ -24,7 +24,7 @@ public record TransactionStatistics(
         long committedCount,
         long declinedCount,
         long conflictCount,
-        long voidCount,
+        long abandonedCount,
         long refusedCount,
         long undecidedCount,
         List<ContendedKey> contendedKeys) {

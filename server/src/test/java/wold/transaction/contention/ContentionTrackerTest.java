@@ -153,13 +153,13 @@ class ContentionTrackerTest {
     }
 
     /** The conflict is with a mark that has just been created. */
-    private int assignSlot(int writerId, int retryTravelMillis) {
-        return tracker.assignSlot(new ItemKey(KEY), clock.nowNanos, retryTravelMillis, writerId, 0, null);
+    private int assignSlot(int writerId, int retryLatencyMillis) {
+        return tracker.assignSlot(new ItemKey(KEY), clock.nowNanos, retryLatencyMillis, writerId, 0, null);
     }
 
-    private int[] assignSlots(int count, int retryTravelMillis) {
+    private int[] assignSlots(int count, int retryLatencyMillis) {
         return IntStream.range(0, count)
-                .map(_ -> assignSlot(nextWriterId++, retryTravelMillis))
+                .map(_ -> assignSlot(nextWriterId++, retryLatencyMillis))
                 .toArray();
     }
 }

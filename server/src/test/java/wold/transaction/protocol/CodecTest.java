@@ -14,7 +14,6 @@ import wold.runtime.DecodingException;
 import wold.runtime.KeyRange;
 import wold.runtime.Outbox;
 import wold.runtime.Row;
-import wold.transaction.snapshot.SnapshotState;
 
 class CodecTest {
     private static final byte[] KEY = {0, 0, 0, 2, 9, 9, 9, 9, 1};

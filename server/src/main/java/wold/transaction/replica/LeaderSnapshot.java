@@ -1,16 +1,14 @@
-package wold.transaction.snapshot;
+package wold.transaction.replica;
 
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.transaction.loop.LoopServices;
-import wold.transaction.participant.TailItems;
-import wold.transaction.participant.Vote;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.ItemChange;
-import wold.transaction.replica.ShardLeader;
-import wold.transaction.snapshot.SnapshotState.Phase;
+import wold.transaction.protocol.SnapshotState;
+import wold.transaction.protocol.SnapshotState.Phase;
 
 /** The snapshot part of a leader's tail state. It appends the phase changes and the before-images. */
 public final class LeaderSnapshot {
@@ -34,7 +32,7 @@ public final class LeaderSnapshot {
         leader.hasOpenSnapshot = state.isOpen();
     }
 
-    SnapshotState getState() {
+    public SnapshotState getState() {
         return state;
     }
 
@@ -64,12 +62,12 @@ public final class LeaderSnapshot {
     }
 
     /** Must precede the entry that installs the pending vote at {@code voteIndex} for an attempt with {@code epoch}. */
-    public void prepareInstall(long voteIndex, TailItems.Item[] items, int epoch) {
+    public void prepareInstall(long voteIndex, List<ItemChange> changes, int epoch) {
         observeEpoch(epoch);
         if (epoch == state.epoch() && isCut() && voteIndex < state.phaseIndex()) {
-            for (TailItems.Item item : items) {
-                if (item.change.isWrite()) {
-                    appendRow(item.change.key(), BeforeImages.EXCLUSION_VERSION, BeforeImages.ABSENT);
+            for (ItemChange change : changes) {
+                if (change.isWrite()) {
+                    appendRow(change.key(), BeforeImages.EXCLUSION_VERSION, BeforeImages.ABSENT);
                 }
             }
             services.reachFaultPoint("snapshot.afterExclusionAppended");
@@ -84,14 +82,14 @@ public final class LeaderSnapshot {
         }
     }
 
-    void renewLease(Digest token) {
+    public void renewLease(Digest token) {
         if (token.equals(state.token())) {
             renewalMillis = services.timers.getNowMillis();
         }
     }
 
     /** Advances as far towards {@code target} as the pending votes allow. Its phase is OPEN or READABLE. */
-    void advancePhase(SnapshotState target) {
+    public void advancePhase(SnapshotState target) {
         if (target.phase() == Phase.OPEN && !state.isOpen() && target.epoch() > state.epoch()) {
             appendState(target.withPhase(Phase.OPENING, getNextIndex()));
         }
@@ -99,18 +97,18 @@ public final class LeaderSnapshot {
             return;
         }
         renewLease(target.token());
-        if (state.phase() == Phase.OPENING && !hasEarlierPendingVote()) {
+        if (state.phase() == Phase.OPENING && !leader.hasPendingVoteBefore(state.phaseIndex())) {
             appendPhase(Phase.OPEN);
         }
         if (target.phase() == Phase.READABLE) {
             observeEpoch(target.epoch());
-            if (state.phase() == Phase.CUT && !hasEarlierPendingVote()) {
+            if (state.phase() == Phase.CUT && !leader.hasPendingVoteBefore(state.phaseIndex())) {
                 appendPhase(Phase.READABLE);
             }
         }
     }
 
-    void releaseSnapshot(Digest token) {
+    public void releaseSnapshot(Digest token) {
         if (state.isOpen() && token.equals(state.token())) {
             appendPhase(state.phase() == Phase.READABLE ? Phase.RELEASED : Phase.ABORTED);
         }
@@ -118,17 +116,6 @@ public final class LeaderSnapshot {
 
     private boolean isCut() {
         return state.phase() == Phase.CUT || state.phase() == Phase.READABLE;
-    }
-
-    private boolean hasEarlierPendingVote() {
-        for (int index = 0; index < leader.marks.getElementCount(); index++) {
-            if (leader.marks.getElement(index) instanceof Vote vote
-                    && vote.isPending()
-                    && vote.getId().index() < state.phaseIndex()) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /** Returns false if the cache already holds {@code key}. */

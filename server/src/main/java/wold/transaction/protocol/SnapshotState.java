@@ -1,4 +1,4 @@
-package wold.transaction.snapshot;
+package wold.transaction.protocol;
 
 import wold.item.Digest;
 import wold.runtime.ByteReader;
@@ -12,7 +12,7 @@ import wold.runtime.ByteWriter;
  * @param phaseIndex the index of the entry that started {@code OPENING}, or from {@code CUT} on, of the cut
  */
 public record SnapshotState(Digest token, int epoch, Phase phase, long phaseIndex, int leaseMillis) {
-    static final SnapshotState INITIAL = new SnapshotState(new Digest(0, 0), 0, Phase.RELEASED, 0, 0);
+    public static final SnapshotState INITIAL = new SnapshotState(new Digest(0, 0), 0, Phase.RELEASED, 0, 0);
 
     /** A snapshot passes the phases through {@code RELEASED} in order, or leaves any earlier one for {@code ABORTED}. */
     public enum Phase {
@@ -25,16 +25,16 @@ public record SnapshotState(Digest token, int epoch, Phase phase, long phaseInde
         RELEASED,
         ABORTED;
 
-        boolean hasReached(Phase other) {
+        public boolean hasReached(Phase other) {
             return compareTo(other) >= 0;
         }
     }
 
-    boolean isOpen() {
+    public boolean isOpen() {
         return !phase.hasReached(Phase.RELEASED);
     }
 
-    SnapshotState withPhase(Phase newPhase, long newPhaseIndex) {
+    public SnapshotState withPhase(Phase newPhase, long newPhaseIndex) {
         return new SnapshotState(token, epoch, newPhase, newPhaseIndex, leaseMillis);
     }
 

@@ -1,4 +1,4 @@
-package wold.transaction.coordinator;
+package wold.transaction.replica;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -12,8 +12,6 @@ import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Outcome;
 import wold.transaction.protocol.Result;
-import wold.transaction.replica.LeaderLog;
-import wold.transaction.replica.ShardLeader;
 
 /** The ledgers of a loop's leaders in their tail state: the applied records, under those that are not yet applied. */
 @SuppressWarnings("ReferenceEquality")

@@ -1,4 +1,4 @@
-package wold.transaction.read;
+package wold.transaction.participant;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -6,8 +6,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WritePrograms;
 import wold.transaction.loop.LoopServices;
-import wold.transaction.participant.Mark;
-import wold.transaction.participant.Vote;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Operation;
@@ -23,10 +21,10 @@ import wold.transaction.protocol.Request;
 public final class CollectedReads {
     private static final int MAX_READ_COUNT = 1024;
 
-    static final class CollectedRead {
-        final Request.Selection selection;
+    public static final class CollectedRead {
+        public final Request.Selection selection;
         /** The write marks that the first pass returned. The reader learns their outcomes from their coordinators. */
-        final List<Mark> returnedMarks;
+        public final List<Mark> returnedMarks;
 
         /** The attempt that must remain without a vote. Its read has an empty selection. */
         private final @Nullable Position excludedAttempt;
@@ -37,9 +35,9 @@ public final class CollectedReads {
         private boolean omitsReports;
         private long collectedMillis;
         /** Whether a copy of its second pass has succeeded. Later copies must not fail and overtake that reply. */
-        boolean validated;
+        public boolean validated;
 
-        CollectedRead(
+        public CollectedRead(
                 Request.Collect collect,
                 Position position,
                 List<Mark> returnedMarks,
@@ -70,11 +68,11 @@ public final class CollectedReads {
     private final ArrayDeque<PostponedPrepare> postponedPrepares = new ArrayDeque<>();
     private final List<CollectedRead> reads = new ArrayList<>();
 
-    CollectedReads(LoopServices services) {
+    public CollectedReads(LoopServices services) {
         this.services = services;
     }
 
-    void addRead(CollectedRead read) {
+    public void addRead(CollectedRead read) {
         read.collectedMillis = services.timers.getNowMillis();
         if (reads.size() == MAX_READ_COUNT) {
             reads.removeFirst();
@@ -84,7 +82,7 @@ public final class CollectedReads {
 
     /** The position tells the first pass that the reader used from a duplicate that was evaluated later. */
     @Nullable
-    CollectedRead findRead(long readId, Position position) {
+    public CollectedRead findRead(long readId, Position position) {
         for (CollectedRead read : reads) {
             if (read.readId == readId && read.position.equals(position)) {
                 return read;
@@ -93,7 +91,7 @@ public final class CollectedReads {
         return null;
     }
 
-    void removeRead(long readId) {
+    public void removeRead(long readId) {
         reads.removeIf(read -> read.readId == readId);
     }
 
@@ -124,7 +122,7 @@ public final class CollectedReads {
     }
 
     /** Also removes the duplicates of its first pass. */
-    void recordValidation(CollectedRead validatedRead) {
+    public void recordValidation(CollectedRead validatedRead) {
         validatedRead.validated = true;
         validatedRead.omitsReports = false;
         reads.removeIf(read -> read.readId == validatedRead.readId && !read.validated);
@@ -151,7 +149,7 @@ public final class CollectedReads {
     }
 
     /** Resumes, in arrival order, the Prepares that would fail no read or whose deadline is at most {@code dueMillis}. */
-    void resumePrepares(long dueMillis) {
+    public void resumePrepares(long dueMillis) {
         while (!postponedPrepares.isEmpty()) {
             PostponedPrepare first = postponedPrepares.getFirst();
             if (dueMillis < first.deadlineMillis && wouldFailRead(first.prepare)) {

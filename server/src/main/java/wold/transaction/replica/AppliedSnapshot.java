@@ -1,8 +1,9 @@
-package wold.transaction.snapshot;
+package wold.transaction.replica;
 
 import wold.runtime.ByteReader;
 import wold.runtime.KeyRange;
 import wold.runtime.ShardStore;
+import wold.transaction.protocol.SnapshotState;
 
 /** The snapshot part of a replica's applied state. */
 public final class AppliedSnapshot {
@@ -21,12 +22,12 @@ public final class AppliedSnapshot {
         return BeforeImages.createRangeBelow(Integer.MAX_VALUE);
     }
 
-    SnapshotState getState() {
+    public SnapshotState getState() {
         return state;
     }
 
     /** Returns whether the replica was removed or replaced, after which the store may hold other rows. */
-    boolean isClosed() {
+    public boolean isClosed() {
         return closed;
     }
 

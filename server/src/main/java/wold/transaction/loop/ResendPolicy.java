@@ -1,0 +1,41 @@
+package wold.transaction.loop;
+
+import java.util.function.Supplier;
+import org.agrona.collections.Long2LongHashMap;
+import wold.routing.Router;
+import wold.runtime.TimerWheel;
+import wold.transaction.support.TransactionSettings;
+
+/** Decides when an unanswered message between a coordinator and a participant is sent again. */
+public final class ResendPolicy {
+    private final Router router;
+    private final TimerWheel timers;
+    private final Supplier<TransactionSettings> settings;
+    private final Long2LongHashMap rejectionMillisByShard = new Long2LongHashMap(-1);
+
+    ResendPolicy(Router router, TimerWheel timers, Supplier<TransactionSettings> settings) {
+        this.router = router;
+        this.timers = timers;
+        this.settings = settings;
+    }
+
+    /** {@code shard} has rejected a message, so every message that was sent to it before now may need to be sent again. */
+    public void recordRejection(int shard) {
+        rejectionMillisByShard.put(shard, timers.getNowMillis());
+    }
+
+    /**
+     * Returns whether a message to {@code shard}, unanswered since {@code firstMillis}, should be sent again. That is
+     * at once if it went to the wrong node. Otherwise the interval doubles, because on a congested link copies at a
+     * fixed interval keep the link congested (journal/peak-on-real-machines.md).
+     */
+    public boolean isResendDue(int shard, int lastTargetId, long firstMillis, long lastSendMillis) {
+        return isMisrouted(shard, lastTargetId, lastSendMillis)
+                || timers.getNowMillis() - lastSendMillis
+                        >= settings.get().getResendIntervalMillis(lastSendMillis - firstMillis);
+    }
+
+    public boolean isMisrouted(int shard, int lastTargetId, long lastSendMillis) {
+        return router.getTarget(shard) != lastTargetId || rejectionMillisByShard.get(shard) >= lastSendMillis;
+    }
+}
