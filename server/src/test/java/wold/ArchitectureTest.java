@@ -1,6 +1,7 @@
 package wold;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -70,6 +71,40 @@ class ArchitectureTest {
                         .check(CLASSES);
             }
         }
+    }
+
+    /** The roles reach those above them only through the transitions of {@code RaftGroup}. */
+    @Test
+    void raftPackagesImportOnlyFromThoseBelow() {
+        List<String> packages =
+                List.of("wold.raft.election", "wold.raft.membership", "wold.raft.replication", "wold.raft.log");
+        for (int index = 1; index < packages.size(); index++) {
+            noClasses()
+                    .that()
+                    .resideInAPackage(packages.get(index))
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAnyPackage(packages.subList(0, index).toArray(String[]::new))
+                    .check(CLASSES);
+        }
+        noClasses()
+                .that()
+                .resideInAPackage("wold.raft.log")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("wold.raft")
+                .check(CLASSES);
+    }
+
+    @Test
+    void onlyRaftGroupAssignsItsFields() {
+        fields().that()
+                .areDeclaredIn("wold.raft.RaftGroup")
+                .and()
+                .areNotFinal()
+                .should()
+                .bePrivate()
+                .check(CLASSES);
     }
 
     @Test

@@ -1,9 +1,9 @@
 package wold.raft;
 
 import org.jspecify.annotations.Nullable;
+import wold.raft.log.Configuration;
 import wold.raft.log.GroupStorage.AppliedState;
 import wold.raft.log.RaftLog;
-import wold.raft.membership.Configuration;
 import wold.runtime.ByteReader;
 import wold.runtime.DecodingException;
 import wold.runtime.Invariants;
@@ -64,7 +64,7 @@ public final class Applier {
     }
 
     long prefetchStateMachine() {
-        return stateMachine == null || (group.leader == null && requestedIndex == Long.MAX_VALUE)
+        return stateMachine == null || (group.getLeader() == null && requestedIndex == Long.MAX_VALUE)
                 ? 0
                 : stateMachine.prefetchProgress();
     }
@@ -75,13 +75,13 @@ public final class Applier {
 
     /** Returns whether this is a follower that is far behind with applying, as after a restart. Nothing waits for it. */
     boolean isCatchingUp() {
-        return group.commitIndex - appliedIndex > 2 * MAX_DEFERRED_ENTRIES
-                && group.leader == null
-                && group.leaderId != PeerStatus.NO_NODE;
+        return group.getCommitIndex() - appliedIndex > 2 * MAX_DEFERRED_ENTRIES
+                && group.getLeader() == null
+                && group.getLeaderId() != PeerStatus.NO_NODE;
     }
 
     void resetPosition(AppliedState state) {
-        group.commitIndex = state.index();
+        group.resetCommitIndex(state.index());
         appliedIndex = state.index();
         savedIndex = state.index();
         appliedConfiguration = state.configuration();
@@ -116,21 +116,21 @@ public final class Applier {
     }
 
     public void commitThrough(long index) {
-        if (index <= group.commitIndex) {
+        if (index <= group.getCommitIndex()) {
             return;
         }
-        long newEntryCount = index - group.commitIndex;
-        group.commitIndex = index;
-        if (group.leader == null) {
+        long newEntryCount = index - group.getCommitIndex();
+        group.advanceCommitIndex(index);
+        if (group.getLeader() == null) {
             loop.stateMachines.onFollowerCommitted(group.shard, log.getTerm(index), index);
         }
-        if (group.leader != null || index >= requestedIndex) {
+        if (group.getLeader() != null || index >= requestedIndex) {
             notifyProgress();
         }
         if (isCatchingUp()) {
             // Twice the new entries shrinks the backlog even if the loop has no time to spare.
             applyEntries(Math.min(2 * newEntryCount, MIN_BATCH_ENTRIES));
-        } else if (appliedIndex < Math.max(expeditedIndex, group.configurationIndex)
+        } else if (appliedIndex < Math.max(expeditedIndex, group.getConfigurationIndex())
                 || index - appliedIndex > MAX_DEFERRED_ENTRIES
                 || log.exceedsByteCount(appliedIndex, index, loop.settings.maxAppendBytes())) {
             applyEntries(getBudgetEntryCount());
@@ -149,14 +149,14 @@ public final class Applier {
 
     void queuePeriodicBatch() {
         intervalCount = (intervalCount + 1) % INTERVALS_PER_FOLLOWER_BATCH;
-        if (intervalCount == 0 || group.leader != null) {
+        if (intervalCount == 0 || group.getLeader() != null) {
             queueCommittedEntries();
         }
     }
 
     /** Applies the committed entries in a later task, within the loop's budget. */
     void queueCommittedEntries() {
-        if (appliedIndex < group.commitIndex && !isQueued) {
+        if (appliedIndex < group.getCommitIndex() && !isQueued) {
             isQueued = true;
             loop.applyingGroups.add(group);
         }
@@ -191,13 +191,13 @@ public final class Applier {
         if (target == null) {
             return;
         }
-        long entryCount = Math.min(group.commitIndex - appliedIndex, maxEntryCount);
+        long entryCount = Math.min(group.getCommitIndex() - appliedIndex, maxEntryCount);
         loop.remainingApplyCount -= entryCount;
         if (entryCount == 0) {
             return;
         }
         loop.prefetcher.prefetchSpan(log, appliedIndex, appliedIndex + entryCount);
-        // A young reader needs no collector barrier when it is pointed at the log's array.
+        // A reader in the young generation needs no write barrier when it is pointed at the log's array.
         ByteReader reader = new ByteReader(NO_BYTES);
         for (long endIndex = appliedIndex + entryCount; appliedIndex < endIndex; ) {
             long index = ++appliedIndex;
@@ -211,13 +211,13 @@ public final class Applier {
             }
         }
 
-        hasBacklog = group.commitIndex - appliedIndex > MAX_DEFERRED_ENTRIES;
+        hasBacklog = group.getCommitIndex() - appliedIndex > MAX_DEFERRED_ENTRIES;
         if (hasBacklog) {
             loop.recordLag();
         }
         queueCommittedEntries();
-        if (group.leader != null) {
-            group.leader.onApplied(appliedIndex);
+        if (group.getLeader() != null) {
+            group.getLeader().onApplied(appliedIndex);
         }
         target.onEntriesApplied();
     }
@@ -226,7 +226,7 @@ public final class Applier {
         try {
             target.applyEntry(log.getTerm(index), index, command);
         } catch (DecodingException exception) {
-            // The transport would take this for a malformed message, and carry on without the entry.
+            // The transport would handle a DecodingException as a malformed message, and skip the entry.
             throw Invariants.createViolation(
                     "cannot decode the committed entry at shard=%d, index=%d: %s", group.shard, index, exception);
         }

@@ -37,7 +37,7 @@ public final class GroupPrefetcher {
     }
 
     /** Accepts any shard that is not negative. */
-    public void announceVisit(int shard, boolean isAppend) {
+    public void queuePrefetch(int shard, boolean isAppend) {
         if (shardCount == CAPACITY || shard >= groupsByShard.length) {
             return;
         }
@@ -49,7 +49,7 @@ public final class GroupPrefetcher {
         }
     }
 
-    public void prefetchAnnounced() {
+    public void prefetchQueued() {
         if (shardCount > 0) {
             prefetchSum += readGroups();
             shardCount = 0;
@@ -100,7 +100,9 @@ public final class GroupPrefetcher {
 
         for (int index = 0; index < shardCount; index++) {
             RaftGroup group = groupsByShard[shards[index]];
-            sum += group == null || group.leader == null ? 0 : group.leader.prefetchMembers();
+            sum += group == null || group.getLeader() == null
+                    ? 0
+                    : group.getLeader().prefetchMembers();
         }
         for (int index = 0; index < commitCount; index++) {
             RaftGroup group = groupsByShard[commitShards[index]];

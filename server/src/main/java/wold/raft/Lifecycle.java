@@ -1,14 +1,12 @@
 package wold.raft;
 
-import static wold.runtime.PeerStatus.NO_NODE;
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wold.raft.log.Configuration;
 import wold.raft.log.GroupStorage;
 import wold.raft.log.GroupStorage.AppliedState;
 import wold.raft.log.HardState;
 import wold.raft.log.RaftLog;
-import wold.raft.membership.Configuration;
 import wold.runtime.CommitWitness;
 import wold.runtime.DiskTrust;
 import wold.runtime.Generations;
@@ -28,23 +26,19 @@ public final class Lifecycle {
         this.group = group;
     }
 
-    boolean isRemoved() {
-        return group.storage.getHardState().isRemoved();
-    }
-
     /** Runs after the WAL has been replayed. */
     void start() {
         HardState hardState = group.storage.getHardState();
-        group.term = hardState.term();
+        group.restoreTerm();
         if (loop.diskTrust != DiskTrust.BY_IDENTITY && !hardState.isIncomplete()) {
             group.storage.writeDiskIdentity(
                     loop.diskTrust == DiskTrust.TRUSTED ? loop.storage.getDiskIdentity() : HardState.INCOMPLETE);
         }
-        if (!isRemoved()) {
+        if (!hardState.isRemoved()) {
             loadState(() -> {});
             return;
         }
-        group.configuration = hardState.removalConfiguration();
+        group.transitionToRemoved(hardState.removalConfiguration());
         group.storage.readRow(row -> {
             if (row == null) {
                 isStoreErased = true;
@@ -58,6 +52,7 @@ public final class Lifecycle {
     void recreateReplica() {
         if (isStoreErased) {
             isStoreErased = false;
+            group.transitionToLoading();
             HardState hardState = group.storage.getHardState();
             group.storage.writeHardState(hardState.withRemoval(false, hardState.removalConfiguration()));
             loadState(() -> {});
@@ -66,7 +61,7 @@ public final class Lifecycle {
 
     void handleRemoval(Message.Removal removal) {
         // A later configuration in the log means that this node was added again.
-        if (group.configuration.isAfter(removal.term(), removal.commitIndex())) {
+        if (group.getConfiguration().isAfter(removal.term(), removal.commitIndex())) {
             return;
         }
         Configuration previous = group.storage.getHardState().removalConfiguration();
@@ -78,7 +73,7 @@ public final class Lifecycle {
         if (!group.storage.getHardState().isIncomplete()) {
             group.storage.writeDiskIdentity(HardState.UNPROVEN);
         }
-        if (!isRemoved()) {
+        if (!group.isRemoved()) {
             group.startRecovery();
         }
     }
@@ -87,16 +82,16 @@ public final class Lifecycle {
     boolean resetReplica(ResetOrder order) {
         long firstTerm = Generations.getFirstTerm(order.generation());
         boolean isSource = order.sourceId() == loop.nodeId;
-        if (isRemoved()) {
+        if (group.isRemoved()) {
             if (isSource) {
                 recreateReplica();
             }
             return !isSource && group.storage.isSynced();
         }
-        if (!group.isReady && !group.isObsolete()) {
+        if (!group.isReady() && !group.isObsolete()) {
             return false;
         }
-        if (group.term < firstTerm && (isSource || group.log.getLastIndex() > 0)) {
+        if (group.getTerm() < firstTerm && (isSource || group.log.getLastIndex() > 0)) {
             group.enterGeneration(firstTerm);
             // Only the source has an entry of firstTerm, so index 1 excludes every other candidate.
             long index = isSource ? group.log.getLastIndex() + 1 : 1;
@@ -117,18 +112,15 @@ public final class Lifecycle {
     }
 
     private void removeReplica(Configuration removalConfiguration) {
-        group.stopLeading();
+        group.transitionToRemoved(removalConfiguration);
         closeState();
-        group.setLeaderId(NO_NODE);
-        group.follower.resetTermState();
-        group.recovery = null;
-        group.configuration = removalConfiguration;
         group.log.reset(0, 0);
-        group.storage.writeHardState(group.storage.getHardState().withRemoval(true, group.configuration));
+        group.storage.writeHardState(group.storage.getHardState().withRemoval(true, group.getConfiguration()));
         loop.syncQueue.runAfterSync(this::eraseStore);
     }
 
     public void installSnapshot(ShardStore.SnapshotWriter writer, Runnable onInstalled) {
+        group.transitionToLoading();
         closeState();
         loop.reachFaultPoint("raft.beforeSnapshotInstall");
         writer.commit(() -> {
@@ -144,16 +136,15 @@ public final class Lifecycle {
         group.storage.writeHardState(group.storage.getHardState());
         RaftLog log = group.log;
         long previousIndex =
-                group.isReady ? log.findSpanStart(group.getAppliedIndex(), maxAppliedBytes) : log.getBaseIndex();
-        long endIndex = group.leader != null ? group.leader.getWrittenIndex() : log.getLastIndex();
+                group.isReady() ? log.findSpanStart(group.getAppliedIndex(), maxAppliedBytes) : log.getBaseIndex();
+        long endIndex = group.getLeader() != null ? group.getLeader().getWrittenIndex() : log.getLastIndex();
         if (endIndex > 0) {
             group.storage.writeEntries(previousIndex, endIndex);
         }
     }
 
     private void closeState() {
-        group.isReady = false;
-        group.election.cancelCampaign();
+
         group.applier.closeStateMachine();
         group.spilledLog.discardSpans();
     }
@@ -167,16 +158,11 @@ public final class Lifecycle {
         group.storage.readRow(row -> {
             reconcileLog(row);
             group.applier.loadStateMachine(() -> {
-                group.isReady = true;
-                group.follower.recordContact();
-                if (group.leaderId == NO_NODE) {
-                    group.election.scheduleCampaign(NO_NODE);
-                }
-                group.requestTicks();
+                group.transitionToReady();
                 onReady.run();
                 // An empty replica whose term is above 0 prevents the other members from founding the shard again.
                 long witnessedTerm = loop.witness.getPosition(group.shard).term();
-                if (witnessedTerm > group.term) {
+                if (witnessedTerm > group.getTerm()) {
                     group.adoptTerm(witnessedTerm);
                 }
             });
@@ -202,10 +188,10 @@ public final class Lifecycle {
         }
         group.applier.resetPosition(state);
         group.refreshConfiguration();
-        if (log.getLastTerm() > group.term) {
+        if (log.getLastTerm() > group.getTerm()) {
             group.enterTerm(log.getLastTerm(), HardState.UNKNOWN_VOTE);
         }
-        if (group.recovery == null && storage.getHardState().diskIdentity() != loop.storage.getDiskIdentity()) {
+        if (!group.isRecovering() && storage.getHardState().diskIdentity() != loop.storage.getDiskIdentity()) {
             group.startRecovery();
         }
     }

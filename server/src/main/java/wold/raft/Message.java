@@ -1,6 +1,9 @@
 package wold.raft;
 
-import wold.raft.membership.Configuration;
+import wold.raft.log.Configuration;
+import wold.raft.replication.Follower;
+import wold.raft.replication.Progress;
+import wold.raft.replication.SyncReports;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.DecodingException;
@@ -16,7 +19,7 @@ public sealed interface Message {
     int REJECTION = 18;
     int VOTE_REQUEST = 19;
     int VOTE_REPLY = 20;
-    int CAMPAIGN_ORDER = 21;
+    int TIMEOUT_NOW = 21;
     int TERM_QUERY = 22;
     int TERM_REPLY = 23;
     int REMOVAL = 24;
@@ -112,10 +115,10 @@ public sealed interface Message {
     }
 
     /** The leader hands off: the receiver campaigns at once if it has the log through {@code lastIndex}. */
-    record CampaignOrder(long term, long lastIndex) implements Message {
+    record TimeoutNow(long term, long lastIndex) implements Message {
         @Override
         public int getType() {
-            return CAMPAIGN_ORDER;
+            return TIMEOUT_NOW;
         }
 
         @Override
@@ -231,7 +234,7 @@ public sealed interface Message {
             case VOTE_REQUEST -> new VoteRequest(Ballot.readFrom(body));
             case VOTE_REPLY -> new VoteReply(Ballot.readFrom(body));
             case LOG_TAIL -> new LogTail(Ballot.readFrom(body), body.readBytes());
-            case CAMPAIGN_ORDER -> new CampaignOrder(body.readVarlong(), body.readVarlong());
+            case TIMEOUT_NOW -> new TimeoutNow(body.readVarlong(), body.readVarlong());
             case TERM_QUERY -> new TermQuery(body.readLong());
             case TERM_REPLY ->
                 new TermReply(

@@ -1,7 +1,7 @@
 package wold.raft;
 
 import org.jspecify.annotations.Nullable;
-import wold.raft.membership.Configuration;
+import wold.raft.log.Configuration;
 import wold.raft.replication.Leader;
 import wold.raft.replication.Progress;
 import wold.runtime.ByteReader;
@@ -15,8 +15,8 @@ final class MessageDispatcher {
             group.follower.handleAppend(senderId, body);
         } else if (type != Message.ACKNOWLEDGEMENT) {
             dispatchControlMessage(group, senderId, Message.readFrom(type, body));
-        } else if (body.readVarlong() == group.term && group.leader != null) {
-            group.leader.handleAcknowledgement(senderId, body);
+        } else if (body.readVarlong() == group.getTerm() && group.getLeader() != null) {
+            group.getLeader().handleAcknowledgement(senderId, body);
         }
     }
 
@@ -25,14 +25,14 @@ final class MessageDispatcher {
             case Message.VoteRequest(var ballot) -> group.election.handleVoteRequest(senderId, ballot);
             case Message.VoteReply(var ballot) -> group.election.handleVoteReply(senderId, ballot);
             case Message.LogTail tail -> group.election.handleLogTail(senderId, tail);
-            case Message.CampaignOrder order -> group.election.handleCampaignOrder(order);
+            case Message.TimeoutNow order -> group.election.handleTimeoutNow(order);
             case Message.TermNotice(long term) -> group.observeTerm(term);
             case Message.TermQuery(long nonce) -> answerTermQuery(group, senderId, nonce);
             case Message.Removal removal -> group.lifecycle.handleRemoval(removal);
             case Message.SnapshotChunk chunk -> group.follower.handleSnapshotChunk(senderId, chunk);
             case Message.TermReply reply -> {
-                if (group.recovery != null) {
-                    group.recovery.handleReply(senderId, reply);
+                if (group.getRecovery() != null) {
+                    group.getRecovery().handleReply(senderId, reply);
                 }
             }
             case Message.Rejection rejection -> {
@@ -52,14 +52,14 @@ final class MessageDispatcher {
 
     /** Also valid for a removed group, which remembers its term and the configuration that removed it. */
     static void answerTermQuery(RaftGroup group, int senderId, long nonce) {
-        Leader leader = group.leader;
+        Leader leader = group.getLeader();
         Configuration removal = group.storage.getHardState().removalConfiguration();
-        Configuration newest = removal.isNewerThan(group.configuration) ? removal : group.configuration;
+        Configuration newest = removal.isNewerThan(group.getConfiguration()) ? removal : group.getConfiguration();
         group.sendMessage(
                 senderId,
                 new Message.TermReply(
                         nonce,
-                        group.term,
+                        group.getTerm(),
                         newest,
                         leader != null ? group.getLastIndex() : 0,
                         false,
@@ -71,6 +71,8 @@ final class MessageDispatcher {
     }
 
     private static @Nullable Progress findMember(RaftGroup group, int nodeId, long term) {
-        return group.leader != null && term == group.term ? group.leader.findMember(nodeId) : null;
+        return group.getLeader() != null && term == group.getTerm()
+                ? group.getLeader().findMember(nodeId)
+                : null;
     }
 }

@@ -2,17 +2,16 @@ package wold.raft;
 
 import static wold.runtime.PeerStatus.NO_NODE;
 
-import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import wold.raft.ReplicaStatus.Role;
-import wold.raft.ReplicaStatus.WaitReason;
 import wold.raft.election.Election;
 import wold.raft.election.Recovery;
+import wold.raft.log.Configuration;
 import wold.raft.log.GroupStorage;
 import wold.raft.log.HardState;
 import wold.raft.log.RaftLog;
 import wold.raft.log.SpilledLog;
-import wold.raft.membership.Configuration;
+import wold.raft.membership.Reconciler;
 import wold.raft.replication.Follower;
 import wold.raft.replication.Leader;
 import wold.raft.replication.Peer;
@@ -20,8 +19,20 @@ import wold.runtime.ByteWriter;
 import wold.runtime.Generations;
 import wold.runtime.Invariants;
 
-/** This node's member of one Raft group: the state that its roles share, and the transitions between them. */
+/**
+ * This node's member of one Raft group. It owns the state that the roles share, and checks every change of it:
+ *
+ * <ul>
+ *   <li>{@link ReplicaState} lists the transitions of the replica as a whole.
+ *   <li>The term only increases, and each new term starts without a leader.
+ *   <li>Only a ready replica without a leader, which has voted for itself, becomes the leader. A leader becomes a
+ *       follower only in a later term.
+ *   <li>The commit index stays within the log, and decreases only while the state is loaded.
+ * </ul>
+ */
 public final class RaftGroup implements Replica {
+    private static final int MAX_STEP_DOWN_FACTOR = 4;
+
     public final RaftLoop loop;
     public final int shard;
     public final RaftLog log;
@@ -32,26 +43,27 @@ public final class RaftGroup implements Replica {
     public final Election election;
     public final Lifecycle lifecycle;
 
-    public @Nullable Leader leader;
+    private @Nullable Leader leader;
     /** Not null while the replica may have lost state that it had acknowledged. */
-    public @Nullable Recovery recovery;
+    private @Nullable Recovery recovery;
     /** A copy of the hard state's term, for the hot path. */
-    public long term;
+    private long term;
     /** The leader of {@code term}, unless it is unknown or presumed lost. */
-    public int leaderId = NO_NODE;
-    /** Whether the state is loaded, and the replica is not removed, obsolete or installing a snapshot. */
-    public boolean isReady;
+    private int leaderId = NO_NODE;
+
+    private ReplicaState state = ReplicaState.LOADING;
     /** The newest configuration in the log. */
-    public Configuration configuration;
+    private Configuration configuration;
     /** A copy of its index while the replica is ready, for the hot path. */
-    public long configurationIndex;
-    /** Only {@link Applier} changes it. */
-    public long commitIndex;
+    private long configurationIndex;
+
+    private long commitIndex;
 
     /** A term of a later generation than this replica's log, or 0 unless the replica is obsolete. */
     private long supersedingTerm;
 
     private boolean isOneOfThreeWithLeader;
+    private int stepDownFactor = 1;
     private boolean isTicking;
     private int countedLogBytes;
     private long monitorNanos;
@@ -61,8 +73,8 @@ public final class RaftGroup implements Replica {
         this.shard = shard;
         this.log = new RaftLog();
         this.spilledLog = new SpilledLog(loop.spillRing, log);
-        this.storage = new GroupStorage(loop, shard, log);
         this.configuration = loop.getInitialConfiguration(shard);
+        this.storage = new GroupStorage(loop.storage, loop.syncQueue, loop.witness, shard, log, configuration);
         this.applier = new Applier(this, configuration);
         this.follower = new Follower(this);
         this.election = new Election(this);
@@ -146,7 +158,49 @@ public final class RaftGroup implements Replica {
 
     @Override
     public void announceAppend() {
-        loop.prefetcher.announceVisit(shard, true);
+        loop.prefetcher.queuePrefetch(shard, true);
+    }
+
+    public @Nullable Leader getLeader() {
+        return leader;
+    }
+
+    public @Nullable Recovery getRecovery() {
+        return recovery;
+    }
+
+    public boolean isRecovering() {
+        return recovery != null;
+    }
+
+    public Configuration getConfiguration() {
+        return configuration;
+    }
+
+    public long getConfigurationIndex() {
+        return configurationIndex;
+    }
+
+    public boolean isReady() {
+        return state == ReplicaState.READY;
+    }
+
+    boolean isRemoved() {
+        return state == ReplicaState.REMOVED;
+    }
+
+    boolean isObsolete() {
+        return state == ReplicaState.OBSOLETE;
+    }
+
+    /** Returns the term, or for an obsolete replica the term that superseded it. */
+    long getHighestKnownTerm() {
+        return Math.max(term, supersedingTerm);
+    }
+
+    /** Returns the factor of the timeouts after which a leader without a majority steps down. */
+    public int getStepDownFactor() {
+        return stepDownFactor;
     }
 
     long prefetchFields() {
@@ -163,7 +217,7 @@ public final class RaftGroup implements Replica {
         loop.sendMessage(targetId, shard, message);
     }
 
-    public void setLeaderId(int newLeaderId) {
+    private void setLeaderId(int newLeaderId) {
         leaderId = newLeaderId;
         loop.leaderListener.onLeaderChanged(shard, newLeaderId);
         isOneOfThreeWithLeader = configuration.voters().size() == 3
@@ -201,18 +255,106 @@ public final class RaftGroup implements Replica {
         }
     }
 
-    /** Returns whether the log precedes a reset of the shard. Such a replica keeps its data and drops every message. */
-    public boolean isObsolete() {
-        return supersedingTerm != 0;
+    /** Runs after the WAL has been replayed. */
+    void restoreTerm() {
+        checkTransition(
+                state == ReplicaState.LOADING && term == 0,
+                "restore term",
+                storage.getHardState().term());
+        term = storage.getHardState().term();
+    }
+
+    void resetCommitIndex(long index) {
+        checkTransition(state == ReplicaState.LOADING && index <= log.getLastIndex(), "reset commitIndex", index);
+        commitIndex = index;
+    }
+
+    void advanceCommitIndex(long index) {
+        checkTransition(index > commitIndex && index <= log.getLastIndex(), "advance to commitIndex", index);
+        commitIndex = index;
+    }
+
+    void transitionToLoading() {
+        checkTransition(leader == null, "replace the state of the leader of term", term);
+        enterState(ReplicaState.LOADING);
+    }
+
+    void transitionToReady() {
+        enterState(ReplicaState.READY);
+        follower.recordContact();
+        if (leaderId == NO_NODE) {
+            election.scheduleCampaign(NO_NODE);
+        }
+        requestTicks();
+    }
+
+    void transitionToRemoved(Configuration removalConfiguration) {
+        leaveTerm();
+        enterState(ReplicaState.REMOVED);
+        recovery = null;
+        configuration = removalConfiguration;
+    }
+
+    public void transitionToLeader(Map<Integer, Message.Ballot> ballots) {
+        int votedFor = storage.getHardState().votedFor();
+        checkTransition(
+                isReady() && leaderId == NO_NODE && votedFor == loop.nodeId && log.getLastTerm() < term,
+                "lead with votedFor",
+                votedFor);
+        if (recovery != null) {
+            recovery.finishAsLeader();
+        }
+        setLeaderId(loop.nodeId);
+        election.onLeaderFound();
+        leader = new Leader(this);
+        leader.start(ballots);
+        loop.reachFaultPoint("raft.afterElection");
+    }
+
+    public void transitionToFollower(int newLeaderId) {
+        checkTransition(
+                isReady() && leaderId == NO_NODE && newLeaderId != loop.nodeId, "follow newLeaderId", newLeaderId);
+        setLeaderId(newLeaderId);
+        stepDownFactor = 1;
+        election.onLeaderFound();
+        if (recovery != null) {
+            recovery.sendQuery(newLeaderId);
+        }
+    }
+
+    /** If this replica is elected again, its majority was slow and had not failed, so its timeouts then double. */
+    public void stepDown() {
+        checkTransition(leader != null, "step down in term", term);
+        stepDownFactor = Math.min(2 * stepDownFactor, MAX_STEP_DOWN_FACTOR);
+        clearLeader();
+    }
+
+    /** The follower's match index may have advanced. */
+    public void onEntriesMatched() {
+        if (recovery != null) {
+            recovery.finishIfCaughtUp();
+        }
+    }
+
+    public void finishRecovery() {
+        long diskIdentity = storage.getHardState().diskIdentity();
+        checkTransition(
+                recovery != null && recovery.hasAdoptedTerm() && diskIdentity == loop.storage.getDiskIdentity(),
+                "finish the recovery with diskIdentity",
+                diskIdentity);
+        recovery = null;
     }
 
     void enterGeneration(long firstTerm) {
-        supersedingTerm = 0;
-        isReady = true;
+        if (isObsolete()) {
+            supersedingTerm = 0;
+            enterState(ReplicaState.READY);
+        }
         enterTerm(firstTerm, HardState.UNKNOWN_VOTE);
     }
 
     void startRecovery() {
+        checkTransition(!isRemoved(), "recover in term", term);
         stopLeading();
         election.cancelCampaign();
         recovery = new Recovery(this);
@@ -225,25 +367,43 @@ public final class RaftGroup implements Replica {
             return;
         }
         supersedingTerm = newTerm;
-        isReady = false;
+        leaveTerm();
+        enterState(ReplicaState.OBSOLETE);
+    }
+
+    private void leaveTerm() {
         stopLeading();
         setLeaderId(NO_NODE);
         follower.resetTermState();
+    }
+
+    private void enterState(ReplicaState newState) {
+        if (!state.canTransitionTo(newState)) {
+            throw Invariants.createViolation("shard=%d cannot change from state=%s to %s", shard, state, newState);
+        }
+        state = newState;
         election.cancelCampaign();
     }
 
+    private void checkTransition(boolean isLegal, String transition, long value) {
+        if (!isLegal) {
+            throw Invariants.createViolation(
+                    "cannot %s=%d: shard=%d, state=%s, term=%d, leaderId=%d, commitIndex=%d, lastIndex=%d",
+                    transition, value, shard, state, term, leaderId, commitIndex, log.getLastIndex());
+        }
+    }
+
     public void enterTerm(long newTerm, int votedFor) {
-        stopLeading();
+        checkTransition(newTerm > term, "enter newTerm", newTerm);
+        leaveTerm();
         term = newTerm;
         storage.writeHardState(storage.getHardState().withVote(newTerm, votedFor));
-        setLeaderId(NO_NODE);
-        follower.resetTermState();
         applier.expediteApply();
         election.onTermChanged();
     }
 
     /** Presumes the current leader, which may be this replica, to be gone. */
-    public void forgetLeader() {
+    public void clearLeader() {
         int lostLeaderId = leaderId;
         stopLeading();
         setLeaderId(NO_NODE);
@@ -252,7 +412,7 @@ public final class RaftGroup implements Replica {
         election.scheduleCampaign(lostLeaderId);
     }
 
-    void stopLeading() {
+    private void stopLeading() {
         Leader formerLeader = leader;
         if (formerLeader != null) {
             leader = null;
@@ -273,7 +433,7 @@ public final class RaftGroup implements Replica {
         if (leader != null) {
             leader.onPeerChanged(peer, change);
         } else if (peer.nodeId == leaderId && change != Peer.Change.RETURNED) {
-            forgetLeader();
+            clearLeader();
         }
     }
 
@@ -286,7 +446,7 @@ public final class RaftGroup implements Replica {
 
     void tick() {
         isTicking = false;
-        if (!isReady) {
+        if (!isReady()) {
             return;
         }
         if (recovery != null) {
@@ -300,13 +460,16 @@ public final class RaftGroup implements Replica {
     }
 
     /** The periodic work, several times per heartbeat interval. */
-    void sweep(long logShareBytes) {
-        if (isReady) {
+    void runMaintenance(long logShareBytes) {
+        if (isReady()) {
             monitorVoters();
             if (leader != null) {
-                leader.sweep();
+                leader.checkTimeouts();
             } else {
-                follower.sweep();
+                follower.checkTimeouts();
+            }
+            if (leader != null && leader.isReconciliationDue()) {
+                Reconciler.reconcileMembers(this, leader);
             }
             compactLog(logShareBytes);
             if (recovery == null) {
@@ -316,47 +479,6 @@ public final class RaftGroup implements Replica {
         int logBytes = log.getByteCount(log.getBaseIndex(), log.getLastIndex());
         loop.logBytes += logBytes - countedLogBytes;
         countedLogBytes = logBytes;
-    }
-
-    ReplicaStatus getStatus() {
-        Role role = leader != null ? Role.LEADER : election.isCampaigning() ? Role.CANDIDATE : Role.FOLLOWER;
-        WaitReason waitReason = getWaitReason();
-        int awaitedNodeId = recovery == null ? NO_NODE : recovery.getAwaitedNodeId();
-        return new ReplicaStatus(
-                shard,
-                role,
-                Math.max(term, supersedingTerm),
-                leaderId,
-                leader != null && leader.isServing(),
-                storage.getHardState().diskIdentity() != loop.storage.getDiskIdentity() || recovery != null,
-                storage.getHardState().isIncomplete(),
-                configuration,
-                isConfigurationCommitted(),
-                log.getLastTerm(),
-                log.getLastIndex(),
-                getAppliedIndex(),
-                leader == null ? 0 : leader.getMaxLagEntries(),
-                leader == null ? List.of() : leader.listMemberIds(member -> member.isVoter() && member.isCaughtUp()),
-                leader == null ? List.of() : leader.listMemberIds(member -> member.canLead() && !member.isWarmingUp()),
-                waitReason,
-                awaitedNodeId);
-    }
-
-    private WaitReason getWaitReason() {
-        if (!isReady) {
-            return isObsolete() ? WaitReason.OBSOLETE_DISK : WaitReason.LOADING_STATE;
-        } else if (leader != null) {
-            return leader.isServing() ? WaitReason.NONE : WaitReason.FIRST_COMMIT;
-        } else if (recovery != null && recovery.isQuorumLost()) {
-            return WaitReason.LOST_DISKS;
-        } else if (follower.isReceivingSnapshot()) {
-            return WaitReason.SNAPSHOT;
-        } else if (recovery != null && !recovery.hasAdoptedTerm()) {
-            return WaitReason.TERM_OF_MEMBER;
-        } else if (leaderId == NO_NODE) {
-            return WaitReason.ELECTION;
-        }
-        return recovery == null ? WaitReason.NONE : WaitReason.CATCH_UP;
     }
 
     private void monitorVoters() {

@@ -20,7 +20,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     public static final int LAST_MESSAGE_TYPE = 47;
 
     /** Each group is visited once in this many retry intervals. */
-    private static final int RETRIES_PER_SWEEP = 4;
+    private static final int RETRIES_PER_MAINTENANCE = 4;
     /** Bounds the time that one iteration spends on a backlog, as after a restart. */
     private static final int MAX_BACKLOG_ENTRIES_PER_ITERATION = 4096;
     /** A checkpoint writes applied entries again up to this fraction of {@code maxLogBytes}. */
@@ -36,7 +36,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     /** Includes removed groups, which keep their hard state. */
     private final List<RaftGroup> groups = new ArrayList<>();
 
-    private final GroupRotation sweepRotation;
+    private final GroupRotation maintenanceRotation;
     private final GroupRotation applyRotation;
 
     private long tickClockNanos;
@@ -72,8 +72,10 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
                 groupCount,
                 settings);
         this.groupsByShard = loop.groupsByShard;
-        this.sweepRotation = new GroupRotation(
-                groups, RETRIES_PER_SWEEP * settings.retryNanos(), group -> group.sweep(getLogShareBytes()));
+        this.maintenanceRotation = new GroupRotation(
+                groups,
+                RETRIES_PER_MAINTENANCE * settings.retryNanos(),
+                group -> group.runMaintenance(getLogShareBytes()));
         this.applyRotation =
                 new GroupRotation(groups, settings.applyIntervalNanos(), group -> group.applier.queuePeriodicBatch());
     }
@@ -98,17 +100,18 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     /** Drives every timeout. Call it about every 5 ms. */
     public void tick() {
         long clockNanos = loop.context.clock().getNanos();
-        long sweepNanos = RETRIES_PER_SWEEP * loop.settings.retryNanos();
-        loop.nowNanos += Math.min(clockNanos - tickClockNanos, sweepNanos);
+        long maintenanceNanos = RETRIES_PER_MAINTENANCE * loop.settings.retryNanos();
+        long elapsedNanos = Math.min(clockNanos - tickClockNanos, maintenanceNanos);
+        loop.nowNanos += elapsedNanos;
         loop.tickMeter.recordInterval(clockNanos - tickClockNanos);
         tickClockNanos = clockNanos;
-        loop.isDiskStalled = loop.syncQueue.getStallNanos(loop.nowNanos) > 2 * loop.settings.heartbeatNanos();
+        loop.isDiskStalled = loop.syncQueue.measureStallNanos(elapsedNanos) > 2 * loop.settings.heartbeatNanos();
         pollRollback();
         pollPeers();
         for (int remaining = loop.tickingGroups.size(); remaining > 0; remaining--) {
             loop.tickingGroups.remove().tick();
         }
-        sweepRotation.visitDueGroups(loop.nowNanos);
+        maintenanceRotation.visitDueGroups(loop.nowNanos);
         applyRotation.visitDueGroups(loop.nowNanos);
         loop.lazyLeaders.expireEntries(loop.nowNanos);
         loop.peers.forEach(Peer::sendBacklog);
@@ -135,7 +138,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
 
     /** Returns whether a leader waits for a sync of this loop's log. */
     public boolean hasPendingAcknowledgements() {
-        return loop.syncQueue.hasFollowerPositions();
+        return loop.unsyncedPositions.hasFollowerPositions();
     }
 
     /** Writes and sends this iteration's urgent entries and confirmations. Call it before {@link LoopStorage#flush}. */
@@ -155,20 +158,20 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     /** Returns null if this node has no replica of {@code shard}. Allocates. */
     public @Nullable ReplicaStatus getStatus(int shard) {
         RaftGroup group = groupsByShard[shard];
-        return group == null || group.lifecycle.isRemoved() ? null : group.getStatus();
+        return group == null || group.isRemoved() ? null : ReplicaStatuses.createStatus(group);
     }
 
     public List<ReplicaStatus> listStatuses() {
         return groups.stream()
-                .filter(group -> !group.lifecycle.isRemoved())
-                .map(RaftGroup::getStatus)
+                .filter(group -> !group.isRemoved())
+                .map(ReplicaStatuses::createStatus)
                 .toList();
     }
 
     /** Returns the leader that the local replica knows, or {@code PeerStatus.NO_NODE}. Cheap. */
     public int getLeaderId(int shard) {
         RaftGroup group = groupsByShard[shard];
-        return group == null ? PeerStatus.NO_NODE : group.leaderId;
+        return group == null ? PeerStatus.NO_NODE : group.getLeaderId();
     }
 
     public RaftStatistics getStatistics() {
@@ -201,12 +204,12 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     }
 
     public int getLeaderCount() {
-        return (int) groups.stream().filter(group -> group.leader != null).count();
+        return (int) groups.stream().filter(group -> group.getLeader() != null).count();
     }
 
     @Override
     public void handleMessage(int senderId, int address, int type, ByteReader body) {
-        loop.prefetcher.prefetchAnnounced();
+        loop.prefetcher.prefetchQueued();
         pollRollback();
         if (type == Message.SYNC_REPORT) {
             loop.syncReports.handleReport(body);
@@ -218,16 +221,16 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
             return;
         }
         RaftGroup group = findGroup(address);
-        if (group != null && group.isReady) {
+        if (group != null && group.isReady()) {
             MessageDispatcher.dispatchMessage(group, senderId, type, body);
-        } else if (group == null || group.lifecycle.isRemoved()) {
+        } else if (group == null || group.isRemoved()) {
             handleMessageWithoutReplica(group, senderId, address, type, body);
         }
     }
 
     @Override
     public void announceMessage(int address, int type) {
-        loop.prefetcher.announceVisit(address, type == Message.APPEND);
+        loop.prefetcher.queuePrefetch(address, type == Message.APPEND);
     }
 
     @Override
@@ -237,7 +240,9 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
 
     @Override
     public void onSynced(long batch) {
-        loop.syncQueue.onSynced(batch, loop.nowNanos);
+        loop.syncQueue.recordSync(batch);
+        loop.unsyncedPositions.onSynced(batch);
+        loop.syncQueue.runSyncedTasks();
         loop.syncReports.sendReports(batch);
     }
 
@@ -248,7 +253,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         }
     }
 
-    /** A sender that takes this node for a member creates the replica. The message is dropped, and will be repeated. */
+    /** An append or a vote request creates the replica. The message is dropped, and its sender repeats it. */
     private void handleMessageWithoutReplica(
             @Nullable RaftGroup removedGroup, int senderId, int shard, int type, ByteReader body) {
         if (type == Message.TERM_QUERY && Message.readFrom(type, body) instanceof Message.TermQuery(long nonce)) {

@@ -5,13 +5,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
+import wold.raft.log.Configuration;
 import wold.raft.log.SpillRing;
 import wold.raft.log.SyncQueue;
-import wold.raft.membership.Configuration;
 import wold.raft.replication.LazyLeaders;
 import wold.raft.replication.Leader;
 import wold.raft.replication.Peer;
 import wold.raft.replication.SyncReports;
+import wold.raft.replication.UnsyncedPositions;
 import wold.runtime.ByteWriter;
 import wold.runtime.CommitWitness;
 import wold.runtime.DiskTrust;
@@ -43,7 +44,8 @@ public final class RaftLoop {
     public final @Nullable RaftGroup[] groupsByShard;
     public final GroupPrefetcher prefetcher;
     final SpillRing spillRing;
-    public final SyncQueue syncQueue = new SyncQueue(this);
+    public final SyncQueue syncQueue = new SyncQueue();
+    public final UnsyncedPositions unsyncedPositions = new UnsyncedPositions(this);
     final TickMeter tickMeter = new TickMeter();
     public final SyncReports syncReports = new SyncReports(this);
 
@@ -148,7 +150,7 @@ public final class RaftLoop {
 
     /** Returns the empty writer for the body of the next entry of any group. */
     public ByteWriter beginEntry() {
-        prefetcher.prefetchAnnounced();
+        prefetcher.prefetchQueued();
         if (entryWriter.getArray().length > settings.maxUncommittedBytes()) {
             entryWriter = new ByteWriter(INITIAL_ENTRY_BYTES);
         }

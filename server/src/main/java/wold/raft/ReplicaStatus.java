@@ -1,7 +1,7 @@
 package wold.raft;
 
 import java.util.List;
-import wold.raft.membership.Configuration;
+import wold.raft.log.Configuration;
 
 /**
  * One replica's state, for routing, placement and operators.

@@ -24,7 +24,7 @@ import wold.placement.map.MapFiles;
 import wold.placement.map.PlacementSettings;
 import wold.placement.map.Seed;
 import wold.raft.ReplicaStatus;
-import wold.raft.membership.Configuration;
+import wold.raft.log.Configuration;
 import wold.routing.LocalReplicas;
 import wold.routing.Member;
 import wold.routing.ShardRouter;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import wold.raft.membership.Configuration;
+import wold.raft.log.Configuration;
 
 class MembershipTest {
     private final TestCluster cluster = TestCluster.startCluster(3, 6, 2, RaftSettings.DEFAULT);

@@ -112,14 +112,14 @@ class RecoveryTest {
         var delayedRequests = new ArrayList<TestCluster.Envelope>();
         cluster.isLost = envelope -> isVoteRequest(envelope) && delayedRequests.add(envelope);
         long term = cluster.getNode(2).getStatus(0).term();
-        orderCampaign(2, term);
+        sendTimeoutNow(2, term);
         cluster.runFor(5);
         assertThat(delayedRequests).hasSize(2);
 
         cluster.isLost = envelope -> envelope.type() == Message.APPEND || envelope.type() == Message.VOTE_REQUEST;
         restartWithDisk(2, new FakeStorage.Disk());
         cluster.runFor(150);
-        orderCampaign(2, term);
+        sendTimeoutNow(2, term);
         cluster.runFor(5);
         assertThat(cluster.getNode(2).getStatus(0).term()).isEqualTo(term + 1);
         delayedRequests.forEach(request -> cluster.getNode(request.targetId()).deliverMessage(request));
@@ -136,7 +136,7 @@ class RecoveryTest {
         cluster.desiredVoters = new int[] {1, 2, 6};
         cluster.runUntil(5_000, cluster::hasConverged);
         cluster.isolatedNodeIds.addAll(List.of(2, 6));
-        orderCampaign(6, cluster.getNode(6).getStatus(0).term());
+        sendTimeoutNow(6, cluster.getNode(6).getStatus(0).term());
         cluster.runUntil(200, () -> cluster.isEveryShardServedBy(6));
         cluster.appendCommands(1);
         cluster.runFor(100);
@@ -158,9 +158,9 @@ class RecoveryTest {
         cluster.getNode(nodeId).start();
     }
 
-    private void orderCampaign(int nodeId, long term) {
+    private void sendTimeoutNow(int nodeId, long term) {
         byte[] body = {(byte) term, 0};
-        cluster.getNode(nodeId).deliverMessage(new TestCluster.Envelope(1, nodeId, 0, Message.CAMPAIGN_ORDER, body));
+        cluster.getNode(nodeId).deliverMessage(new TestCluster.Envelope(1, nodeId, 0, Message.TIMEOUT_NOW, body));
     }
 
     private static boolean isVoteRequest(TestCluster.Envelope envelope) {

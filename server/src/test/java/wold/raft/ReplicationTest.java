@@ -2,6 +2,7 @@ package wold.raft;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -90,6 +91,16 @@ class ReplicationTest {
         assertThat(node.getStatus(0).lastIndex()).isLessThan(10);
         cluster.isLost = _ -> false;
         cluster.runUntil(2000, cluster::hasConverged);
+    }
+
+    @Test
+    void stopsAtAnAcknowledgementOfEntriesThatWereNeverSent() {
+        byte term = (byte) cluster.getNode(1).getStatus(0).term();
+        var acknowledgement =
+                new TestCluster.Envelope(2, 1, 0, Message.ACKNOWLEDGEMENT, new byte[] {term, 99, 0, 1, 0, 0});
+
+        assertThatThrownBy(() -> cluster.getNode(1).deliverMessage(acknowledgement))
+                .hasMessageContaining("acknowledged index=99");
     }
 
     @Test

@@ -9,10 +9,9 @@ import wold.raft.Message;
 import wold.raft.Message.Ballot;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
+import wold.raft.log.Configuration;
 import wold.raft.log.HardState;
 import wold.raft.log.RaftLog;
-import wold.raft.membership.Configuration;
-import wold.raft.replication.Leader;
 import wold.raft.replication.Progress;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
@@ -27,7 +26,7 @@ public final class Election {
 
     private static final int SLOW_RETRY_FACTOR = 8;
     private static final int MAX_BACKOFF_EXPONENT = 3;
-    private static final int MAX_STEP_DOWN_FACTOR = 4;
+
     /** The candidate's vote, a voter's vote and the leader's first entry, plus slack. */
     private static final int SYNCS_PER_ELECTION = 4;
 
@@ -37,8 +36,7 @@ public final class Election {
     private @Nullable Map<Integer, Ballot> votes;
     private long campaignNanos;
     private long requestNanos;
-    private long victoryNanos;
-    private int stepDownFactor = 1;
+
     private int requestCount;
     private int leaderlessTermCount;
     private boolean hasYielded;
@@ -52,11 +50,6 @@ public final class Election {
         return preVotes != null || votes != null;
     }
 
-    /** Returns when this replica last became the leader. */
-    public long getVictoryNanos() {
-        return victoryNanos;
-    }
-
     public void cancelCampaign() {
         preVotes = null;
         votes = null;
@@ -66,20 +59,6 @@ public final class Election {
     public void onLeaderFound() {
         cancelCampaign();
         leaderlessTermCount = 0;
-        if (group.leaderId != loop.nodeId) {
-            stepDownFactor = 1;
-        }
-    }
-
-    /** If this replica is elected again, its majority was slow and not gone, so it then waits longer for it. */
-    public void stepDown() {
-        stepDownFactor = Math.min(2 * stepDownFactor, MAX_STEP_DOWN_FACTOR);
-        group.forgetLeader();
-    }
-
-    /** Returns the multiple of the usual silence of a majority after which the leader steps down. */
-    public int getStepDownFactor() {
-        return stepDownFactor;
     }
 
     public void onTermChanged() {
@@ -93,7 +72,7 @@ public final class Election {
     public void scheduleCampaign(int lostLeaderId) {
         // Every loop is slow while it starts, which is no reason to give up a first election.
         int precedingCount = lostLeaderId != NO_NODE && loop.isStarved() ? 2 : 0;
-        for (int nodeId : group.configuration.voters()) {
+        for (int nodeId : group.getConfiguration().voters()) {
             if (nodeId != loop.nodeId
                     && nodeId != lostLeaderId
                     && isPreferred(nodeId)
@@ -117,32 +96,32 @@ public final class Election {
         }
     }
 
-    public void handleCampaignOrder(Message.CampaignOrder order) {
-        if (order.term() == group.term && group.follower.getMatchIndex() >= order.lastIndex() && canCampaign()) {
+    public void handleTimeoutNow(Message.TimeoutNow order) {
+        if (order.term() == group.getTerm() && group.follower.getMatchIndex() >= order.lastIndex() && canCampaign()) {
             startElection();
         }
     }
 
     public void handleVoteRequest(int candidateId, Ballot request) {
-        if (request.isPreVote() && candidateId == group.leaderId && request.term() >= group.term) {
-            group.forgetLeader();
+        if (request.isPreVote() && candidateId == group.getLeaderId() && request.term() >= group.getTerm()) {
+            group.clearLeader();
         }
-        if (request.isPreVote() && group.leader != null) {
+        if (request.isPreVote() && group.getLeader() != null) {
             group.notifyIfRemoved(candidateId);
-            Progress member = group.leader.findMember(candidateId);
+            Progress member = group.getLeader().findMember(candidateId);
             if (member != null) {
                 member.sendHeartbeat();
             }
         }
-        if (group.recovery != null && !canVote()) {
+        if (group.getRecovery() != null && !canVote()) {
             // An old disk may name only members that are gone. The candidate's answer has the current ones.
-            group.recovery.sendQuery(candidateId);
+            group.getRecovery().sendQuery(candidateId);
         }
-        if (!canVote() || (request.isPreVote() && group.leaderId != NO_NODE)) {
+        if (!canVote() || (request.isPreVote() && group.getLeaderId() != NO_NODE)) {
             return;
         }
         if (!group.observeTerm(request.term())) {
-            group.sendMessage(candidateId, new Message.TermNotice(group.term));
+            group.sendMessage(candidateId, new Message.TermNotice(group.getTerm()));
             return;
         }
         if (request.isPreVote() && isVoteInProgress()) {
@@ -176,12 +155,12 @@ public final class Election {
         var span = new ByteReader(tail.span());
         long previousIndex = span.readVarlong();
         if (preVotes != null
-                && tail.ballot().term() == group.term
+                && tail.ballot().term() == group.getTerm()
                 && tail.ballot().nonce() == loop.nonce
                 && group.log.hasPosition(span.readVarlong(), previousIndex)) {
             long oldLastIndex = group.log.getLastIndex();
             // Replay resets the log to a span that starts before the checkpoint, so a span must reach the log's end.
-            if (group.log.mergeRuns(previousIndex, span, group.commitIndex) > oldLastIndex) {
+            if (group.log.mergeRuns(previousIndex, span, group.getCommitIndex()) > oldLastIndex) {
                 group.storage.writeSpan(tail.span(), 0, tail.span().length);
             }
             countBallot(voterId, tail.ballot());
@@ -189,7 +168,7 @@ public final class Election {
     }
 
     public void handleVoteReply(int voterId, Ballot reply) {
-        if (reply.term() == group.term && reply.nonce() == loop.nonce) {
+        if (reply.term() == group.getTerm() && reply.nonce() == loop.nonce) {
             countBallot(voterId, reply);
         }
     }
@@ -210,11 +189,11 @@ public final class Election {
         RaftLog log = group.log;
         return isPreferred(candidateId)
                 && (!hasYielded || loop.nowNanos < campaignNanos)
-                && group.recovery == null
+                && !group.isRecovering()
                 && !request.isRecovering()
-                && request.lastTerm() == group.term
-                && log.hasPosition(group.term, request.lastIndex())
-                && group.configurationIndex <= request.lastIndex()
+                && request.lastTerm() == group.getTerm()
+                && log.hasPosition(group.getTerm(), request.lastIndex())
+                && group.getConfigurationIndex() <= request.lastIndex()
                 && !log.exceedsByteCount(request.lastIndex(), log.getLastIndex(), loop.settings.maxAppendBytes());
     }
 
@@ -230,7 +209,7 @@ public final class Election {
     private void grantVote(int candidateId, Ballot request) {
         HardState hardState = group.storage.getHardState();
         if (hardState.votedFor() == HardState.NO_VOTE) {
-            group.storage.writeHardState(hardState.withVote(group.term, candidateId));
+            group.storage.writeHardState(hardState.withVote(group.getTerm(), candidateId));
             preVotes = null;
             campaignNanos = Math.max(campaignNanos, loop.nowNanos + getStaggerNanos());
         } else if (hardState.votedFor() != candidateId) {
@@ -250,11 +229,15 @@ public final class Election {
     }
 
     private void startElection() {
-        long term = group.term + 1;
+        long term = group.getTerm() + 1;
         loop.electionCount++;
         group.enterTerm(term, loop.nodeId);
         runAfterVoteSync(() -> {
-            if (group.term == term && group.leaderId == NO_NODE && group.isReady) {
+            if (group.getTerm() == term
+                    && group.getLeaderId() == NO_NODE
+                    && group.isReady()
+                    && canVote()
+                    && group.storage.getHardState().votedFor() == loop.nodeId) {
                 loop.reachFaultPoint("raft.beforeVoteRequest");
                 votes = new TreeMap<>(Map.of(loop.nodeId, createBallot(false, loop.nonce)));
                 requestCount = 0;
@@ -266,10 +249,10 @@ public final class Election {
     /** Extends the timeout by this sync and by the like ones that the election still needs on other nodes. */
     private void runAfterVoteSync(Runnable action) {
         long startNanos = loop.nowNanos;
-        long term = group.term;
+        long term = group.getTerm();
         boolean isWritePending = !group.storage.isSynced();
         loop.syncQueue.runAfterSync(() -> {
-            if (isWritePending && group.term == term) {
+            if (isWritePending && group.getTerm() == term) {
                 campaignNanos += Math.min(
                         SYNCS_PER_ELECTION * (loop.nowNanos - startNanos), loop.settings.electionTimeoutNanos());
             }
@@ -280,7 +263,7 @@ public final class Election {
     private void sendRequests() {
         boolean isQuick = preVotes != null && requestCount++ < QUICK_REQUEST_COUNT;
         requestNanos = loop.nowNanos + loop.settings.retryNanos() * (isQuick ? 1 : SLOW_RETRY_FACTOR);
-        for (int nodeId : group.configuration.voters()) {
+        for (int nodeId : group.getConfiguration().voters()) {
             if (votes != null && !votes.containsKey(nodeId)) {
                 group.sendMessage(nodeId, new Message.VoteRequest(createBallot(false, loop.nonce)));
             }
@@ -299,47 +282,34 @@ public final class Election {
         if (hasWon(ballots) && ballot.isPreVote()) {
             startElection();
         } else if (hasWon(ballots)) {
-            becomeLeader(ballots);
+            group.transitionToLeader(ballots);
         }
     }
 
     /** A recovering replica may have lost committed entries, so its vote proves nothing unless every voter agrees. */
     private boolean hasWon(Map<Integer, Ballot> ballots) {
-        Configuration configuration = group.configuration;
+        Configuration configuration = group.getConfiguration();
         int regularWeight = 0;
         for (int nodeId : configuration.voters()) {
             Ballot ballot = ballots.get(nodeId);
             regularWeight += ballot != null && !ballot.isRecovering() ? configuration.getWeight(nodeId) : 0;
         }
         return ballots.keySet().containsAll(configuration.voters())
-                || (group.recovery == null && regularWeight >= configuration.getQuorumWeight());
-    }
-
-    private void becomeLeader(Map<Integer, Ballot> ballots) {
-        victoryNanos = loop.nowNanos;
-        if (group.recovery != null) {
-            group.recovery.finishAsLeader();
-        }
-        group.setLeaderId(loop.nodeId);
-        onLeaderFound();
-        var leader = new Leader(group);
-        group.leader = leader;
-        leader.start(ballots);
-        loop.reachFaultPoint("raft.afterElection");
+                || (!group.isRecovering() && regularWeight >= configuration.getQuorumWeight());
     }
 
     private Ballot createBallot(boolean isPreVote, long nonce) {
         return new Ballot(
                 isPreVote,
-                group.term,
+                group.getTerm(),
                 nonce,
-                group.recovery != null,
+                group.isRecovering(),
                 group.log.getLastTerm(),
                 group.log.getLastIndex());
     }
 
     private boolean canVote() {
-        return group.recovery == null || group.recovery.hasAdoptedTerm();
+        return group.getRecovery() == null || group.getRecovery().hasAdoptedTerm();
     }
 
     private boolean canCampaign() {
@@ -353,13 +323,15 @@ public final class Election {
     private boolean isPreferred(int nodeId) {
         int rank = loop.placement.getLeaderRank(group.shard, nodeId);
         int ownRank = loop.placement.getLeaderRank(group.shard, loop.nodeId);
-        return !group.configuration.isVoter(loop.nodeId) || rank < ownRank || (rank == ownRank && nodeId < loop.nodeId);
+        return !group.getConfiguration().isVoter(loop.nodeId)
+                || rank < ownRank
+                || (rank == ownRank && nodeId < loop.nodeId);
     }
 
     /** Returns the time in which another voter's campaign would have reached this replica. */
     private long getStaggerNanos() {
         long staggerNanos = loop.settings.retryNanos();
-        for (int nodeId : group.configuration.voters()) {
+        for (int nodeId : group.getConfiguration().voters()) {
             if (nodeId != loop.nodeId) {
                 staggerNanos = Math.max(staggerNanos, loop.getPeer(nodeId).getReplyTimeoutNanos());
             }

@@ -7,12 +7,12 @@ import java.util.TreeMap;
 import wold.raft.Message;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
+import wold.raft.log.Configuration;
 import wold.raft.log.HardState;
-import wold.raft.membership.Configuration;
 import wold.runtime.Generations;
 
 /**
- * Makes a replica trustworthy that may have forgotten votes and acknowledged entries. It first adopts the highest term
+ * Returns a replica to its quorums after it may have lost votes and acknowledged entries. It first adopts the highest term
  * of all other members as one in which it has voted. It then catches up with a leader of at least that term, through
  * the last index that this leader had after the query, or wins an election with every voter.
  *
@@ -70,14 +70,14 @@ public final class Recovery {
         }
         queryNanos = loop.nowNanos
                 + (isQuorumLost ? loop.settings.heartbeatNanos() : RETRIES_PER_QUERY * loop.settings.retryNanos());
-        observeConfiguration(group.configuration);
+        observeConfiguration(group.getConfiguration());
         for (int nodeId : configuration.getMembers()) {
-            if ((isQuorumLost ? nodeId != loop.nodeId : isAwaited(nodeId)) && nodeId != group.leaderId) {
+            if ((isQuorumLost ? nodeId != loop.nodeId : isAwaited(nodeId)) && nodeId != group.getLeaderId()) {
                 sendQuery(nodeId);
             }
         }
-        if (group.leaderId != NO_NODE && (!hasAdoptedTerm || targetTerm != group.term)) {
-            sendQuery(group.leaderId);
+        if (group.getLeaderId() != NO_NODE && (!hasAdoptedTerm || targetTerm != group.getTerm())) {
+            sendQuery(group.getLeaderId());
         }
     }
 
@@ -95,7 +95,7 @@ public final class Recovery {
             targetIndex = reply.leaderLastIndex();
         }
         if (!hasAdoptedTerm) {
-            observeConfiguration(group.configuration);
+            observeConfiguration(group.getConfiguration());
             observeConfiguration(reply.configuration());
             repliesByNodeId.put(senderId, reply);
             highestTerm = Math.max(highestTerm, reply.term());
@@ -113,17 +113,17 @@ public final class Recovery {
         if (isFinishing
                 || !hasAdoptedTerm
                 || targetIndex == 0
-                || targetTerm != group.term
+                || targetTerm != group.getTerm()
                 || group.follower.getMatchIndex() < targetIndex) {
             return;
         }
         isFinishing = true;
         writeDiskIdentity();
         loop.syncQueue.runAfterSync(() -> {
-            if (equals(group.recovery)) {
+            if (equals(group.getRecovery())) {
                 loop.reachFaultPoint("raft.afterRecovery");
-                group.recovery = null;
-                if (group.isReady && group.follower.getMatchIndex() > 0) {
+                group.finishRecovery();
+                if (group.isReady() && group.follower.getMatchIndex() > 0) {
                     group.follower.acknowledgeThrough(0);
                 }
             }
@@ -131,9 +131,9 @@ public final class Recovery {
     }
 
     /** The record precedes the leader's first entry, so it is durable before that entry is committed. */
-    void finishAsLeader() {
+    public void finishAsLeader() {
         writeDiskIdentity();
-        group.recovery = null;
+        group.finishRecovery();
     }
 
     private boolean isAwaited(int nodeId) {
@@ -151,8 +151,8 @@ public final class Recovery {
 
     /** Runs once every other member has replied. */
     private void evaluateReplies() {
-        long newestTerm = Math.max(highestTerm, group.term);
-        if (Generations.isLaterGeneration(newestTerm, group.term) && !group.observeTerm(newestTerm)) {
+        long newestTerm = Math.max(highestTerm, group.getTerm());
+        if (Generations.isLaterGeneration(newestTerm, group.getTerm()) && !group.observeTerm(newestTerm)) {
             return;
         }
         HardState hardState = group.storage.getHardState();
@@ -182,7 +182,7 @@ public final class Recovery {
         hasAdoptedTerm = true;
         isQuorumLost = false;
         group.adoptTerm(highestTerm);
-        if (group.leaderId == NO_NODE) {
+        if (group.getLeaderId() == NO_NODE) {
             group.election.scheduleCampaign(NO_NODE);
         }
         loop.reachFaultPoint("raft.afterTermAdoption");

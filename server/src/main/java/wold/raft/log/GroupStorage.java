@@ -2,12 +2,13 @@ package wold.raft.log;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import wold.raft.RaftLoop;
-import wold.raft.membership.Configuration;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
+import wold.runtime.CommitWitness;
 import wold.runtime.DecodingException;
+import wold.runtime.Invariants;
 import wold.runtime.KeyRange;
+import wold.runtime.LoopStorage;
 import wold.runtime.ShardStore;
 
 /** The formats of one group's WAL records and of its row in the store. The first byte of each names its format. */
@@ -20,7 +21,9 @@ public final class GroupStorage {
     /** The log position that the other rows of the store reflect. */
     public record AppliedState(long term, long index, Configuration configuration) {}
 
-    private final RaftLoop loop;
+    private final LoopStorage storage;
+    private final SyncQueue syncQueue;
+    private final CommitWitness witness;
     private final int shard;
     private final RaftLog log;
     private HardState hardState;
@@ -31,12 +34,19 @@ public final class GroupStorage {
     private long witnessTerm;
     private long witnessBatch;
 
-    public GroupStorage(RaftLoop loop, int shard, RaftLog log) {
-        this.loop = loop;
+    public GroupStorage(
+            LoopStorage storage,
+            SyncQueue syncQueue,
+            CommitWitness witness,
+            int shard,
+            RaftLog log,
+            Configuration initialConfiguration) {
+        this.storage = storage;
+        this.syncQueue = syncQueue;
+        this.witness = witness;
         this.shard = shard;
         this.log = log;
-        this.hardState =
-                new HardState(0, HardState.NO_VOTE, HardState.INCOMPLETE, false, loop.getInitialConfiguration(shard));
+        this.hardState = new HardState(0, HardState.NO_VOTE, HardState.INCOMPLETE, false, initialConfiguration);
     }
 
     public HardState getHardState() {
@@ -44,7 +54,7 @@ public final class GroupStorage {
     }
 
     public ShardStore getStore() {
-        return loop.storage.getStore(shard);
+        return storage.getStore(shard);
     }
 
     public long getLastBatch() {
@@ -52,12 +62,20 @@ public final class GroupStorage {
     }
 
     public boolean isSynced() {
-        return loop.syncQueue.isSynced(lastBatch);
+        return syncQueue.isSynced(lastBatch);
     }
 
     public void writeHardState(HardState newHardState) {
+        boolean changesVote = newHardState.votedFor() != hardState.votedFor()
+                && hardState.votedFor() != HardState.NO_VOTE
+                && newHardState.votedFor() != HardState.UNKNOWN_VOTE;
+        if (newHardState.term() < hardState.term() || (newHardState.term() == hardState.term() && changesVote)) {
+            throw Invariants.createViolation(
+                    "shard=%d must not lower its term or vote twice in it: from %s to %s",
+                    shard, hardState, newHardState);
+        }
         hardState = newHardState;
-        hardState.writeTo(loop.storage.beginRecord(shard).writeByte(HARD_STATE_RECORD));
+        hardState.writeTo(storage.beginRecord(shard).writeByte(HARD_STATE_RECORD));
         endRecord();
     }
 
@@ -67,8 +85,8 @@ public final class GroupStorage {
 
     /** Passes the position of an earlier call to the witness once it is synced, since a commit can precede the local sync. */
     public void updateWitness(long commitIndex) {
-        if (loop.syncQueue.isSynced(witnessBatch)) {
-            loop.witness.recordPosition(shard, witnessTerm, witnessIndex);
+        if (syncQueue.isSynced(witnessBatch)) {
+            witness.recordPosition(shard, witnessTerm, witnessIndex);
             witnessTerm = log.getTerm(commitIndex);
             witnessIndex = commitIndex;
             witnessBatch = lastBatch;
@@ -76,13 +94,13 @@ public final class GroupStorage {
     }
 
     public void writeEntries(long previousIndex, long endIndex) {
-        log.writeSpan(loop.storage.beginRecord(shard).writeByte(SPAN_RECORD), previousIndex, endIndex);
+        log.writeSpan(storage.beginRecord(shard).writeByte(SPAN_RECORD), previousIndex, endIndex);
         endRecord();
     }
 
     /** Writes a span as it arrived in an append message. */
     public void writeSpan(byte[] message, int offset, int length) {
-        loop.storage.beginRecord(shard).writeByte(SPAN_RECORD).writeRaw(message, offset, length);
+        storage.beginRecord(shard).writeByte(SPAN_RECORD).writeRaw(message, offset, length);
         endRecord();
     }
 
@@ -137,7 +155,7 @@ public final class GroupStorage {
     }
 
     private void endRecord() {
-        lastBatch = loop.storage.endRecord();
-        loop.syncQueue.recordWrite(lastBatch, loop.nowNanos);
+        lastBatch = storage.endRecord();
+        syncQueue.recordWrite(lastBatch);
     }
 }

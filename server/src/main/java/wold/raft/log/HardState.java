@@ -1,6 +1,5 @@
 package wold.raft.log;
 
-import wold.raft.membership.Configuration;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.Generations;

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import wold.raft.membership.Configuration;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.CacheLines;
@@ -228,6 +227,7 @@ public final class RaftLog {
 
     public void truncateAfter(long index) {
         if (index < lastIndex) {
+            checkIndex("truncate after", index);
             termRuns.removeIf(run -> run.firstIndex() > index);
             hasConfigurationChanged |= configurations.removeIf(configuration -> configuration.index() > index);
             tailOffset = getEndOffset(index);
@@ -256,6 +256,7 @@ public final class RaftLog {
         if (index <= baseIndex) {
             return;
         }
+        checkIndex("compact through", index);
         baseIndex = index;
         while (!configurations.isEmpty() && configurations.getFirst().index() <= index) {
             configurations.removeFirst();
@@ -266,6 +267,14 @@ public final class RaftLog {
         // Moving only when at least half is garbage copies each byte once at most, amortized.
         if (getEndOffset(index) >= getByteCount(index, lastIndex)) {
             moveEntriesToFront();
+        }
+    }
+
+    private void checkIndex(String operation, long index) {
+        if (index < baseIndex || index > lastIndex) {
+            throw Invariants.createViolation(
+                    "cannot %s index=%d: expected baseIndex=%d to lastIndex=%d",
+                    operation, index, baseIndex, lastIndex);
         }
     }
 
@@ -284,8 +293,8 @@ public final class RaftLog {
         System.arraycopy(source, garbageBytes, bytes, 0, liveBytes);
         tailOffset = liveBytes;
         int garbageCount = (int) (baseIndex - originIndex);
-        for (int slot = 0; slot <= liveCount; slot++) {
-            endOffsets[slot] = sourceOffsets[garbageCount + slot] - garbageBytes;
+        for (int offsetIndex = 0; offsetIndex <= liveCount; offsetIndex++) {
+            endOffsets[offsetIndex] = sourceOffsets[garbageCount + offsetIndex] - garbageBytes;
         }
         originIndex = baseIndex;
     }
@@ -308,6 +317,10 @@ public final class RaftLog {
     /** Indexes the entry that has been written at {@code tailOffset}. */
     private void registerEntry(long term, int kind, int length) {
         if (term != lastTerm) {
+            if (term < lastTerm) {
+                throw Invariants.createViolation(
+                        "cannot append term=%d after lastTerm=%d, lastIndex=%d", term, lastTerm, lastIndex);
+            }
             startRun(term, lastIndex + 1);
         }
         if (kind == CONFIGURATION) {
@@ -316,11 +329,11 @@ public final class RaftLog {
             hasConfigurationChanged = true;
         }
         tailOffset += HEADER_BYTES + length;
-        int slot = (int) (++lastIndex - originIndex);
-        if (slot == endOffsets.length) {
-            endOffsets = Arrays.copyOf(endOffsets, 2 * slot);
+        int offsetIndex = (int) (++lastIndex - originIndex);
+        if (offsetIndex == endOffsets.length) {
+            endOffsets = Arrays.copyOf(endOffsets, 2 * offsetIndex);
         }
-        endOffsets[slot] = tailOffset;
+        endOffsets[offsetIndex] = tailOffset;
     }
 
     private void ensureCapacity(int byteCount) {
@@ -351,7 +364,7 @@ public final class RaftLog {
 
     /** Returns the last entry that ends at or before {@code offset}. */
     private long findIndexAtOffset(int offset) {
-        int slot = Arrays.binarySearch(endOffsets, 0, (int) (lastIndex - originIndex) + 1, offset);
-        return originIndex + (slot >= 0 ? slot : -slot - 2);
+        int offsetIndex = Arrays.binarySearch(endOffsets, 0, (int) (lastIndex - originIndex) + 1, offset);
+        return originIndex + (offsetIndex >= 0 ? offsetIndex : -offsetIndex - 2);
     }
 }

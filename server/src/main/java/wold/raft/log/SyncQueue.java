@@ -1,59 +1,33 @@
 package wold.raft.log;
 
 import java.util.ArrayDeque;
-import wold.raft.RaftGroup;
-import wold.raft.RaftLoop;
+import wold.runtime.Invariants;
 
-/** What must wait until the WAL records written so far are durable. */
+/** Tracks which WAL batches of one loop are durable, and runs the tasks that wait for them. */
 public final class SyncQueue {
     private record Task(long batch, Runnable action) {}
 
-    private final PositionQueue followerPositions;
-    private final PositionQueue leaderPositions;
     private final ArrayDeque<Task> tasks = new ArrayDeque<>();
-
     private long writtenBatch;
     private long syncedBatch;
-    private long waitStartNanos;
+    private long stallNanos;
 
-    public SyncQueue(RaftLoop loop) {
-        followerPositions = new PositionQueue(
-                loop, (group, index, leaderBatch) -> group.follower.onEntriesSynced(index, leaderBatch));
-        leaderPositions = new PositionQueue(loop, (group, index, _) -> {
-            if (group.leader != null) {
-                group.leader.onEntriesSynced(index);
-            }
-        });
+    void recordWrite(long batch) {
+        writtenBatch = batch;
     }
 
-    void recordWrite(long batch, long nowNanos) {
-        if (isSynced(writtenBatch)) {
-            waitStartNanos = nowNanos;
-        }
-        writtenBatch = batch;
+    public long getWrittenBatch() {
+        return writtenBatch;
     }
 
     public boolean isSynced(long batch) {
         return batch <= syncedBatch;
     }
 
-    public boolean hasFollowerPositions() {
-        return !followerPositions.isEmpty();
-    }
-
-    /** Returns for how long a written record has waited without any sync completing. */
-    public long getStallNanos(long nowNanos) {
-        return isSynced(writtenBatch) ? 0 : nowNanos - waitStartNanos;
-    }
-
-    /** Calls {@link Follower#onEntriesSynced} after the sync, which must be outstanding. */
-    public void addFollowerPosition(RaftGroup group, long index, long leaderBatch) {
-        followerPositions.addPosition(writtenBatch, group, index, leaderBatch);
-    }
-
-    /** Calls {@link Leader#onEntriesSynced} after the sync of {@code batch}, which must be outstanding. */
-    public void addLeaderPosition(RaftGroup group, long index, long batch) {
-        leaderPositions.addPosition(batch, group, index, batch);
+    /** Adds {@code elapsedNanos}, and returns for how long a written record has waited without any sync completing. */
+    public long measureStallNanos(long elapsedNanos) {
+        stallNanos = isSynced(writtenBatch) ? 0 : stallNanos + elapsedNanos;
+        return stallNanos;
     }
 
     public void runAfterSync(Runnable action) {
@@ -64,12 +38,16 @@ public final class SyncQueue {
         }
     }
 
-    public void onSynced(long batch, long nowNanos) {
+    public void recordSync(long batch) {
+        if (batch < syncedBatch) {
+            throw Invariants.createViolation("synced batch=%d precedes syncedBatch=%d", batch, syncedBatch);
+        }
         syncedBatch = batch;
-        waitStartNanos = nowNanos;
-        followerPositions.drainThrough(batch);
-        leaderPositions.drainThrough(batch);
-        while (!tasks.isEmpty() && tasks.element().batch() <= batch) {
+        stallNanos = 0;
+    }
+
+    public void runSyncedTasks() {
+        while (!tasks.isEmpty() && isSynced(tasks.element().batch())) {
             tasks.remove().action().run();
         }
     }

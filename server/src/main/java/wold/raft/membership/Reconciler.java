@@ -20,34 +20,37 @@ public final class Reconciler {
     private final List<Integer> learners;
     private final List<Integer> desiredVoters;
 
-    /** Following older answers would undo a finished move, and bring back a node that may have been switched off. */
+    /** An older placement version would undo a finished move, and add a node that may have been stopped. */
     private final boolean isPlacementStale;
 
     private Reconciler(RaftGroup group, Leader leader) {
         this.loop = group.loop;
         this.group = group;
         this.leader = leader;
-        this.voters = group.configuration.voters();
-        this.learners = group.configuration.learners();
-        this.isPlacementStale = loop.placement.getVersion() < group.configuration.placementVersion();
+        this.voters = group.getConfiguration().voters();
+        this.learners = group.getConfiguration().learners();
+        this.isPlacementStale =
+                loop.placement.getVersion() < group.getConfiguration().placementVersion();
         this.desiredVoters = findDesiredVoters();
     }
 
-    /** Returns whether no step can become due until the placement changes or the node shuts down. */
-    public static boolean reconcile(RaftGroup group, Leader leader) {
+    /** Requires {@link Leader#isReconciliationDue}. */
+    public static void reconcileMembers(RaftGroup group, Leader leader) {
+        long placementVersion = group.loop.placement.getVersion();
         var reconciler = new Reconciler(group, leader);
         if (reconciler.isSettled()) {
-            return true;
+            leader.recordSettledPlacement(placementVersion);
+        } else {
+            reconciler.takeStep();
         }
-        reconciler.takeStep();
-        return false;
     }
 
+    /** Returns whether no step can become due until the placement changes or the node shuts down. */
     private boolean isSettled() {
         long ownRank = getRank(loop.nodeId);
         return !loop.isShuttingDown
                 && learners.isEmpty()
-                && group.configuration.exchangedVoters().isEmpty()
+                && group.getConfiguration().exchangedVoters().isEmpty()
                 && voters.equals(desiredVoters)
                 && voters.contains(loop.nodeId)
                 && voters.stream().allMatch(nodeId -> getRank(nodeId) >= ownRank);
@@ -76,7 +79,7 @@ public final class Reconciler {
     }
 
     private boolean changeMembers() {
-        List<Integer> exchangedVoters = group.configuration.exchangedVoters();
+        List<Integer> exchangedVoters = group.getConfiguration().exchangedVoters();
         if (!exchangedVoters.isEmpty()) {
             // Only the two halves of a joint configuration are certain to intersect its quorums.
             List<Integer> undesired = listUndesiredNodes(exchangedVoters);
@@ -174,8 +177,7 @@ public final class Reconciler {
         long heartbeatNanos = loop.settings.heartbeatNanos();
         return member.peer.getStableNanos() >= heartbeatNanos
                 && (leader.isIdle()
-                        || (!member.isWarmingUp()
-                                && loop.nowNanos - group.election.getVictoryNanos() >= heartbeatNanos));
+                        || (!member.isWarmingUp() && loop.nowNanos - leader.electedAtNanos >= heartbeatNanos));
     }
 
     /** Voters that are about to leave rank after all others. */

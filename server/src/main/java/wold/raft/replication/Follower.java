@@ -88,13 +88,13 @@ public final class Follower {
         }
         long oldLastIndex = log.getLastIndex();
         long oldLastTerm = log.getLastTerm();
-        long endIndex = log.mergeRuns(previousIndex, body, group.commitIndex);
+        long endIndex = log.mergeRuns(previousIndex, body, group.getCommitIndex());
         if (endIndex == RaftLog.UNKNOWN) {
             // Only a replica that has forgotten its term can be reached by a leader that lacks committed entries.
-            if (group.recovery == null) {
+            if (!group.isRecovering()) {
                 throw Invariants.createViolation(
                         "append conflicts with committed entries: shard=%d, term=%d, previousIndex=%d, commitIndex=%d",
-                        group.shard, group.term, previousIndex, group.commitIndex);
+                        group.shard, group.getTerm(), previousIndex, group.getCommitIndex());
             }
             return;
         }
@@ -114,13 +114,11 @@ public final class Follower {
     /** Records that the log matches the leader's through {@code index}, and tells the leader once that is durable. */
     public void acknowledgeThrough(long index) {
         matchIndex = Math.max(matchIndex, index);
-        if (group.recovery != null) {
-            group.recovery.finishIfCaughtUp();
-        }
+        group.onEntriesMatched();
         if (group.storage.isSynced()) {
             onEntriesSynced(matchIndex, matchLeaderBatch);
         } else {
-            loop.syncQueue.addFollowerPosition(group, matchIndex, matchLeaderBatch);
+            loop.unsyncedPositions.addFollowerPosition(group, matchIndex, matchLeaderBatch);
         }
     }
 
@@ -131,12 +129,12 @@ public final class Follower {
         boolean isBusy = loop.isShuttingDown || loop.isDiskStalled || loop.isStarved() || group.applier.hasBacklog();
         loop.outbox
                 .beginMessage(sourceId, group.shard, Message.ACKNOWLEDGEMENT)
-                .writeVarint(group.term)
+                .writeVarint(group.getTerm())
                 .writeVarint(index)
                 .writeVarint(leaderBatch)
                 .writeVarint(loop.context.loopCount())
                 .writeVarint(round)
-                .writeByte((group.recovery != null ? Message.RECOVERING_FLAG : 0)
+                .writeByte((group.isRecovering() ? Message.RECOVERING_FLAG : 0)
                         | (isBusy ? Message.BUSY_FLAG : 0)
                         | (loop.isLagging() ? Message.LAGGING_FLAG : 0)
                         | (loop.isWarmingUp ? Message.WARMING_UP_FLAG : 0));
@@ -150,7 +148,9 @@ public final class Follower {
 
     /** The log through {@code index} must be durable both here and on the leader of the current term. */
     void inferCommit(long index) {
-        if (group.formsMajorityWithLeader() && index >= group.configurationIndex && log.getTerm(index) == group.term) {
+        if (group.formsMajorityWithLeader()
+                && index >= group.getConfigurationIndex()
+                && log.getTerm(index) == group.getTerm()) {
             group.applier.commitThrough(index);
         }
     }
@@ -180,13 +180,13 @@ public final class Follower {
         }
         snapshotReceiver = null;
         group.lifecycle.installSnapshot(receiver.writer, () -> {
-            if (group.term == endChunk.term()) {
+            if (group.getTerm() == endChunk.term()) {
                 acknowledgeThrough(endChunk.lastIndex());
             }
         });
     }
 
-    public void sweep() {
+    public void checkTimeouts() {
         long silenceNanos = loop.nowNanos - contactNanos;
         long timeoutNanos = loop.settings.electionTimeoutNanos();
         // Flow control can delay the next chunk for any time, so only the leader's silence counts as a timeout.
@@ -195,9 +195,9 @@ public final class Follower {
                         || matchIndex >= snapshotReceiver.lastIndex)) {
             abortSnapshot();
         }
-        if (group.leaderId != NO_NODE) {
-            if (silenceNanos > timeoutNanos || loop.getPeer(group.leaderId).isSuspected()) {
-                group.forgetLeader();
+        if (group.getLeaderId() != NO_NODE) {
+            if (silenceNanos > timeoutNanos || loop.getPeer(group.getLeaderId()).isSuspected()) {
+                group.clearLeader();
             }
         } else if (silenceNanos > timeoutNanos && loop.nowNanos - membershipQueryNanos > timeoutNanos) {
             // This replica may have been removed while it was away, and may know none of the current members.
@@ -211,36 +211,33 @@ public final class Follower {
     }
 
     private boolean isSnapshotRedundant(Message.SnapshotChunk chunk) {
-        return chunk.lastIndex() <= group.commitIndex || log.hasPosition(chunk.lastTerm(), chunk.lastIndex());
+        return chunk.lastIndex() <= group.getCommitIndex() || log.hasPosition(chunk.lastTerm(), chunk.lastIndex());
     }
 
     private boolean acceptLeader(int senderId, long term) {
         if (!group.observeTerm(term)) {
-            group.sendMessage(senderId, new Message.TermNotice(group.term));
+            group.sendMessage(senderId, new Message.TermNotice(group.getTerm()));
             return false;
         }
-        if (group.leaderId != senderId) {
-            if (group.leader != null || (sourceId != NO_NODE && sourceId != senderId)) {
+        if (group.getLeaderId() != senderId) {
+            if (group.getLeader() != null || (sourceId != NO_NODE && sourceId != senderId)) {
                 throw Invariants.createViolation(
                         "two leaders: shard=%d, term=%d, senderId=%d, leaderId=%d",
-                        group.shard, term, senderId, group.leader != null ? loop.nodeId : sourceId);
+                        group.shard, term, senderId, group.getLeader() != null ? loop.nodeId : sourceId);
             }
             sourceId = senderId;
             loop.sendClockStamp(senderId, group.shard);
-            group.setLeaderId(senderId);
-            group.election.onLeaderFound();
-            if (group.recovery != null) {
-                group.recovery.sendQuery(senderId);
-            }
+            group.transitionToFollower(senderId);
         }
         recordContact();
         return true;
     }
 
     private void rejectAppend(int epoch, long previousTerm, long previousIndex) {
-        long hintIndex = Math.max(log.findIndexAtMost(previousTerm, previousIndex), group.commitIndex);
+        long hintIndex = Math.max(log.findIndexAtMost(previousTerm, previousIndex), group.getCommitIndex());
         group.sendMessage(
-                sourceId, new Message.Rejection(group.term, epoch, previousIndex, log.getTerm(hintIndex), hintIndex));
+                sourceId,
+                new Message.Rejection(group.getTerm(), epoch, previousIndex, log.getTerm(hintIndex), hintIndex));
     }
 
     private void abortSnapshot() {

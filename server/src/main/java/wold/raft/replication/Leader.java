@@ -9,11 +9,10 @@ import org.jspecify.annotations.Nullable;
 import wold.raft.Message;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
+import wold.raft.log.Configuration;
 import wold.raft.log.RaftLog;
-import wold.raft.membership.Configuration;
-import wold.raft.membership.LeaderTransfer;
-import wold.raft.membership.Reconciler;
 import wold.runtime.ByteReader;
+import wold.runtime.Invariants;
 
 /**
  * A group's leadership in one term. An entry is sent when it is written to the WAL, so the leader's sync overlaps with
@@ -24,11 +23,13 @@ public final class Leader {
     /** The index of the empty entry that starts the term. */
     final long firstIndex;
 
+    public final long electedAtNanos;
+
     public final LeaderTransfer transfer;
     /** The other members. */
     public Progress[] members = new Progress[0];
     /** Set by {@code transfer}, which the hot path does not load. */
-    public boolean isTransferring;
+    boolean isTransferring;
 
     /** A learner's term query, which is answered conclusively once {@code round} is confirmed. */
     private record LearnerQuery(long nonce, long round) {}
@@ -47,7 +48,7 @@ public final class Leader {
     private long sentRound;
     private long confirmedRound;
     private long lazyDeadlineNanos;
-    private long sweptIndex;
+    private long idleCheckIndex;
     private long idleFromNanos;
     /** The placement under which the members and the leader were last found as desired, or -1. */
     private long settledPlacementVersion = -1;
@@ -71,8 +72,9 @@ public final class Leader {
         this.log = group.log;
         this.writtenIndex = log.getLastIndex();
         this.syncedIndex = writtenIndex;
+        this.electedAtNanos = loop.nowNanos;
         this.firstIndex = writtenIndex + 1;
-        this.sweptIndex = firstIndex;
+        this.idleCheckIndex = firstIndex;
         this.transfer = new LeaderTransfer(group, this);
     }
 
@@ -98,12 +100,13 @@ public final class Leader {
         return isServing
                 && canCommit
                 && !isTransferring
-                && !log.exceedsByteCount(group.commitIndex, log.getLastIndex(), loop.settings.maxUncommittedBytes());
+                && !log.exceedsByteCount(
+                        group.getCommitIndex(), log.getLastIndex(), loop.settings.maxUncommittedBytes());
     }
 
     /** Returns whether nothing was appended recently, so that a transfer disturbs nobody and moves little load. */
     public boolean isIdle() {
-        return sweptIndex == log.getLastIndex() && loop.nowNanos >= idleFromNanos;
+        return idleCheckIndex == log.getLastIndex() && loop.nowNanos >= idleFromNanos;
     }
 
     public long getWrittenIndex() {
@@ -172,7 +175,7 @@ public final class Leader {
     }
 
     public long endEntry(int kind, boolean isUrgent) {
-        long index = log.appendEntry(group.term, kind, loop.entryWriter);
+        long index = log.appendEntry(group.getTerm(), kind, loop.entryWriter);
         if (isUrgent) {
             expediteEntries();
         } else if (index == writtenIndex + 1) {
@@ -186,8 +189,13 @@ public final class Leader {
     }
 
     public void appendConfiguration(List<Integer> voters, List<Integer> learners, List<Integer> exchangedVoters) {
+        if (group.getCommitIndex() < Math.max(firstIndex, group.getConfigurationIndex())) {
+            throw Invariants.createViolation(
+                    "shard=%d cannot change members at commitIndex=%d, before firstIndex=%d and %s have committed",
+                    group.shard, group.getCommitIndex(), firstIndex, group.getConfiguration());
+        }
         new Configuration(
-                        group.term,
+                        group.getTerm(),
                         log.getLastIndex() + 1,
                         voters,
                         learners,
@@ -276,16 +284,21 @@ public final class Leader {
             return;
         }
         long index = body.readVarlong();
+        if (index > writtenIndex) {
+            throw Invariants.createViolation(
+                    "senderId=%d acknowledged index=%d of shard=%d above writtenIndex=%d",
+                    senderId, index, group.shard, writtenIndex);
+        }
         long batch = body.readVarlong();
         member.peer.setLoopCount(body.readVarint());
         member.recordAcknowledgement(index, body.readVarlong(), body.readByte());
         if (loop.syncQueue.isSynced(batch)) {
             syncedIndex = Math.max(syncedIndex, index);
         } else {
-            loop.syncQueue.addLeaderPosition(group, index, batch);
+            loop.unsyncedPositions.addLeaderPosition(group, index, batch);
         }
         boolean hasConfirmed = member.quorumRound > confirmedRound && advanceConfirmedRound();
-        if (member.quorumIndex > group.commitIndex) {
+        if (member.quorumIndex > group.getCommitIndex()) {
             advanceCommitIndex();
         }
         if (hasConfirmed) {
@@ -317,13 +330,13 @@ public final class Leader {
         }
     }
 
-    public void sweep() {
+    public void checkTimeouts() {
         int reachableWeight = 0;
         int countedWeight = 0;
         // A heartbeat carries retainedIndex, so that field must never hold a partial minimum.
-        long newRetainedIndex = group.commitIndex;
+        long newRetainedIndex = group.getCommitIndex();
         for (Progress member : members) {
-            member.sweep();
+            member.checkTimeouts();
             if (member.isReachable()) {
                 reachableWeight += member.weight;
                 countedWeight += member.isRecovering() ? 0 : member.weight;
@@ -336,17 +349,31 @@ public final class Leader {
         canCommit = countedWeight >= requiredWeight;
         // Recovering voters need this leader to catch up with, so they prevent a step-down.
         if (reachableWeight < requiredWeight) {
-            group.election.stepDown();
-        } else if (isServing) {
-            reconcile();
+            group.stepDown();
         }
-        if (sweptIndex != log.getLastIndex()) {
-            sweptIndex = log.getLastIndex();
+        if (idleCheckIndex != log.getLastIndex()) {
+            idleCheckIndex = log.getLastIndex();
             idleFromNanos = loop.nowNanos + loop.settings.heartbeatNanos() / 2;
         }
     }
 
+    public boolean isReconciliationDue() {
+        return isServing
+                && (loop.placement.getVersion() != settledPlacementVersion || loop.isShuttingDown)
+                && !isTransferring
+                && group.isConfigurationCommitted();
+    }
+
+    public void recordSettledPlacement(long placementVersion) {
+        settledPlacementVersion = placementVersion;
+    }
+
     public void close() {
+        if (group.getCommitIndex() > writtenIndex) {
+            throw Invariants.createViolation(
+                    "shard=%d has commitIndex=%d above writtenIndex=%d",
+                    group.shard, group.getCommitIndex(), writtenIndex);
+        }
         isClosed = true;
         if (isServing) {
             isServing = false;
@@ -359,15 +386,6 @@ public final class Leader {
         log.truncateAfter(writtenIndex);
     }
 
-    private void reconcile() {
-        long placementVersion = loop.placement.getVersion();
-        if ((placementVersion != settledPlacementVersion || loop.isShuttingDown)
-                && !isTransferring
-                && group.isConfigurationCommitted()) {
-            settledPlacementVersion = Reconciler.reconcile(group, this) ? placementVersion : -1;
-        }
-    }
-
     private void markDirty() {
         if (!isDirty) {
             isDirty = true;
@@ -376,7 +394,7 @@ public final class Leader {
     }
 
     private void updateMembers() {
-        Configuration configuration = group.configuration;
+        Configuration configuration = group.getConfiguration();
         for (Progress member : members) {
             if (!configuration.isMember(member.nodeId)) {
                 member.close();
@@ -396,7 +414,7 @@ public final class Leader {
 
     private void advanceCommitIndex() {
         long index = Math.min(findQuorumValue(false), syncedIndex);
-        if (index < firstIndex || index <= group.commitIndex) {
+        if (index < firstIndex || index <= group.getCommitIndex()) {
             return;
         }
         canCommit = true;
@@ -434,7 +452,7 @@ public final class Leader {
     private boolean isCommittedLearner(int nodeId) {
         return isServing
                 && group.isConfigurationCommitted()
-                && group.configuration.learners().contains(nodeId);
+                && group.getConfiguration().learners().contains(nodeId);
     }
 
     private void answerLearnerQueries() {
@@ -446,7 +464,12 @@ public final class Leader {
                 group.sendMessage(
                         nodeId,
                         new Message.TermReply(
-                                query.nonce(), group.term, group.configuration, log.getLastIndex(), true, false));
+                                query.nonce(),
+                                group.getTerm(),
+                                group.getConfiguration(),
+                                log.getLastIndex(),
+                                true,
+                                false));
             }
         });
         learnerQueries.values().removeIf(query -> query.round() <= confirmedRound);

@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import wold.raft.RaftLoop;
-import wold.raft.membership.TransferPacer;
 import wold.runtime.DecodingException;
 
 /** Another node as one loop sees it: its health, and the flow control of catch-up and snapshot traffic to it. */

@@ -90,7 +90,7 @@ public final class Progress {
 
     /** Returns whether the member counts toward the leader's contact with a majority. */
     boolean isReachable() {
-        int factor = group.election.getStepDownFactor();
+        int factor = group.getStepDownFactor();
         return loop.nowNanos - replyNanos < factor * loop.settings.electionTimeoutNanos()
                 && !(peer.isSuspected() && peer.getStableNanos() >= factor * loop.settings.heartbeatNanos());
     }
@@ -100,14 +100,15 @@ public final class Progress {
         return mode == Mode.STREAMING
                 && windowBytes == 0
                 && !peer.isSuspected()
-                && quorumIndex >= Math.max(leader.firstIndex, group.configuration.index());
+                && quorumIndex
+                        >= Math.max(leader.firstIndex, group.getConfiguration().index());
     }
 
     public boolean canLead() {
         return isVoter() && (flags & ~(Message.LAGGING_FLAG | Message.WARMING_UP_FLAG)) == 0 && isCaughtUp();
     }
 
-    /** Returns whether the member lags because its node has just started, so that waiting for it pays. */
+    /** Returns whether the member lags because its node has just started, in which case the lag is temporary. */
     public boolean isWarmingUp() {
         return (flags & Message.WARMING_UP_FLAG) != 0 || (isLagging() && peer.isRecentlyStarted());
     }
@@ -116,7 +117,7 @@ public final class Progress {
         return (flags & Message.LAGGING_FLAG) != 0;
     }
 
-    /** A leader whose disk is stalled sends nothing, so that its followers time out. {@link #sweep} resumes. */
+    /** A leader whose disk is stalled sends nothing, so that its followers time out. {@link #checkTimeouts} resumes. */
     void streamEntries() {
         while (mode == Mode.STREAMING && sentIndex < leader.getWrittenIndex() && !loop.isDiskStalled) {
             sendEntries(log);
@@ -226,7 +227,7 @@ public final class Progress {
         }
     }
 
-    void sweep() {
+    void checkTimeouts() {
         peer.recordUse();
         streamEntries();
         long heartbeatNanos = loop.settings.heartbeatNanos();
@@ -334,10 +335,10 @@ public final class Progress {
         long unsyncedBatch = leader.getUnsyncedBatch();
         ByteWriter writer = loop.outbox
                 .beginMessage(nodeId, group.shard, Message.APPEND)
-                .writeVarint(group.term)
+                .writeVarint(group.getTerm())
                 .writeVarint(epoch)
                 .writeVarint(leader.getSentRound())
-                .writeVarint(group.commitIndex)
+                .writeVarint(group.getCommitIndex())
                 .writeVarint(leader.getRetainedIndex())
                 .writeVarint(unsyncedBatch);
         if (unsyncedBatch != 0) {

@@ -79,6 +79,6 @@ final class SnapshotReceiver {
     }
 
     private void sendReply() {
-        group.sendMessage(senderId, new Message.SnapshotReply(group.term, transferId, writtenChunkCount));
+        group.sendMessage(senderId, new Message.SnapshotReply(group.getTerm(), transferId, writtenChunkCount));
     }
 }

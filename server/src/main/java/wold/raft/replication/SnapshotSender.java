@@ -101,7 +101,7 @@ final class SnapshotSender {
             progressNanos = loop.nowNanos;
         }
         hasReadEnd = rows.length == 0;
-        var chunk = new Message.SnapshotChunk(group.term, transferId, lastTerm, lastIndex, readChunkCount++, rows);
+        var chunk = new Message.SnapshotChunk(group.getTerm(), transferId, lastTerm, lastIndex, readChunkCount++, rows);
         unacknowledgedChunks.add(chunk);
         group.sendMessage(peer.nodeId, chunk);
         readNextChunk();

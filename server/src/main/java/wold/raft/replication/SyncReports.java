@@ -4,7 +4,6 @@ import org.agrona.collections.Long2ObjectHashMap;
 import wold.raft.Message;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
-import wold.raft.log.PositionQueue;
 import wold.runtime.ByteReader;
 
 /**

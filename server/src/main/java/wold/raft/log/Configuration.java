@@ -1,9 +1,10 @@
-package wold.raft.membership;
+package wold.raft.log;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import wold.raft.ShardPlacement;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 

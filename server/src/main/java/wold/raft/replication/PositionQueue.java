@@ -1,4 +1,4 @@
-package wold.raft.log;
+package wold.raft.replication;
 
 import org.agrona.collections.LongArrayQueue;
 import wold.raft.RaftGroup;
@@ -25,7 +25,7 @@ public final class PositionQueue {
     public void addPosition(long awaitedBatch, RaftGroup group, long index, long leaderBatch) {
         positions.addLong(awaitedBatch);
         positions.addLong(group.shard);
-        positions.addLong(group.term);
+        positions.addLong(group.getTerm());
         positions.addLong(index);
         positions.addLong(leaderBatch);
     }
@@ -42,7 +42,7 @@ public final class PositionQueue {
             long term = positions.pollLong();
             long index = positions.pollLong();
             long leaderBatch = positions.pollLong();
-            if (group != null && term == group.term && group.isReady) {
+            if (group != null && term == group.getTerm() && group.isReady()) {
                 handler.handlePosition(group, index, leaderBatch);
             }
         }
@@ -51,11 +51,11 @@ public final class PositionQueue {
     private void prefetchGroups(long syncedBatch) {
         LongArrayQueue.LongIterator position = positions.iterator();
         while (position.hasNext() && position.nextValue() <= syncedBatch) {
-            loop.prefetcher.announceVisit((int) position.nextValue(), false);
+            loop.prefetcher.queuePrefetch((int) position.nextValue(), false);
             position.nextValue();
             position.nextValue();
             position.nextValue();
         }
-        loop.prefetcher.prefetchAnnounced();
+        loop.prefetcher.prefetchQueued();
     }
 }

@@ -1,11 +1,9 @@
-package wold.raft.membership;
+package wold.raft.replication;
 
 import org.jspecify.annotations.Nullable;
 import wold.raft.Message;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
-import wold.raft.replication.Leader;
-import wold.raft.replication.Progress;
 
 /**
  * Hands leadership to another voter. The leader first refuses new work while work in progress drains. It then freezes
@@ -19,7 +17,7 @@ public final class LeaderTransfer {
     private @Nullable Progress target;
     private boolean isLogFrozen;
     private long phaseDeadlineNanos;
-    private long orderNanos;
+    private long timeoutNowNanos;
     private long nextAttemptNanos;
 
     public LeaderTransfer(RaftGroup group, Leader leader) {
@@ -33,7 +31,7 @@ public final class LeaderTransfer {
     }
 
     /** Does nothing shortly after a failed transfer. */
-    void start(Progress newTarget) {
+    public void start(Progress newTarget) {
         if (loop.nowNanos >= nextAttemptNanos) {
             target = newTarget;
             leader.isTransferring = true;
@@ -58,10 +56,10 @@ public final class LeaderTransfer {
             isLogFrozen = true;
             phaseDeadlineNanos = loop.nowNanos + member.peer.getReplyTimeoutNanos();
         }
-        if (isLogFrozen && leader.getUnsyncedBatch() == 0 && loop.nowNanos >= orderNanos) {
+        if (isLogFrozen && leader.getUnsyncedBatch() == 0 && loop.nowNanos >= timeoutNowNanos) {
             loop.reachFaultPoint("raft.beforeLeaderTransfer");
-            orderNanos = loop.nowNanos + loop.settings.retryNanos();
-            group.sendMessage(member.nodeId, new Message.CampaignOrder(group.term, leader.getWrittenIndex()));
+            timeoutNowNanos = loop.nowNanos + loop.settings.retryNanos();
+            group.sendMessage(member.nodeId, new Message.TimeoutNow(group.getTerm(), leader.getWrittenIndex()));
         }
         group.requestTicks();
     }

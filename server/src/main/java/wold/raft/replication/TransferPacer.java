@@ -1,4 +1,4 @@
-package wold.raft.membership;
+package wold.raft.replication;
 
 import wold.raft.RaftLoop;
 
@@ -20,7 +20,7 @@ public final class TransferPacer {
     }
 
     /** Returns whether a transfer may start now, and if so counts it. */
-    boolean tryAcquireTransfer(boolean isPeerLagging) {
+    public boolean tryAcquireTransfer(boolean isPeerLagging) {
         if (loop.nowNanos < nextTransferNanos) {
             return false;
         }

@@ -1,0 +1,58 @@
+package wold.raft;
+
+import static wold.runtime.PeerStatus.NO_NODE;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wold.raft.ReplicaStatus.Role;
+import wold.raft.ReplicaStatus.WaitReason;
+import wold.raft.election.Recovery;
+import wold.raft.replication.Leader;
+
+/** Derives a {@link ReplicaStatus} from a group and its roles. */
+final class ReplicaStatuses {
+    private ReplicaStatuses() {}
+
+    static ReplicaStatus createStatus(RaftGroup group) {
+        Leader leader = group.getLeader();
+        Recovery recovery = group.getRecovery();
+        Role role = leader != null ? Role.LEADER : group.election.isCampaigning() ? Role.CANDIDATE : Role.FOLLOWER;
+        WaitReason waitReason = getWaitReason(group, leader, recovery);
+        int awaitedNodeId = recovery == null ? NO_NODE : recovery.getAwaitedNodeId();
+        return new ReplicaStatus(
+                group.shard,
+                role,
+                group.getHighestKnownTerm(),
+                group.getLeaderId(),
+                leader != null && leader.isServing(),
+                group.storage.getHardState().diskIdentity() != group.loop.storage.getDiskIdentity() || recovery != null,
+                group.storage.getHardState().isIncomplete(),
+                group.getConfiguration(),
+                group.isConfigurationCommitted(),
+                group.log.getLastTerm(),
+                group.log.getLastIndex(),
+                group.getAppliedIndex(),
+                leader == null ? 0 : leader.getMaxLagEntries(),
+                leader == null ? List.of() : leader.listMemberIds(member -> member.isVoter() && member.isCaughtUp()),
+                leader == null ? List.of() : leader.listMemberIds(member -> member.canLead() && !member.isWarmingUp()),
+                waitReason,
+                awaitedNodeId);
+    }
+
+    private static WaitReason getWaitReason(RaftGroup group, @Nullable Leader leader, @Nullable Recovery recovery) {
+        if (!group.isReady()) {
+            return group.isObsolete() ? WaitReason.OBSOLETE_DISK : WaitReason.LOADING_STATE;
+        } else if (leader != null) {
+            return leader.isServing() ? WaitReason.NONE : WaitReason.FIRST_COMMIT;
+        } else if (recovery != null && recovery.isQuorumLost()) {
+            return WaitReason.LOST_DISKS;
+        } else if (group.follower.isReceivingSnapshot()) {
+            return WaitReason.SNAPSHOT;
+        } else if (recovery != null && !recovery.hasAdoptedTerm()) {
+            return WaitReason.TERM_OF_MEMBER;
+        } else if (group.getLeaderId() == NO_NODE) {
+            return WaitReason.ELECTION;
+        }
+        return recovery == null ? WaitReason.NONE : WaitReason.CATCH_UP;
+    }
+}
