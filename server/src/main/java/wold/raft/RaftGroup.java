@@ -500,6 +500,7 @@ public final class RaftGroup implements Replica {
                 && log.getByteCount(log.getBaseIndex(), appliedIndex) > logShareBytes) {
             spilledLog.spillThrough(log.findSpanStart(appliedIndex, logShareBytes / 2), loop.settings.maxAppendBytes());
         }
+        log.trimCapacity(logShareBytes);
     }
 
     private Leader getServingLeader() {

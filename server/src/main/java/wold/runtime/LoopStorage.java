@@ -34,6 +34,11 @@ public interface LoopStorage {
     /** Returns how long the oldest unfinished {@link ShardStore#load} of this loop has waited, or 0 without one. */
     long getLoadDelayNanos();
 
+    /** Returns the size of the log batches that are on the heap until their sync. */
+    default long getUnsyncedBytes() {
+        return 0;
+    }
+
     /** Why new writes should be refused. */
     enum Pressure {
         NONE,

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
+import wold.node.process.Listener;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.Invariants;
@@ -35,6 +36,7 @@ public final class StorageLoop implements LoopStorage {
     private ByteWriter openBatch = new ByteWriter(INITIAL_BATCH_BYTES);
     private long openBatchNumber = 1;
     private int recordOffset;
+    private long unsyncedBytes;
     private boolean isRewritingLog;
     private @Nullable Listener listener;
     private @Nullable WriteBuffer frozenBuffer;
@@ -113,11 +115,15 @@ public final class StorageLoop implements LoopStorage {
 
     private void submitBatch(ByteWriter batch) {
         long batchNumber = openBatchNumber++;
+        unsyncedBytes += batch.getLength();
         disk.log().appendBatch(batch, _ -> loop.executor().execute(() -> onBatchSynced(batch, batchNumber)));
     }
 
     private void onBatchSynced(ByteWriter batch, long batchNumber) {
-        if (pooledBatches.size() < MAX_POOLED_BATCH_COUNT && batch.getArray().length <= MAX_POOLED_BATCH_BYTES) {
+        unsyncedBytes -= batch.getLength();
+        // The size limit falls as the pool fills, which keeps the whole pool below 12 MB.
+        if (pooledBatches.size() < MAX_POOLED_BATCH_COUNT
+                && batch.getArray().length <= MAX_POOLED_BATCH_BYTES / (1 + pooledBatches.size() / 4)) {
             pooledBatches.push(batch.truncate(0));
         }
         Objects.requireNonNull(listener).onSynced(batchNumber);
@@ -144,6 +150,11 @@ public final class StorageLoop implements LoopStorage {
     @Override
     public Pressure getPressure() {
         return checkpointer.getPressure();
+    }
+
+    @Override
+    public long getUnsyncedBytes() {
+        return unsyncedBytes;
     }
 
     @Override

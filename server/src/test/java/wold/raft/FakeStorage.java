@@ -114,6 +114,13 @@ final class FakeStorage implements LoopStorage {
     }
 
     @Override
+    public long getUnsyncedBytes() {
+        return unsyncedRecords.stream()
+                .mapToLong(unsynced -> unsynced.body().length)
+                .sum();
+    }
+
+    @Override
     public long getLoadDelayNanos() {
         return 0;
     }

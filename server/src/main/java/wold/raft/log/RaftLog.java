@@ -278,6 +278,16 @@ public final class RaftLog {
         }
     }
 
+    /**
+     * Shrinks an array of over {@code maxIdleBytes} that is at least half empty. Otherwise every log would keep the
+     * capacity of its largest entry.
+     */
+    public void trimCapacity(long maxIdleBytes) {
+        if (bytes.length > Math.max(maxIdleBytes, INITIAL_BYTES) && tailOffset <= bytes.length / 2) {
+            bytes = Arrays.copyOf(bytes, Math.max(INITIAL_BYTES, tailOffset + tailOffset / 4));
+        }
+    }
+
     private void moveEntriesToFront() {
         int garbageBytes = getEndOffset(baseIndex);
         int liveBytes = getByteCount(baseIndex, lastIndex);

@@ -86,6 +86,13 @@ public final class Follower {
             rejectAppend(epoch, previousTerm, previousIndex);
             return;
         }
+        if (body.hasRemaining()
+                && loop.storage.getUnsyncedBytes()
+                        > Math.max(loop.settings.maxLogBytes() / 2, loop.settings.maxUncommittedBytes())) {
+            // The other members commit without this disk, so nothing else bounds its queue. The leader sends the
+            // entries again.
+            return;
+        }
         long oldLastIndex = log.getLastIndex();
         long oldLastTerm = log.getLastTerm();
         long endIndex = log.mergeRuns(previousIndex, body, group.getCommitIndex());
