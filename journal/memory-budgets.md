@@ -64,3 +64,17 @@ characters, whose JSON is six times as large; unread `ALL_NEW` responses; compre
 
 Memory is bounded, but CPU is not shared fairly. Floods of pings or of tiny headers stop the other requests of a loop for seconds, and
 with items of control characters every batch read timed out.
+On a heavily shared machine, with 1,024 MiB and 1,000 large items, 160 concurrent batch readers got no answer either.
+
+## Cost to a purchase
+
+Not settled. Both comparisons of 9ef5098 with af42b98 are exploratory, on a machine with other work.
+
+| measurement | before | after |
+| --- | --- | --- |
+| goodput/s at 20,000/s offered, three one-loop nodes on six cores, in turn | 18,775; 19,945; 18,250 | 17,274; 17,858; 15,121 |
+| µs per transaction in those runs | 169; 149; 165 | 167; 179; 223 |
+| `CommitCpuBenchmark` in µs, both at once, unpinned | 24.5; 16.4; 13.3 | 35.5; 22.0; 23.8 |
+| the same, both pinned to one core, on four cores | 73.7; 67.0; 74.1; 77.8 | 79.6; 72.9; 72.2; 77.9 |
+
+Most pairs are slower afterwards, so a regression is possible. It needs a measurement on an idle machine.
