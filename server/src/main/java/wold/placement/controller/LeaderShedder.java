@@ -29,11 +29,17 @@ public final class LeaderShedder {
     /** A loop that is busier has no headroom, although it may not be saturated. */
     private static final int MAX_BUSY_PERCENT = 85;
 
+    /** While the other leaders have no headroom either, leaders return to a node that is not starved up to this limit. */
+    private static final int PEAK_BUSY_PERCENT = 95;
+
     /** A saturated loop is starved if it gets less than this fraction of the CPU that an equally busy peer would get. */
     private static final double STARVED_CPU_FRACTION = 0.65;
 
     /** Following all of its shards costs a node at least as much as leading one in this many. */
-    private static final int MIN_LED_DIVISOR = 4;
+    private static final int MIN_LED_DIVISOR = 2;
+
+    /** A step that would return less than one in this many of a node's shards only follows the noise of the measurement. */
+    private static final int MIN_RETURN_DIVISOR = 16;
 
     /** The transfers of one step end within this time. */
     private static final long TRANSFER_NANOS = SECONDS.toNanos(1);
@@ -116,43 +122,55 @@ public final class LeaderShedder {
                 .filter(Objects::nonNull)
                 .filter(health -> health.leaderCount() > 0)
                 .toList();
-        // Under general overload only the slowest leader is saturated, because its refusals relieve the others.
+
         long headroomCount =
                 leaderHealths.stream().filter(LeaderShedder::hasHeadroom).count();
-        boolean isSaturationLocal = headroomCount > 0 && 2 * headroomCount >= leaderHealths.size() - 1;
+
         homeByNodeId.forEach((nodeId, home) -> {
             Health health = getHealth.apply(nodeId);
             if (health == null || nowNanos < home.nextStepNanos) {
                 return;
             }
+            // Under general overload only the slowest leader is saturated, because its refusals relieve the others.
+            int ownCount = health.leaderCount() > 0 ? 1 : 0;
+            long otherHeadroomCount = headroomCount - (hasHeadroom(health) ? ownCount : 0);
+            boolean othersHaveHeadroom =
+                    otherHeadroomCount > 0 && 2 * otherHeadroomCount >= leaderHealths.size() - ownCount;
             if (health.isSaturated() && health.leaderCount() > 0) {
                 home.shards.stream()
-                        .filter(shard -> !current.get(shard) && canShed(topology, shard, health, isSaturationLocal))
+                        .filter(shard -> !current.get(shard) && canShed(topology, shard, health, othersHaveHeadroom))
                         .limit(Math.ceilDiv(home.shards.size(), SHED_STEP_COUNT))
                         .forEach(planned::set);
-            } else if (home.shedCount > 0 && hasHeadroom(health) && nowNanos >= home.earliestReturnNanos) {
-                // Attributing all of the load to the remaining leaders underestimates the headroom.
-                long ledCount = Math.max(
-                        home.shards.size() - home.shedCount, Math.ceilDiv(home.shards.size(), MIN_LED_DIVISOR));
-                long returnCount =
-                        ledCount * (MAX_BUSY_PERCENT - health.busyPercent()) / Math.max(1, health.busyPercent());
+            } else if (health.isResponsive() && nowNanos >= home.earliestReturnNanos) {
+
                 home.shards.reversed().stream()
                         .filter(current::get)
-                        .limit(returnCount)
+                        .limit(computeReturnCount(home, health, othersHaveHeadroom))
                         .forEach(planned::clear);
             }
         });
         return planned;
     }
 
-    private boolean canShed(Topology topology, int shard, Health source, boolean isSaturationLocal) {
+    private boolean canShed(Topology topology, int shard, Health source, boolean othersHaveHeadroom) {
         Health target = getHealth.apply(
                 topology.getFirstReplica(shard, topology.getLeaderPlacement().getAlternateSite(shard)));
         return target != null
                 && target.isResponsive()
-                && (isSaturationLocal
+                && (othersHaveHeadroom
                         || source.cpuPercent() * target.busyPercent()
                                 < STARVED_CPU_FRACTION * 100 * target.cpuPercent());
+    }
+
+    private static long computeReturnCount(HomeNode home, Health health, boolean othersHaveHeadroom) {
+        boolean isStarved = health.cpuPercent() < STARVED_CPU_FRACTION * health.busyPercent();
+        int headroomPercent =
+                (isStarved || othersHaveHeadroom ? MAX_BUSY_PERCENT : PEAK_BUSY_PERCENT) - health.busyPercent();
+        // Attributing all of the load to the remaining leaders underestimates how many more fit.
+        long ledCount =
+                Math.max(home.shards.size() - home.shedCount, Math.ceilDiv(home.shards.size(), MIN_LED_DIVISOR));
+        long returnCount = ledCount * headroomPercent / Math.max(1, health.busyPercent());
+        return returnCount >= Math.min(home.shedCount, home.shards.size() / MIN_RETURN_DIVISOR) ? returnCount : 0;
     }
 
     private static void delayReturn(HomeNode home, long nowNanos) {
