@@ -55,3 +55,5 @@ the voters. Other survivors are erased, because they may have applied entries th
 `ReplicaModel` erases any number of disks, and fails without `INCOMPLETE_QUORUM_WAITS`. It does not model founding or resets.
 The simulator's `UNMOUNTED_DISKS` restarts two or three sites on empty disks and then on their own. It cannot copy a running
 process, so a memory snapshot is tested on Raft alone, and by `SUSPEND`.
+`ShardResetTest` resets half of the shards under load; 400 seeds ended without a stuck request, mark or vote. On six real
+processes with five replicas, killed under load, `cluster recover` restarted 121 small shards in 11 s.

@@ -77,6 +77,13 @@ a leader that counts itself before its sync (`LEADER_WAITS_FOR_SYNC`) at seed 28
 - **A removed replica stayed forever** in 1 of 6,000 random schedules: its uncommitted configuration had a higher index
   than the whole committed log. Removal now compares term and index.
 
+## Checked transitions
+
+Four classes assigned `RaftGroup`'s fields, and 24 of 34 classes formed one cycle. The fields are now private, each transition
+checks its precondition, and the sub-packages have an enforced order. The roles still refer to `RaftGroup` and `RaftLoop`, which
+own them. Removing that last cycle would need a state object and a listener per group, and so one more cache miss per message
+([raft-cache-misses.md](raft-cache-misses.md)); it was not built.
+
 ## How strong the tests are
 
 Fifteen rules were disabled one at a time. Four of these mutations passed every test at first: inference for an earlier

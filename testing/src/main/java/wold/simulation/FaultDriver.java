@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import wold.routing.Topology;
+import wold.runtime.CommitWitness;
 import wold.simulation.FaultPlan.Fault;
 
 /**
@@ -290,6 +291,9 @@ final class FaultDriver {
         machine.killProcess(downtimeNanos);
         if (scheduler.random.nextBoolean()) {
             machine.cutPower(downtimeNanos);
+        }
+        if (scheduler.random.nextBoolean()) {
+            machine.witness = new CommitWitness(cluster.settings.shardCount() + 1);
         }
         damage.accept(machine);
     }
