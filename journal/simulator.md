@@ -190,7 +190,7 @@ given every seed another schedule, so the older entries of `failed-seeds.csv` no
 ## From seeds to scripts
 
 A list of 30 seeds that once failed checked nothing once the code had moved them to other schedules, so it was deleted. Each
-product defect among them now has a scripted test, and a mutation that restores the defect and fails that test. Seeds 1204 and 1809
+product defect among them now has a scripted test, and all but one have a mutation that restores the defect and fails that test. Seeds 1204 and 1809
 were the snapshot livelock at a small catch-up window, and the rest were defects of the simulator.
 
 | seeds | mutation |
@@ -203,7 +203,7 @@ were the snapshot livelock at a small catch-up window, and the rest were defects
 | 1392 | `RECOVERY_ASKS_CANDIDATE` |
 | 2534 | `LEADER_CONFIRMS_NO_WATCH` |
 | 3974 | `STALE_MAP_CHANGES_NO_MEMBER` |
-| 22948 | `DEPOSED_LEADER_PREFETCHES_NOTHING` |
+| 22948 | None. `flushesNoEntryThatASuccessorTruncatedInTheSameIteration` scripts the schedule, but the prefetch has been rewritten since, and survives it without the guard |
 | 54363 | `REPAIR_BEFORE_BALANCING` |
 
 `FENCE`, `COMMIT_VOTE_ID`, `ORPHAN_DECISION_COMMITTED` and `READ_CONFIRMS_TERM` survived 600 seeds, and got scripts too.

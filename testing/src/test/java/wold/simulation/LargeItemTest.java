@@ -38,15 +38,7 @@ class LargeItemTest {
 
     private final Scenario scenario = new Scenario();
     private final ExpressionCompiler compiler = new ExpressionCompiler();
-    private final KeySchema schema = new KeySchema(new TableDefinition(
-            1000,
-            "large",
-            new TableDefinition.KeyAttribute("id", TableDefinition.KeyType.N),
-            null,
-            0,
-            false,
-            null,
-            false));
+    private KeySchema schema = createSchema(1000);
     private long lastTokenIndex;
 
     @AfterEach
@@ -131,6 +123,31 @@ class LargeItemTest {
         assertThat(burst.peakBytes()).isBetween(MAX_REQUEST_BYTES / 8, MAX_REQUEST_BYTES / 4 + (4 << 20));
     }
 
+    /** An attempt cannot time out after its final Prepare, so that must not wait for memory that such attempts hold. */
+    @Test
+void finishesPipelinedUpdatesOfAnItemThatGrowsAfterTheirAdmission() { assertThat(runPipelinedBurst(true).resultTypes()).contains(Result.Committed.class); }
+
+@Test
+void throttlesLargePipelinedUpdatesBeyondTheirBudget() { assertThat(runPipelinedBurst(false).peakBytes()).isLessThan(MAX_REQUEST_BYTES / 4 + 4 * ITEM_BYTES); }
+
+private Burst runPipelinedBurst(boolean growsAfterFirstPrepares) {
+        schema = createSchema(scenario.createPipelinedTable().id());
+        int id = listIds(1, 1).getFirst();
+        BiConsumer<Database, Consumer<Result>> increment = (database, answer) -> database.writeTransaction(createToken(), createToken(), List.of(createIncrement(id)), answer);
+        assertThat(runBurst(8, increment).resultTypes()).contains(Result.Cancelled.class);
+        scenario.simulation.waitUntilQuiescent();
+        if (growsAfterFirstPrepares) { scenario.cluster.connectClient(20 * Scheduler.MILLISECOND, selectSite(SITE_A), loop -> loop.getNodeLoop().getDatabase().writeItem(null, createPut(id), _ -> {}));
+        } else { assertThat(commitTransaction(List.of(createPut(id)))).isInstanceOf(Result.Committed.class); }
+
+        Burst burst = runBurst(200, increment);
+
+        scenario.simulation.waitUntilQuiescent();
+        int commitCount = Collections.frequency(burst.resultTypes(), Result.Committed.class);
+        assertThat(commitCount).isGreaterThan(10);
+        assertThat(Items.getLong(((Result.Items) readItems(List.of(id), false)).items().getFirst(), "n")).isBetween((long) commitCount, 200L);
+return burst;
+    }
+
     @Test
     void throttlesLargePlainWritesBeyondTheirBudget() {
         List<Integer> ids = putItems(1, 1);
@@ -189,7 +206,17 @@ class LargeItemTest {
         return ids;
     }
 
-    private byte[] encodeKey(int id) {
+    private static KeySchema createSchema(int tableId) { return new KeySchema(new TableDefinition(
+            tableId,
+            "large",
+            new TableDefinition.KeyAttribute("id", TableDefinition.KeyType.N),
+            null,
+            0,
+            false,
+            null,
+            false)); }
+
+private byte[] encodeKey(int id) {
         return schema.encodeKey(Items.encode(Map.of("id", id)));
     }
 

@@ -88,6 +88,25 @@ class LateMessageTest {
         assertThat(scenario.resolveWrite(SITE_B, debit)).isInstanceOf(Result.Cancelled.class);
     }
 
+    /** The participant still routes to the deposed coordinator, which does not know its successor's attempt. */
+    @Test
+    void getsNoOrphanReleaseFromADeposedCoordinator() {
+        scenario.cluster.addPartition((sender, receiver) -> sender.equals(coordinator) && receiver.site != SITE_A);
+        scenario.cluster.network.addFilter((_, receiver, type, _) -> receiver.equals(coordinator) && Scenario.isRaftMessage(type) ? MessageFilter.DROP : MessageFilter.PASS);
+        scenario.waitUntil("site b elects a leader", () -> scenario.getLeader(COORDINATOR_SHARD).site == SITE_B);
+        scenario.dropMessages(RESOLVE);
+        var queryCount = new AtomicInteger();
+        scenario.cluster.network.addFilter((_, receiver, type, _) -> {
+            queryCount.addAndGet(type == Scenario.ORPHAN_QUERY && receiver.equals(coordinator) ? 1 : 0);
+            return MessageFilter.PASS;
+        });
+        scenario.simulation.repeatUntil(Result.Committed.class, scenario.getLeader(COORDINATOR_SHARD)::equals, (loop, answer) -> scenario.client.sendWrite(loop, transaction, answer));
+        scenario.waitUntil("the participant asks the deposed coordinator", () -> queryCount.get() > 0);
+        scheduler.runFor(100 * MILLISECOND);
+
+        assertThat(scenario.getMarkCount()).isEqualTo(1);
+    }
+
     /** The first shard is empty when the scan collects it, and the transaction commits before the last one is collected. */
     @Test
     void returnsNoPartOfATransactionInAPageThatSpansAnEmptyShard() {

@@ -11,7 +11,7 @@ import wold.transaction.protocol.OperationList;
  * items are prepared later, so that they hold their marks for less time or, as the last agent, not at all.
  */
 final class PrepareSender {
-    /** A last agent that has found this many final Prepares stale gets an ordinary one, which always yields a vote. */
+    /** A last agent that has found this many final Prepares stale must vote on the next, with marks if necessary. */
     private static final int MAX_FINAL_PREPARE_COUNT = 4;
 
     /** Outside this range a wait lengthens the attempt by more than it shortens the hold (journal/retry-jitter.md). */
@@ -173,7 +173,7 @@ final class PrepareSender {
                         mustVote ? Message.Prepare.Kind.MUST_VOTE : kind,
                         deferralMicros,
                         part.allowedBytes,
-                        agent != null && isAgent && !mustVote
+                        agent != null && isAgent && agent.finalPrepareCount > 0
                                 ? new Message.Delegation(agent.requestPosition, attempt.getEpoch())
                                 : null));
     }

@@ -396,6 +396,6 @@ public final class TailItems {
     }
 
     private ByteBudget getBudget(Mark mark) {
-        return memory.getWriteBudget(mark.hasAllowance ? RequestMemory.MAX_TRANSACTION_BYTES : mark.reservedBytes);
+        return mark.isFinal ? memory.getFinalVoteBudget() : memory.getWriteBudget(mark.hasAllowance ? RequestMemory.MAX_TRANSACTION_BYTES : mark.reservedBytes);
     }
 }

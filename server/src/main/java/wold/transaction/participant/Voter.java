@@ -1,5 +1,6 @@
 package wold.transaction.participant;
 
+import wold.runtime.ShardStore;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +45,13 @@ final class Voter {
 
     void handlePrepare(ShardLeader leader, int senderId, Message.Prepare prepare) {
         CollectedReads reads = leader.collectedReads;
-        if (reads != null && prepare.delegation() != null && reads.wouldFailRead(prepare)) {
-            reads.postponePrepare(prepare, () -> resumePrepare(leader, senderId, prepare));
+        if (reads != null && prepare.delegation() != null && reads.wouldFailRead(prepare) && !services.memory.getFinalVoteBudget().isExhausted()) {
+            int requestBytes = PayloadSizes.getOperationBytes(prepare.operations());
+            services.memory.getFinalVoteBudget().addBytes(requestBytes);
+            reads.postponePrepare(prepare, () -> {
+                services.memory.getFinalVoteBudget().addBytes(-requestBytes);
+                resumePrepare(leader, senderId, prepare);
+            });
             services.reachFaultPoint("participant.afterFinalPreparePostponed");
         } else {
             answerPrepare(leader, senderId, prepare);
@@ -63,6 +69,10 @@ final class Voter {
         if (vote == null) {
             Contention hotItem = hotItems.findFirstHotItem(prepare);
             Message answer = createAnswerWithoutVote(leader, prepare, hotItem != null);
+            
+            if (answer instanceof Message.DelegationRequest && prepare.delegation() == null && !admitDelegation(leader, senderId, prepare)) {
+                return;
+            }
             if (answer != null) {
                 services.sender.sendMessage(senderId, prepare.attempt().shard(), answer);
                 return;
@@ -104,7 +114,7 @@ final class Voter {
         if (delegation == null) {
             return hasHotItem ? hotItems.createAnswerWithoutVote(leader, prepare) : null;
         }
-        if (leader.retainsVotesAfter(delegation.requestPosition())) {
+        if (leader.retainsVotesAfter(delegation.requestPosition()) || prepare.kind() == Message.Prepare.Kind.MUST_VOTE) {
             return null;
         }
         // This may be a late copy for an attempt that has committed with a vote that is now dropped. Only a coordinator
@@ -113,7 +123,10 @@ final class Voter {
         return new Message.DelegationRequest(prepare.attempt(), leader.getTailPosition(), 0);
     }
 
-    /** Evaluates the operations, appends the vote and marks the items. Returns null if an item must be loaded first or {@link #admitVote} fails. */
+    /**
+     * Evaluates the operations, appends the vote and marks the items. Returns null if an item must be loaded first or
+     * {@link #admitVote} fails.
+     */
     private @Nullable Vote castVote(
             ShardLeader leader, int senderId, Message.Prepare prepare, @Nullable Contention hotItem) {
         Message.Delegation delegation = prepare.delegation();
@@ -169,6 +182,7 @@ final class Voter {
                 yes ? List.of() : reasons,
                 services.markClock.getNanos());
         vote.hasAllowance = prepare.allowedBytes() > 0;
+vote.isFinal = delegation != null;
         items.addMark(vote, yes ? changes : List.of(), false);
         vote.hotItem = hotItem;
         votes.addVote(vote);
@@ -177,18 +191,37 @@ final class Voter {
         if (leader.collectedReads != null) {
             leader.collectedReads.recordVote(prepare.attempt());
         }
-        if (yes && delegation != null) {
+        if (yes && delegation != null && leader.retainsVotesAfter(delegation.requestPosition())) {
             resolver.installFinalVote(vote);
         }
         hotItems.recordVote(vote, prepare);
         return vote;
     }
 
+    /** Measures the items before a DelegationRequest, since the coordinator can throttle an attempt only until then. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean admitDelegation(ShardLeader leader, int senderId, Message.Prepare prepare) {
+        int itemBytes = 0;
+        for (int index = 0; index < prepare.operations().size() && itemBytes <= RequestMemory.MAX_TRANSACTION_BYTES; index++) {
+            Operation operation = prepare.operations().get(index);
+            byte[] value = needsItem(leader, operation) ? items.getValue(leader, operation.key()) : null;
+            if (value == ShardStore.NOT_CACHED) {
+                loadItems(leader, senderId, prepare);
+                return false;
+            }
+            itemBytes += operation.key().length + PayloadSizes.getItemBytes(value);
+        }
+        return admitVote(leader, senderId, prepare, itemBytes);
+    }
+
+    private boolean needsItem(ShardLeader leader, Operation operation) {
+        return TailItems.readsItem(leader, operation) && items.findConflictingMark(leader, operation) == null;
+    }
+
     /** Loads only the items that the evaluation reads, since a load has a size limit. */
     private void loadItems(ShardLeader leader, int senderId, Message.Prepare prepare) {
         List<byte[]> keys = prepare.operations().stream()
-                .filter(operation ->
-                        TailItems.readsItem(leader, operation) && items.findConflictingMark(leader, operation) == null)
+                .filter(operation -> needsItem(leader, operation))
                 .map(Operation::key)
                 .toList();
         items.loadItems(
@@ -211,7 +244,10 @@ final class Voter {
                     new Message.SizeReport(prepare.attempt(), leader.shard, itemBytes));
             return false;
         }
-        return services.memory.canContinueWrite(
+        if (prepare.delegation() != null) {
+return !services.memory.getFinalVoteBudget().isExhausted();
+}
+return services.memory.canContinueWrite(
                 prepare.allowedBytes() > 0 ? RequestMemory.MAX_TRANSACTION_BYTES : itemBytes);
     }
 }

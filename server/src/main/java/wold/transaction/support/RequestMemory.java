@@ -19,6 +19,7 @@ public final class RequestMemory {
     private final int smallWriteBytes;
     private final ByteBudget smallWrites;
     private final ByteBudget largeWrites;
+private final ByteBudget finalVotes;
     private final ByteBudget smallReads;
     private final ByteBudget largeReads;
 
@@ -27,6 +28,7 @@ public final class RequestMemory {
         smallWriteBytes = (int) Math.min(MAX_SMALL_WRITE_BYTES, maxBytes / 1024);
         smallWrites = new ByteBudget(maxBytes / 4);
         largeWrites = new ByteBudget(maxBytes / 8);
+finalVotes = new ByteBudget(maxBytes / 8);
         smallReads = new ByteBudget(maxBytes / 4);
         largeReads = new ByteBudget(maxBytes / 8 * 3);
     }
@@ -35,6 +37,7 @@ public final class RequestMemory {
         smallWriteBytes = source.smallWriteBytes;
         smallWrites = source.smallWrites.createView();
         largeWrites = source.largeWrites.createView();
+finalVotes = source.finalVotes.createView();
         smallReads = source.smallReads.createView();
         largeReads = source.largeReads.createView();
     }
@@ -62,6 +65,14 @@ public final class RequestMemory {
         return byteCount <= smallWriteBytes ? smallWrites : largeWrites;
     }
 
+    /**
+     * Returns the budget for final Prepares and their votes, which is additional to {@code maxBytes}. Their attempts
+     * hold the other write budgets and cannot time out, so waiting for those could deadlock.
+     */
+    public ByteBudget getFinalVoteBudget() {
+        return finalVotes;
+    }
+
     /** Returns the budget for a read of {@code byteCount}. */
     public ByteBudget getReadBudget(long byteCount) {
         return byteCount <= getSmallReadBytes() ? smallReads : largeReads;
@@ -86,10 +97,10 @@ public final class RequestMemory {
         getWriteBudget(byteCount).addBytes(-byteCount);
     }
 
-    /** Returns the bytes that this loop has charged to all four budgets. */
+    /** Returns the bytes that this loop has charged to all budgets. */
     public long getViewBytes() {
         return smallWrites.getViewBytes()
-                + largeWrites.getViewBytes()
+                + largeWrites.getViewBytes() + finalVotes.getViewBytes()
                 + smallReads.getViewBytes()
                 + largeReads.getViewBytes();
     }

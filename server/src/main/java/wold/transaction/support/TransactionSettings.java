@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  * @param markWaitMillis how long a resent token waits for its outcome, and a read for all its items to be unmarked
  * @param maxAttempts the bound on undecided attempts, and separately on requests that wait for a leader
  * @param maxLedgerBytes the off-heap ledger memory above which new writes are refused
- * @param maxRequestBytes for the whole node, the total of the {@link RequestMemory} budgets
+ * @param maxRequestBytes for the whole node, the size from which the {@link RequestMemory} budgets follow
  */
 public record TransactionSettings(
         long tokenRetentionMillis,
