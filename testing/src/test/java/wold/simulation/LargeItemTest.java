@@ -125,27 +125,40 @@ class LargeItemTest {
 
     /** An attempt cannot time out after its final Prepare, so that must not wait for memory that such attempts hold. */
     @Test
-void finishesPipelinedUpdatesOfAnItemThatGrowsAfterTheirAdmission() { assertThat(runPipelinedBurst(true).resultTypes()).contains(Result.Committed.class); }
+    void finishesPipelinedUpdatesOfAnItemThatGrowsAfterTheirAdmission() {
+        assertThat(runPipelinedBurst(true).resultTypes()).contains(Result.Committed.class);
+    }
 
-@Test
-void throttlesLargePipelinedUpdatesBeyondTheirBudget() { assertThat(runPipelinedBurst(false).peakBytes()).isLessThan(MAX_REQUEST_BYTES / 4 + 4 * ITEM_BYTES); }
+    @Test
+    void throttlesLargePipelinedUpdatesBeyondTheirBudget() {
+        assertThat(runPipelinedBurst(false).peakBytes()).isLessThan(MAX_REQUEST_BYTES / 4 + 4 * ITEM_BYTES);
+    }
 
-private Burst runPipelinedBurst(boolean growsAfterFirstPrepares) {
+    private Burst runPipelinedBurst(boolean growsAfterFirstPrepares) {
         schema = createSchema(scenario.createPipelinedTable().id());
         int id = listIds(1, 1).getFirst();
-        BiConsumer<Database, Consumer<Result>> increment = (database, answer) -> database.writeTransaction(createToken(), createToken(), List.of(createIncrement(id)), answer);
+        BiConsumer<Database, Consumer<Result>> increment = (database, answer) ->
+                database.writeTransaction(createToken(), createToken(), List.of(createIncrement(id)), answer);
         assertThat(runBurst(8, increment).resultTypes()).contains(Result.Cancelled.class);
         scenario.simulation.waitUntilQuiescent();
-        if (growsAfterFirstPrepares) { scenario.cluster.connectClient(20 * Scheduler.MILLISECOND, selectSite(SITE_A), loop -> loop.getNodeLoop().getDatabase().writeItem(null, createPut(id), _ -> {}));
-        } else { assertThat(commitTransaction(List.of(createPut(id)))).isInstanceOf(Result.Committed.class); }
+        if (growsAfterFirstPrepares) {
+            scenario.cluster.connectClient(
+                    20 * Scheduler.MILLISECOND,
+                    selectSite(SITE_A),
+                    loop -> loop.getNodeLoop().getDatabase().writeItem(null, createPut(id), _ -> {}));
+        } else {
+            assertThat(commitTransaction(List.of(createPut(id)))).isInstanceOf(Result.Committed.class);
+        }
 
         Burst burst = runBurst(200, increment);
 
         scenario.simulation.waitUntilQuiescent();
         int commitCount = Collections.frequency(burst.resultTypes(), Result.Committed.class);
         assertThat(commitCount).isGreaterThan(10);
-        assertThat(Items.getLong(((Result.Items) readItems(List.of(id), false)).items().getFirst(), "n")).isBetween((long) commitCount, 200L);
-return burst;
+        assertThat(Items.getLong(
+                        ((Result.Items) readItems(List.of(id), false)).items().getFirst(), "n"))
+                .isBetween((long) commitCount, 200L);
+        return burst;
     }
 
     @Test
@@ -206,17 +219,19 @@ return burst;
         return ids;
     }
 
-    private static KeySchema createSchema(int tableId) { return new KeySchema(new TableDefinition(
-            tableId,
-            "large",
-            new TableDefinition.KeyAttribute("id", TableDefinition.KeyType.N),
-            null,
-            0,
-            false,
-            null,
-            false)); }
+    private static KeySchema createSchema(int tableId) {
+        return new KeySchema(new TableDefinition(
+                tableId,
+                "large",
+                new TableDefinition.KeyAttribute("id", TableDefinition.KeyType.N),
+                null,
+                0,
+                false,
+                null,
+                false));
+    }
 
-private byte[] encodeKey(int id) {
+    private byte[] encodeKey(int id) {
         return schema.encodeKey(Items.encode(Map.of("id", id)));
     }
 

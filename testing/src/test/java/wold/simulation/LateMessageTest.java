@@ -92,7 +92,8 @@ class LateMessageTest {
     @Test
     void getsNoOrphanReleaseFromADeposedCoordinator() {
         scenario.cluster.addPartition((sender, receiver) -> sender.equals(coordinator) && receiver.site != SITE_A);
-        scenario.cluster.network.addFilter((_, receiver, type, _) -> receiver.equals(coordinator) && Scenario.isRaftMessage(type) ? MessageFilter.DROP : MessageFilter.PASS);
+        scenario.cluster.network.addFilter((_, receiver, type, _) ->
+                receiver.equals(coordinator) && Scenario.isRaftMessage(type) ? MessageFilter.DROP : MessageFilter.PASS);
         scenario.waitUntil("site b elects a leader", () -> scenario.getLeader(COORDINATOR_SHARD).site == SITE_B);
         scenario.dropMessages(RESOLVE);
         var queryCount = new AtomicInteger();
@@ -100,7 +101,10 @@ class LateMessageTest {
             queryCount.addAndGet(type == Scenario.ORPHAN_QUERY && receiver.equals(coordinator) ? 1 : 0);
             return MessageFilter.PASS;
         });
-        scenario.simulation.repeatUntil(Result.Committed.class, scenario.getLeader(COORDINATOR_SHARD)::equals, (loop, answer) -> scenario.client.sendWrite(loop, transaction, answer));
+        scenario.simulation.repeatUntil(
+                Result.Committed.class,
+                scenario.getLeader(COORDINATOR_SHARD)::equals,
+                (loop, answer) -> scenario.client.sendWrite(loop, transaction, answer));
         scenario.waitUntil("the participant asks the deposed coordinator", () -> queryCount.get() > 0);
         scheduler.runFor(100 * MILLISECOND);
 

@@ -19,11 +19,11 @@ class MutationTest {
     @ValueSource(
             strings = {
                 "DURABLE_VOTE",
-                "NO_ABANDON_AFTER_NOTICE",
-                "SHARED_MARKS_EXCLUDE_WRITES",
-                "READ_WAITS_FOR_MARK",
+                "FINAL_AFTER_BEGIN_COMMITS",
+                "DECIDED_WATERMARK",
+                "NOTICE_EXACT_POSITION",
                 "SECOND_PASS_COMPARISON",
-                "FOLLOWER_WAITS_FOR_SYNC"
+                "PAYLOAD_MISMATCH"
             })
     void simulatorDetectsMutation(String name) throws IOException, InterruptedException {
         runMutate(name);
@@ -31,7 +31,11 @@ class MutationTest {
 
     private static void runMutate(String argument) throws IOException, InterruptedException {
         var builder = new ProcessBuilder(
-                "./mutate", "--seeds=1000", "--classpath=" + System.getProperty("java.class.path"), argument);
+                "./mutate",
+                "--seeds=1000",
+                "--threads=2",
+                "--classpath=" + System.getProperty("java.class.path"),
+                argument);
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
         Process process = builder.redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);

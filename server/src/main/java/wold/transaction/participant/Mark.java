@@ -29,8 +29,8 @@ public sealed class Mark extends ChainedTable.Entry<Vote> permits Vote {
     int reservedBytes;
     /** Whether it belongs to a large transaction, and so to the budget of large writes whatever its own size. */
     boolean hasAllowance;
-/** Whether it answers a final Prepare, and so belongs to the budget of final votes. */
-boolean isFinal;
+    /** Whether it answers a final Prepare, and so belongs to the budget of final votes. */
+    boolean isFinal;
 
     private @Nullable List<Runnable> readers;
 

@@ -396,6 +396,8 @@ public final class TailItems {
     }
 
     private ByteBudget getBudget(Mark mark) {
-        return mark.isFinal ? memory.getFinalVoteBudget() : memory.getWriteBudget(mark.hasAllowance ? RequestMemory.MAX_TRANSACTION_BYTES : mark.reservedBytes);
+        return mark.isFinal
+                ? memory.getFinalVoteBudget()
+                : memory.getWriteBudget(mark.hasAllowance ? RequestMemory.MAX_TRANSACTION_BYTES : mark.reservedBytes);
     }
 }

@@ -1,10 +1,10 @@
 package wold.transaction.participant;
 
-import wold.runtime.ShardStore;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WritePrograms;
+import wold.runtime.ShardStore;
 import wold.transaction.contention.ContentionTracker.Contention;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Command;
@@ -45,7 +45,10 @@ final class Voter {
 
     void handlePrepare(ShardLeader leader, int senderId, Message.Prepare prepare) {
         CollectedReads reads = leader.collectedReads;
-        if (reads != null && prepare.delegation() != null && reads.wouldFailRead(prepare) && !services.memory.getFinalVoteBudget().isExhausted()) {
+        if (reads != null
+                && prepare.delegation() != null
+                && reads.wouldFailRead(prepare)
+                && !services.memory.getFinalVoteBudget().isExhausted()) {
             int requestBytes = PayloadSizes.getOperationBytes(prepare.operations());
             services.memory.getFinalVoteBudget().addBytes(requestBytes);
             reads.postponePrepare(prepare, () -> {
@@ -69,8 +72,10 @@ final class Voter {
         if (vote == null) {
             Contention hotItem = hotItems.findFirstHotItem(prepare);
             Message answer = createAnswerWithoutVote(leader, prepare, hotItem != null);
-            
-            if (answer instanceof Message.DelegationRequest && prepare.delegation() == null && !admitDelegation(leader, senderId, prepare)) {
+
+            if (answer instanceof Message.DelegationRequest
+                    && prepare.delegation() == null
+                    && !admitDelegation(leader, senderId, prepare)) {
                 return;
             }
             if (answer != null) {
@@ -114,7 +119,8 @@ final class Voter {
         if (delegation == null) {
             return hasHotItem ? hotItems.createAnswerWithoutVote(leader, prepare) : null;
         }
-        if (leader.retainsVotesAfter(delegation.requestPosition()) || prepare.kind() == Message.Prepare.Kind.MUST_VOTE) {
+        if (leader.retainsVotesAfter(delegation.requestPosition())
+                || prepare.kind() == Message.Prepare.Kind.MUST_VOTE) {
             return null;
         }
         // This may be a late copy for an attempt that has committed with a vote that is now dropped. Only a coordinator
@@ -182,7 +188,7 @@ final class Voter {
                 yes ? List.of() : reasons,
                 services.markClock.getNanos());
         vote.hasAllowance = prepare.allowedBytes() > 0;
-vote.isFinal = delegation != null;
+        vote.isFinal = delegation != null;
         items.addMark(vote, yes ? changes : List.of(), false);
         vote.hotItem = hotItem;
         votes.addVote(vote);
@@ -202,7 +208,9 @@ vote.isFinal = delegation != null;
     @SuppressWarnings("ReferenceEquality")
     private boolean admitDelegation(ShardLeader leader, int senderId, Message.Prepare prepare) {
         int itemBytes = 0;
-        for (int index = 0; index < prepare.operations().size() && itemBytes <= RequestMemory.MAX_TRANSACTION_BYTES; index++) {
+        for (int index = 0;
+                index < prepare.operations().size() && itemBytes <= RequestMemory.MAX_TRANSACTION_BYTES;
+                index++) {
             Operation operation = prepare.operations().get(index);
             byte[] value = needsItem(leader, operation) ? items.getValue(leader, operation.key()) : null;
             if (value == ShardStore.NOT_CACHED) {
@@ -245,9 +253,9 @@ vote.isFinal = delegation != null;
             return false;
         }
         if (prepare.delegation() != null) {
-return !services.memory.getFinalVoteBudget().isExhausted();
-}
-return services.memory.canContinueWrite(
+            return !services.memory.getFinalVoteBudget().isExhausted();
+        }
+        return services.memory.canContinueWrite(
                 prepare.allowedBytes() > 0 ? RequestMemory.MAX_TRANSACTION_BYTES : itemBytes);
     }
 }

@@ -19,7 +19,7 @@ public final class RequestMemory {
     private final int smallWriteBytes;
     private final ByteBudget smallWrites;
     private final ByteBudget largeWrites;
-private final ByteBudget finalVotes;
+    private final ByteBudget finalVotes;
     private final ByteBudget smallReads;
     private final ByteBudget largeReads;
 
@@ -28,7 +28,7 @@ private final ByteBudget finalVotes;
         smallWriteBytes = (int) Math.min(MAX_SMALL_WRITE_BYTES, maxBytes / 1024);
         smallWrites = new ByteBudget(maxBytes / 4);
         largeWrites = new ByteBudget(maxBytes / 8);
-finalVotes = new ByteBudget(maxBytes / 8);
+        finalVotes = new ByteBudget(maxBytes / 8);
         smallReads = new ByteBudget(maxBytes / 4);
         largeReads = new ByteBudget(maxBytes / 8 * 3);
     }
@@ -37,7 +37,7 @@ finalVotes = new ByteBudget(maxBytes / 8);
         smallWriteBytes = source.smallWriteBytes;
         smallWrites = source.smallWrites.createView();
         largeWrites = source.largeWrites.createView();
-finalVotes = source.finalVotes.createView();
+        finalVotes = source.finalVotes.createView();
         smallReads = source.smallReads.createView();
         largeReads = source.largeReads.createView();
     }
@@ -100,7 +100,8 @@ finalVotes = source.finalVotes.createView();
     /** Returns the bytes that this loop has charged to all budgets. */
     public long getViewBytes() {
         return smallWrites.getViewBytes()
-                + largeWrites.getViewBytes() + finalVotes.getViewBytes()
+                + largeWrites.getViewBytes()
+                + finalVotes.getViewBytes()
                 + smallReads.getViewBytes()
                 + largeReads.getViewBytes();
     }
