@@ -39,13 +39,7 @@ final class CallValidator {
         Call call = new Call(opcode, List.copyOf(arguments));
         switch (opcode) {
             case ATTRIBUTE_EXISTS, ATTRIBUTE_NOT_EXISTS, IF_NOT_EXISTS -> requirePath(call);
-            case ATTRIBUTE_TYPE -> {
-                requirePath(call);
-                requireTypes(call, EnumSet.of(S));
-                if (arguments.get(1) instanceof Constant(int valueIndex)) {
-                    placeholders.addCheck(new ValueCheck.TypeName(kind, valueIndex));
-                }
-            }
+            case ATTRIBUTE_TYPE -> checkAttributeType(call);
             case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> requireTypes(call, EnumSet.of(S, N, B));
             case BETWEEN -> {
                 requireTypes(call, EnumSet.of(S, N, B));
@@ -62,7 +56,7 @@ final class CallValidator {
             }
             case SIZE -> requireTypes(call, EnumSet.of(S, B, SS, NS, BS, L, M));
             case BEGINS_WITH -> requireTypes(call, EnumSet.of(S, B));
-            case LIST_APPEND -> requireTypes(call, EnumSet.of(L));
+            case LIST_APPEND -> checkListAppend(call);
             case PLUS, MINUS -> requireTypes(call, EnumSet.of(N));
             case ADD -> requireTypes(call, EnumSet.of(N, SS, NS, BS));
             case DELETE -> requireTypes(call, EnumSet.of(SS, NS, BS));
@@ -80,6 +74,27 @@ final class CallValidator {
                 + call.opcode().getSymbol();
     }
 
+    private void checkAttributeType(Call call) {
+        if (call.arguments().getFirst() instanceof Call) {
+            requirePath(call);
+        }
+        Node typeName = call.arguments().getLast();
+        requireTypes(new Call(call.opcode(), List.of(typeName)), EnumSet.of(S));
+        if (!(typeName instanceof Constant(int valueIndex))) {
+            throw kind.createError(ValueCheck.formatTypeError(call.opcode(), "document path"));
+        }
+        placeholders.addCheck(new ValueCheck.TypeName(kind, valueIndex));
+    }
+
+    private void checkListAppend(Call call) {
+        for (Node argument : call.arguments()) {
+            if (argument instanceof Call inner && inner.opcode() == Opcode.LIST_APPEND) {
+                throw kind.createError(formatMisuse(inner));
+            }
+        }
+        requireTypes(call, EnumSet.of(L));
+    }
+
     private void requirePath(Call call) {
         if (!(call.arguments().getFirst() instanceof Path)) {
             throw kind.createError("Operator or function requires a document path; operator or function: "
@@ -92,7 +107,7 @@ final class CallValidator {
             if (argument instanceof Constant(int valueIndex)) {
                 placeholders.addCheck(new ValueCheck.OperandType(kind, call.opcode(), valueIndex, allowedTypes));
             } else if (argument instanceof Call inner && inner.opcode() == Opcode.SIZE && !allowedTypes.contains(N)) {
-                throw kind.createError(ValueCheck.formatTypeError(call.opcode(), N));
+                throw kind.createError(ValueCheck.formatTypeError(call.opcode(), N.name()));
             }
         }
     }

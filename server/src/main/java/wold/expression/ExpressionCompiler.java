@@ -14,6 +14,8 @@ import wold.item.Value;
  * ValidationException}.
  */
 public final class ExpressionCompiler {
+    public static final int MAX_EXPRESSION_BYTES = 4096;
+
     private static final int MAX_SUBSTITUTION_BYTES = 2 * 1024 * 1024;
 
     /** The weight of a template is the length of its source plus a constant. It retains up to 100 bytes per unit. */
@@ -51,15 +53,13 @@ public final class ExpressionCompiler {
         return getTemplate(createSource(action), action.names, action.values).checksValueContent();
     }
 
+    /** Throws the errors of {@link #compileRead} that do not depend on the table. */
+    public void checkRead(ReadExpressions read) {
+        getReadTemplate(read).bindValues(read.values());
+    }
+
     public ReadPlan compileRead(KeySchema schema, ReadExpressions read) {
-        Template.Source source = new Template.Source(
-                ExpressionKind.FILTER,
-                read.filter(),
-                null,
-                read.keyCondition(),
-                read.projection(),
-                wrapNames(read.names()));
-        Template template = getTemplate(source, read.names(), read.values());
+        Template template = getReadTemplate(read);
         Value[] values = template.bindValues(read.values());
         Value keyAttribute = findKeyAttribute(schema, template);
         if (keyAttribute != null) {
@@ -76,6 +76,17 @@ public final class ExpressionCompiler {
 
     int getCacheWeight() {
         return cacheWeight;
+    }
+
+    private Template getReadTemplate(ReadExpressions read) {
+        var source = new Template.Source(
+                ExpressionKind.FILTER,
+                read.filter(),
+                null,
+                read.keyCondition(),
+                read.projection(),
+                wrapNames(read.names()));
+        return getTemplate(source, read.names(), read.values());
     }
 
     private static void checkAction(WriteAction action) {

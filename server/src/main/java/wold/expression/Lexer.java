@@ -1,12 +1,12 @@
 package wold.expression;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static wold.expression.ExpressionCompiler.MAX_EXPRESSION_BYTES;
 
 import wold.item.ValidationException;
 
 /** Splits an expression into words, placeholders and symbols, one token ahead of the parser. */
 final class Lexer {
-    private static final int MAX_EXPRESSION_BYTES = 4096;
 
     private final ExpressionKind kind;
     private final String text;

@@ -1,6 +1,5 @@
 package wold.expression;
 
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -26,7 +25,7 @@ final class PathTree {
     private boolean leaf;
     private @Nullable Call action;
 
-    /** Reads the instructions of an update. The actions of the result have no arguments. */
+    /** Reads the instructions of an update. The result has no actions. */
     static PathTree readTargets(ProgramReader reader) {
         var tree = new PathTree();
         Opcode opcode = reader.readOpcode();
@@ -44,7 +43,6 @@ final class PathTree {
             reader.skipOperand();
         }
         tree.leaf = true;
-        tree.action = new Call(opcode, List.of());
         return tree;
     }
 
@@ -85,21 +83,21 @@ final class PathTree {
         node.action = pathAction;
     }
 
-    /** Returns the parts of {@code item} at these paths, without the targets of REMOVE unless {@code withRemoved}. */
-    byte[] projectItem(byte[] item, boolean withRemoved) {
+    /** Returns the parts of {@code item} at these paths. */
+    byte[] projectItem(byte[] item) {
         ItemWriter writer = new ItemWriter(Math.min(item.length, 1024));
-        writeChildren(Value.wrap(item), withRemoved, writer.beginContainer(ValueType.M));
+        writeChildren(Value.wrap(item), writer.beginContainer(ValueType.M));
         return writer.endSortedContainer().toByteArray();
     }
 
-    private void writeChildren(Value container, boolean withRemoved, ItemWriter writer) {
+    private void writeChildren(Value container, ItemWriter writer) {
         Value child = container.getFirstChild();
         for (Map.Entry<Value, PathTree> member : members.entrySet()) {
             while (child != null && child.comparePayload(member.getKey()) < 0) {
                 child = container.getNextChild(child.getMemberValue());
             }
             if (child != null && child.equals(member.getKey())) {
-                member.getValue().writeEntry(child, child.getMemberValue(), withRemoved, writer);
+                member.getValue().writeEntry(child, child.getMemberValue(), writer);
             }
         }
         int childIndex = 0;
@@ -108,17 +106,14 @@ final class PathTree {
                 child = container.getNextChild(child);
             }
             if (child != null) {
-                element.getValue().writeEntry(null, child, withRemoved, writer);
+                element.getValue().writeEntry(null, child, writer);
             }
         }
     }
 
     /** Writes nothing if no path below this node exists in {@code value}. */
-    private void writeEntry(@Nullable Value name, Value value, boolean withRemoved, ItemWriter writer) {
-        boolean selected = leaf
-                ? withRemoved || action == null || action.opcode() != Opcode.REMOVE
-                : value.getType() == (members.isEmpty() ? ValueType.L : ValueType.M);
-        if (!selected) {
+    private void writeEntry(@Nullable Value name, Value value, ItemWriter writer) {
+        if (!leaf && value.getType() != (members.isEmpty() ? ValueType.L : ValueType.M)) {
             return;
         }
         int entryOffset = writer.getLength();
@@ -128,7 +123,7 @@ final class PathTree {
         if (leaf) {
             writer.writeValue(value);
         } else {
-            writeChildren(value, withRemoved, writer.beginContainer(value.getType()));
+            writeChildren(value, writer.beginContainer(value.getType()));
             writer.endOrDiscardContainer(entryOffset);
         }
     }

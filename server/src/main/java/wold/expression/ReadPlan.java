@@ -59,6 +59,6 @@ public final class ReadPlan {
 
     /** Returns the projected attributes of {@code item}, of which there may be none. */
     public byte[] projectItem(byte[] item) {
-        return projection == null ? item : projection.projectItem(item, true);
+        return projection == null ? item : projection.projectItem(item);
     }
 }

@@ -225,7 +225,7 @@ final class UpdateInterpreter {
         }
     }
 
-    /** Writes the elements of a list operand. Nested calls write to the same target, so each element is copied once. */
+    /** Writes the elements of a list operand. Only programs that version 0.1.0 compiled have nested calls. */
     private void appendElements(Opcode opcode, ItemWriter target) {
         if (opcode == Opcode.LIST_APPEND) {
             appendElements(reader.readOpcode(), target);

@@ -10,7 +10,7 @@ import wold.item.ValueType;
 sealed interface ValueCheck {
     void checkValues(Value[] values);
 
-    static String formatTypeError(Opcode opcode, ValueType type) {
+    static String formatTypeError(Opcode opcode, String type) {
         return "Incorrect operand type for operator or function; operator or function: " + opcode.getSymbol()
                 + ", operand type: " + type;
     }
@@ -21,7 +21,7 @@ sealed interface ValueCheck {
         public void checkValues(Value[] values) {
             ValueType type = values[valueIndex].getType();
             if (!allowedTypes.contains(type)) {
-                throw kind.createError(formatTypeError(opcode, type));
+                throw kind.createError(formatTypeError(opcode, type.name()));
             }
         }
     }

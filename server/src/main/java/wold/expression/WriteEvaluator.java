@@ -41,7 +41,7 @@ public final class WriteEvaluator {
             // Only the evaluation finds the end of the condition's instructions.
             conditions.evaluateCondition();
         }
-        return PathTree.readTargets(reader).projectItem(item, returnsOldItem);
+        return PathTree.readTargets(reader).projectItem(item);
     }
 
     private Evaluation runProgram(byte[] program, byte @Nullable [] item) {

@@ -2,6 +2,7 @@ package wold.expression;
 
 import org.jspecify.annotations.Nullable;
 import wold.expression.WriteAction.Kind;
+import wold.item.Items;
 import wold.item.Value;
 
 /** The properties of the programs that {@link ExpressionCompiler#compileWrite} produces. */
@@ -30,6 +31,11 @@ public final class WritePrograms {
     /** Returns false if neither the evaluation nor the response depends on the stored item. */
     public static boolean readsItem(byte[] program) {
         return getKind(program) == Kind.UPDATE || hasFlag(program, HAS_CONDITION | RETURNS_OLD_ITEM);
+    }
+
+    /** Returns the capacity units of a write. {@code oldItem} counts only if the program reads it. */
+    public static int getWriteUnits(byte[] program, byte @Nullable [] oldItem, byte @Nullable [] newItem) {
+        return Math.max(Items.getWriteUnits(readsItem(program) ? oldItem : null), Items.getWriteUnits(newItem));
     }
 
     /** Returns the item that a put stores, or null for another kind of program. */

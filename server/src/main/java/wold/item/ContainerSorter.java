@@ -11,8 +11,10 @@ final class ContainerSorter {
     /** Returns whether the payload from {@code start} to {@code end} is strictly ascending. Rejects an empty set. */
     static boolean isSorted(ValueType type, byte[] array, int start, int end) {
         if (start == end && type.isSet()) {
-            String elementName = type == ValueType.SS ? "string" : type == ValueType.NS ? "number" : "binary";
-            throw ValidationException.createForParameter("An " + elementName + " set  may not be empty");
+            throw ValidationException.createForParameter(
+                    type == ValueType.BS
+                            ? "Binary sets should not be empty"
+                            : "An " + (type == ValueType.SS ? "string" : "number") + " set  may not be empty");
         }
         for (int offset = start, previous = -1; offset < end; offset = Encoding.getEntryEnd(type, array, offset)) {
             if (previous >= 0 && Encoding.comparePayloads(array, previous, array, offset) >= 0) {

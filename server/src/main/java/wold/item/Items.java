@@ -22,6 +22,7 @@ public final class Items {
     public static final int MAX_SIZE_RATIO = 4;
 
     private static final int DOCUMENT_OVERHEAD_BYTES = 3;
+    private static final int WRITE_UNIT_BYTES = 1024;
 
     private Items() {}
 
@@ -34,6 +35,13 @@ public final class Items {
         return getValueSize(item, 0)
                 - DOCUMENT_OVERHEAD_BYTES
                 - Value.wrap(item).countElements();
+    }
+
+    /** Returns DynamoDB's write capacity units for {@code item}. A missing item takes one. */
+    public static int getWriteUnits(byte @Nullable [] item) {
+        return item == null || item.length <= WRITE_UNIT_BYTES / MAX_SIZE_RATIO
+                ? 1
+                : Math.ceilDiv(getSize(item), WRITE_UNIT_BYTES);
     }
 
     public static boolean exceedsSizeLimit(byte[] item) {

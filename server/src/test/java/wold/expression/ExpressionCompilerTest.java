@@ -50,6 +50,7 @@ class ExpressionCompilerTest {
             contains(s)               | number of operands: 1
             attribute_exists(:a)      | requires a document path
             attribute_type(n, :a)     | Invalid attribute type name
+            attribute_type(n, s)      | operand type: document path
             begins_with(s, :1)        | function: begins_with, operand type: N
             size(size(s)) = :1        | function: size, operand type: N
             n < :true                 | function: <, operand type: BOOL
@@ -78,6 +79,7 @@ class ExpressionCompilerTest {
             SET n = n + :a                | function: +, operand type: S
             SET l = list_append(l, :1)    | function: list_append, operand type: N
             SET n = if_not_exists(:1, :1) | requires a document path
+            SET l = list_append(l, list_append(l, l)) | used this way in an expression; function: list_append
             ADD l :list                   | function: ADD, operand type: L
             DELETE n :1                   | function: DELETE, operand type: N
             """)

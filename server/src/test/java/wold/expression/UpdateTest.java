@@ -36,7 +36,7 @@ class UpdateTest {
                 arguments("SET c = if_not_exists(c, :1) + if_not_exists(n, absent)", Map.of("c", 6)),
                 arguments("SET n = if_not_exists(n, list_append(s, t[1])), c = (n + :1)", Map.of("c", 6)),
                 arguments(
-                        "SET l = list_append(list_append(:list, l), if_not_exists(absent, :list))",
+                        "SET l = list_append(if_not_exists(absent, list_append(:list, l)), if_not_exists(absent, :list))",
                         Map.of("l", Arrays.asList(7, null, 0, 1, "a", 7, null))),
                 arguments(
                         "SET l[9] = :5, l[7] = :3, l[1] = :a REMOVE l[0], l[8]", Map.of("l", List.of("a", "a", 3, 5))),
@@ -90,7 +90,7 @@ class UpdateTest {
     void enforcesTheSizeLimitOnTheResult() {
         byte[] item = Items.encode(Map.of("l", List.of(new byte[300_000])));
         assertInvalid(createUpdate("SET a = l"), item, "Item size to update has exceeded");
-        String nested = "list_append(l,".repeat(250) + "l" + ")".repeat(250);
+        String nested = "list_append(l,if_not_exists(x,".repeat(125) + "l" + ")".repeat(250);
         assertInvalid(createUpdate("SET a = " + nested), item, "Item size to update has exceeded");
     }
 
@@ -128,7 +128,7 @@ class UpdateTest {
         byte[] newItem = applyAction(action, ITEM);
         assertThat(evaluator.selectReturnValues(
                         compileAction(action.setReturnValues(ReturnValues.UPDATED_NEW)), ITEM, newItem))
-                .isEqualTo(Items.encode(Map.of("m", Map.of("x", 5), "a", 1)));
+                .isEqualTo(Items.encode(Map.of("m", Map.of("x", 5), "a", 1, "l", List.of(1))));
         assertThat(WritePrograms.returnsNewItem(compileAction(action))).isTrue();
         assertThat(WritePrograms.returnsOldItem(compileAction(action))).isFalse();
     }

@@ -3,8 +3,14 @@ package wold.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.gateway.GatewayFixture.parseJson;
 
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 import wold.placement.map.AccessKey;
+import wold.transaction.protocol.Result;
 
 class AdminApiTest {
     private static final String CREATE =
@@ -30,15 +36,73 @@ class AdminApiTest {
     @Test
     void refusesInvalidKeySchemaAndIndexes() {
         assertThat(fixture.call("CreateTable", CREATE.replace("RANGE", "HASH")).getText())
-                .contains("must be RANGE");
+                .contains("second KeySchemaElement is not a RANGE");
         assertThat(fixture.call("CreateTable", CREATE.replace("'s'", "'p'")).getText())
                 .contains("same name");
         assertThat(fixture.call("CreateTable", CREATE.replaceFirst("'s'", "'x'"))
                         .getText())
-                .contains("x is not defined");
-        assertThat(fixture.call("CreateTable", CREATE.replace("]}", "],'GlobalSecondaryIndexes':[]}"))
+                .contains("not defined in AttributeDefinitions. Keys: [x]");
+        assertThat(fixture.call("CreateTable", CREATE.replace("]}", "],'GlobalSecondaryIndexes':[{}]}"))
                         .getText())
                 .contains("GlobalSecondaryIndexes");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            StreamSpecification | {'StreamEnabled':false,'StreamViewType':'KEYS_ONLY'} | {'StreamEnabled':true}
+            SSESpecification | {'Enabled':false} | {'Enabled':true}
+            SSESpecification | {} | {'SSEType':'KMS'}
+            TableClass | 'STANDARD' | 'STANDARD_INFREQUENT_ACCESS'
+            Tags | [] | [{'Key':'a','Value':'b'}]
+            LocalSecondaryIndexes | [] | [{}]
+            OnDemandThroughput | {'MaxReadRequestUnits':-1} | {'MaxReadRequestUnits':5}
+            """)
+    void acceptsSettingOnlyIfItRequestsNoFeature(String name, String acceptedValue, String refusedValue) {
+        for (String operation : List.of("CreateTable", "UpdateTable")) {
+            String request = "{'" + name + "':%s," + (operation.equals("CreateTable") ? CREATE : ACCOUNTS).substring(1);
+            assertThat(fixture.call(operation, request.formatted(refusedValue)).getText())
+                    .contains("ValidationException")
+                    .containsIgnoringCase(name);
+            assertThat(fixture.call(operation, request.formatted(acceptedValue)).getText())
+                    .contains("ACTIVE");
+        }
+    }
+
+    @Test
+    void keepsTableIdUntilTheTableIsDeleted() {
+        JsonNode tableId = fixture.call("CreateTable", CREATE).getJson().findValue("TableId");
+        assertThat(fixture.call("DescribeTable", "{'TableName':'orders'}")
+                        .getJson()
+                        .findValue("TableId"))
+                .isEqualTo(tableId);
+        fixture.call("DeleteTable", "{'TableName':'orders'}");
+        assertThat(fixture.call("CreateTable", CREATE).getJson().findValue("TableId"))
+                .isNotNull()
+                .isNotEqualTo(tableId);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "900, 0", "20000, 2000"})
+    void estimatesTableSize(long itemCount, long tolerance) {
+        for (int index = 0; index < itemCount; index++) {
+            fixture.call("PutItem", "{'TableName':'accounts','Item':{'member_id':{'S':'%011d'}}}".formatted(index));
+        }
+        JsonNode table = fixture.call("DescribeTable", ACCOUNTS).getJson().get("Table");
+        assertThat(table.get("ItemCount").asLong()).isBetween(itemCount - tolerance, itemCount + tolerance);
+        assertThat(table.get("TableSizeBytes").asLong() / 20).isBetween(itemCount - tolerance, itemCount + tolerance);
+    }
+
+    @Test
+    void omitsUnknownSizeAndReusesRecentSize() {
+        fixture.database.scriptedResults.add(new Result.Refused(Result.Cause.NO_MAJORITY));
+        assertThat(fixture.call("DescribeTable", ACCOUNTS).getText())
+                .contains("ACTIVE")
+                .doesNotContain("ItemCount");
+        assertThat(fixture.call("DescribeTable", ACCOUNTS).getText()).contains("\"ItemCount\":0");
+        fixture.call("PutItem", "{'TableName':'accounts','Item':{'member_id':{'S':'m'}}}");
+        assertThat(fixture.call("DescribeTable", ACCOUNTS).getText()).contains("\"ItemCount\":0");
+        fixture.nanos += TimeUnit.SECONDS.toNanos(11);
+        assertThat(fixture.call("DescribeTable", ACCOUNTS).getText()).contains("\"ItemCount\":1");
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import wold.expression.Evaluation;
 import wold.expression.WriteEvaluator;
+import wold.expression.WritePrograms;
 import wold.item.Digest;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
@@ -53,7 +54,10 @@ class InMemoryDatabase implements Database {
             }
             byte[] attributes =
                     new WriteEvaluator().selectReturnValues(operation.program(), oldItem, items.get(operation.key()));
-            return new Result.Written(attributes, attributes);
+            return new Result.Written(
+                    attributes,
+                    attributes,
+                    WritePrograms.getWriteUnits(operation.program(), oldItem, items.get(operation.key())));
         });
     }
 

@@ -38,12 +38,10 @@ class ItemApiTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            PutItem | {'TableName':'accounts','Item':$K,'Expected':{}} | ValidationException | Expected
             PutItem | {'TableName':'accounts','Item':$K,'UpdateExpression':'a'} | ValidationException | UpdateExpression
             PutItem | {'TableName':'accounts','Item':$K,'ReturnValues':'ALL_NEW'} | ValidationException | ReturnValues
-            PutItem | {'TableName':'accounts','Item':$K,'ReturnConsumedCapacity':'TOTAL'} | ValidationException | ReturnConsumedCapacity
-            PutItem | {'TableName':'accounts'} | ValidationException | Item is required
-            PutItem | {'TableName':'a','Item':$K} | ValidationException | 3 to 255
+            PutItem | {'TableName':'accounts'} | ValidationException | Value null at 'item'
+            PutItem | {'TableName':'a','Item':$K} | ValidationException | greater than or equal to 3
             PutItem | {'TableName':'absent','Item':$K} | ResourceNotFoundException | absent
             PutItem | {'TableName':'accounts','Item':{'a':{'N':1}}} | SerializationException | expected a string
             PutItem | {'TableName':'accounts','Item':{'a':{'B':'AA'}}} | SerializationException | padding
@@ -55,19 +53,19 @@ class ItemApiTest {
             GetItem | {'TableName':'events','Key':$K} | ValidationException | does not match the schema
             Query | {'TableName':'events'} | ValidationException | KeyConditionExpression
             Query | {'TableName':'events','IndexName':'x'} | ValidationException | IndexName
-            Scan | {'TableName':'events','Limit':0} | ValidationException | Limit
+            Scan | {'TableName':'events','Limit':0} | ValidationException | at 'limit'
             Scan | {'TableName':'events','Segment':1} | ValidationException | TotalSegments
             Scan | {'TableName':'events','Segment':2,'TotalSegments':2} | ValidationException | less than
             Scan | {'TableName':'events','Select':'SPECIFIC_ATTRIBUTES'} | ValidationException | ProjectionExpression
             BatchGetItem | {'RequestItems':{'accounts':{'Keys':[$K,$K]}}} | ValidationException | duplicates
-            BatchWriteItem | {'RequestItems':{}} | ValidationException | at least one
+            BatchWriteItem | {'RequestItems':{}} | ValidationException | requestItems parameter is required
             BatchWriteItem | {'RequestItems':{'accounts':[{'PutRequest':{'Item':$K}},{'DeleteRequest':{'Key':$K}}]}} | ValidationException | duplicates
             TransactWriteItems | {'TransactItems':[]} | ValidationException | greater than or equal to 1
-            TransactWriteItems | {'TransactItems':[{'Put':{},'Delete':{}}]} | ValidationException | only one
-            TransactWriteItems | {'TransactItems':[{'Update':{'TableName':'accounts','Key':$K}}]} | ValidationException | UpdateExpression
+            TransactWriteItems | {'TransactItems':[{'Put':{},'Delete':{}}]} | ValidationException | only contain one
+            TransactWriteItems | {'TransactItems':[{'Update':{'TableName':'accounts','Key':$K}}]} | ValidationException | updateExpression
             TransactWriteItems | {'TransactItems':[{'Delete':{'TableName':'events','Key':$K}}]} | TransactionCanceledException | [ValidationError]
-            TransactWriteItems | {'TransactItems':[{'Put':{}}],'ClientRequestToken':''} | ValidationException | 1 to 36
-            ExecuteStatement | {} | ValidationException | ExecuteStatement
+            TransactWriteItems | {'TransactItems':[{'Put':{}}],'ClientRequestToken':''} | ValidationException | at 'clientRequestToken'
+            ExecuteStatement | {} | UnknownOperationException | ExecuteStatement
             """)
     void refusesInvalidRequestAndNamesTheCause(String operation, String body, String type, String cause) {
         Reply reply = fixture.call(operation, body.replace("$K", KEY));

@@ -83,7 +83,7 @@ final class RecordingClient {
             if (outcome.isFinal()) {
                 checkMajority(loop, firstUseNanos, request);
             }
-            if (result instanceof Result.Written(var _, byte[] newItem) && newItem != null) {
+            if (result instanceof Result.Written(var _, byte[] newItem, var _) && newItem != null) {
                 String key = request.mutations().getFirst().key();
                 ItemState state = ItemModel.decodeItem(newItem);
                 if (state.writeIds().getLast() != request.id()) {

@@ -49,9 +49,8 @@ public final class Api {
     public void execute(CharSequence target, AccessKey accessKey, ApiRequest request) {
         ApiOperation operation = operationsByTarget.get(AsciiString.of(target));
         if (operation == null) {
-            boolean dynamoDbTarget = target.toString().startsWith(SignatureHeaders.TARGET_PREFIX);
-            request.sendResponse((dynamoDbTarget ? ApiError.VALIDATION : ApiError.UNKNOWN_OPERATION)
-                    .toResponse("The operation " + target + " is not supported"));
+            request.sendResponse(
+                    ApiError.UNKNOWN_OPERATION.toResponse("The operation " + target + " is not supported"));
         } else if (!operation.access().isGrantedTo(accessKey)) {
             request.sendResponse(ApiError.ACCESS_DENIED.toResponse(
                     "The access key %s is not authorized to perform %s, which needs %s rights"

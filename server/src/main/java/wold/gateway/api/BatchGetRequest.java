@@ -18,16 +18,22 @@ import wold.transaction.protocol.Result;
 
 /** BatchGetItem. The items of one response are one atomic read; the other keys come back as unprocessed. */
 final class BatchGetRequest implements Runnable {
-    private static final int MAX_RESPONSE_ITEM_BYTES = 16 << 20;
-    private static final Set<Parameter> TABLE_PARAMETERS =
-            EnumSet.of(Parameter.KEYS, Parameter.PROJECTION, Parameter.NAMES, Parameter.CONSISTENT_READ);
+
+    private static final Set<Parameter> TABLE_PARAMETERS = EnumSet.of(
+            Parameter.KEYS,
+            Parameter.PROJECTION,
+            Parameter.NAMES,
+            Parameter.CONSISTENT_READ,
+            Parameter.ATTRIBUTES_TO_GET);
 
     private final Call call;
     private final Map<String, TableRead> readsByTable = new LinkedHashMap<>();
     private final List<byte[]> keys = new ArrayList<>();
+    private ConsumedCapacity.Detail capacityDetail = ConsumedCapacity.Detail.NONE;
 
     /** The part of {@link #keys} from {@code firstIndex} on that belongs to one table. */
-    private record TableRead(Parameters parameters, ReadPlan plan, List<byte[]> keyAttributes, int firstIndex) {
+    private record TableRead(
+            KeySchema schema, Parameters parameters, ReadPlan plan, List<byte[]> keyAttributes, int firstIndex) {
         int getEndIndex() {
             return firstIndex + keyAttributes.size();
         }
@@ -42,12 +48,14 @@ final class BatchGetRequest implements Runnable {
                 for (String tableName; (tableName = json.nextMember()) != null; ) {
                     addTable(tableName, Parameters.readObject(json, TABLE_PARAMETERS));
                 }
+            } else if (name.equals("ReturnConsumedCapacity")) {
+                capacityDetail = Parameters.readCapacityDetail(json);
             } else {
-                Parameters.readOption(json, name, Parameters.READ_OPTIONS);
+                throw json.createUnsupportedError();
             }
         }
         if (keys.isEmpty()) {
-            throw new ValidationException("RequestItems must have at least one table");
+            throw new ValidationException("The requestItems parameter is required for BatchGetItem");
         }
         Parameters.requireDistinctKeys(keys, Function.identity(), BatchWriteRequest.DUPLICATE_KEY);
     }
@@ -58,9 +66,10 @@ final class BatchGetRequest implements Runnable {
             throw new ValidationException(
                     "Too many items requested for the BatchGetItem call: the limit is " + Parameters.MAX_KEY_COUNT);
         }
-        KeySchema schema = call.getContext().tables().resolveTable(tableName);
+        parameters.tableName = tableName;
+        KeySchema schema = parameters.resolveReadTable(call.getContext());
         ReadPlan plan = call.getContext().compiler().compileRead(schema, parameters.getReadExpressions());
-        if (readsByTable.put(tableName, new TableRead(parameters, plan, keyAttributes, keys.size())) != null) {
+        if (readsByTable.put(tableName, new TableRead(schema, parameters, plan, keyAttributes, keys.size())) != null) {
             throw new ValidationException("RequestItems names the table " + tableName + " twice");
         }
         keyAttributes.forEach(attributes -> keys.add(schema.encodeKey(attributes)));
@@ -70,17 +79,20 @@ final class BatchGetRequest implements Runnable {
     public void run() {
         call.getContext().database().readItems(keys, true, result -> {
             if (result instanceof Result.Items found) {
-                call.respondWithObject(json -> writeUnprocessed(json, writeResponses(json, found)));
+                call.respondWithObject(json -> {
+                    writeResponses(json, found);
+                    writeUnprocessed(json, found.unread());
+                    if (capacityDetail.isRequested()) {
+                        writeCapacity(json, found);
+                    }
+                });
             } else {
                 call.handleFailure(result);
             }
         });
     }
 
-    /** Returns the indexes of the keys that the response does not cover. */
-    private BitSet writeResponses(JsonGenerator json, Result.Items found) {
-        BitSet unprocessed = (BitSet) found.unread().clone();
-        int itemBytes = 0;
+    private void writeResponses(JsonGenerator json, Result.Items found) {
         json.writeObjectPropertyStart("Responses");
         for (Map.Entry<String, TableRead> entry : readsByTable.entrySet()) {
             TableRead read = entry.getValue();
@@ -88,19 +100,39 @@ final class BatchGetRequest implements Runnable {
             for (int index = read.firstIndex(); index < read.getEndIndex(); index++) {
                 byte[] storedItem = found.items().get(index);
                 if (storedItem != null) {
-                    byte[] item = read.plan().projectItem(storedItem);
-                    itemBytes += item.length;
-                    if (itemBytes > MAX_RESPONSE_ITEM_BYTES) {
-                        unprocessed.set(index);
-                    } else {
-                        Json.writeItem(json, item);
-                    }
+                    Json.writeItem(json, read.plan().projectItem(storedItem));
                 }
             }
             json.writeEndArray();
         }
         json.writeEndObject();
-        return unprocessed;
+    }
+
+    private void writeCapacity(JsonGenerator json, Result.Items found) {
+        var capacity = new ConsumedCapacity(capacityDetail);
+        for (TableRead read : readsByTable.values()) {
+            for (int index = read.firstIndex(); index < read.getEndIndex(); index++) {
+                if (!found.unread().get(index)) {
+                    capacity.addItemRead(read.schema(), found.items().get(index), read.parameters().consistentRead);
+                }
+            }
+        }
+        capacity.writeArray(json);
+    }
+
+    private static void writeProjection(JsonGenerator json, Parameters parameters) {
+        if (parameters.legacy != null) {
+            json.writeArrayPropertyStart(Parameter.ATTRIBUTES_TO_GET.getMemberName());
+            parameters.legacy.getAttributesToGet().forEach(json::writeString);
+            json.writeEndArray();
+            return;
+        }
+        if (parameters.projection != null) {
+            json.writeStringProperty(Parameter.PROJECTION.getMemberName(), parameters.projection);
+        }
+        if (parameters.names != null) {
+            Json.writeStringMap(json.writeName(Parameter.NAMES.getMemberName()), parameters.names);
+        }
     }
 
     private void writeUnprocessed(JsonGenerator json, BitSet unprocessed) {
@@ -115,12 +147,7 @@ final class BatchGetRequest implements Runnable {
                     .forEach(index -> Json.writeItem(json, read.keyAttributes().get(index)));
             json.writeEndArray();
             Parameters parameters = read.parameters();
-            if (parameters.projection != null) {
-                json.writeStringProperty(Parameter.PROJECTION.getMemberName(), parameters.projection);
-            }
-            if (parameters.names != null) {
-                Json.writeStringMap(json.writeName(Parameter.NAMES.getMemberName()), parameters.names);
-            }
+            writeProjection(json, parameters);
             if (parameters.consistentRead) {
                 json.writeBooleanProperty(Parameter.CONSISTENT_READ.getMemberName(), true);
             }

@@ -25,6 +25,8 @@ final class BatchWriteRequest implements Runnable {
     private final Call call;
     private final List<Entry> entries = new ArrayList<>();
     private final Map<String, List<Entry>> unprocessedByTable = new LinkedHashMap<>();
+    private ConsumedCapacity.Detail capacityDetail = ConsumedCapacity.Detail.NONE;
+    private final ConsumedCapacity capacity;
     private int resultCount;
     private int refusalCount;
 
@@ -37,14 +39,16 @@ final class BatchWriteRequest implements Runnable {
         this.call = call;
         JsonReader json = call.getJson();
         for (String name; (name = json.nextMember()) != null; ) {
-            if (name.equals("RequestItems")) {
-                readTables(json);
-            } else {
-                Parameters.readOption(json, name, Parameters.WRITE_OPTIONS);
+            switch (name) {
+                case "RequestItems" -> readTables(json);
+                case "ReturnConsumedCapacity" -> capacityDetail = Parameters.readCapacityDetail(json);
+                case "ReturnItemCollectionMetrics" -> Parameters.readMetricsOption(json);
+                default -> throw json.createUnsupportedError();
             }
         }
+        capacity = new ConsumedCapacity(capacityDetail);
         if (entries.isEmpty()) {
-            throw new ValidationException("RequestItems must have at least one table");
+            throw new ValidationException("The requestItems parameter is required for BatchWriteItem");
         }
         Parameters.requireDistinctKeys(
                 entries, entry -> entry.write().operation().key(), DUPLICATE_KEY);
@@ -54,8 +58,7 @@ final class BatchWriteRequest implements Runnable {
         json.beginObject();
         for (String name; (name = json.nextMember()) != null; ) {
             String tableName = name;
-            entries.addAll(Parameters.readList(
-                    json, "The requests for " + name, MAX_WRITE_COUNT, _ -> readEntry(json, tableName)));
+            entries.addAll(Parameters.readList(json, MAX_WRITE_COUNT, _ -> readEntry(json, tableName)));
             if (entries.size() > MAX_WRITE_COUNT) {
                 throw new ValidationException(
                         "Too many items requested for the BatchWriteItem call: the limit is " + MAX_WRITE_COUNT);
@@ -64,16 +67,17 @@ final class BatchWriteRequest implements Runnable {
     }
 
     private Entry readEntry(JsonReader json, String tableName) {
-        return Parameters.readUnion(json, "PutRequest or DeleteRequest", name -> {
-            WriteKind kind = switch (name) {
-                case "PutRequest" -> WriteKind.PUT;
-                case "DeleteRequest" -> WriteKind.DELETE;
-                default -> throw json.createUnsupportedError();
-            };
-            Parameters parameters = Parameters.readObject(json, kind == WriteKind.PUT ? PUT : DELETE);
-            parameters.tableName = tableName;
-            return new Entry(tableName, kind, ItemWrite.compile(call.getContext(), kind, parameters, 1));
-        });
+        return Parameters.readUnion(
+                json, "A WriteRequest can only contain one of PutRequest or DeleteRequest", name -> {
+                    WriteKind kind = switch (name) {
+                        case "PutRequest" -> WriteKind.PUT;
+                        case "DeleteRequest" -> WriteKind.DELETE;
+                        default -> throw json.createUnsupportedError();
+                    };
+                    Parameters parameters = Parameters.readObject(json, kind == WriteKind.PUT ? PUT : DELETE);
+                    parameters.tableName = tableName;
+                    return new Entry(tableName, kind, ItemWrite.compile(call.getContext(), kind, parameters, 1));
+                });
     }
 
     @Override
@@ -93,7 +97,9 @@ final class BatchWriteRequest implements Runnable {
                     .computeIfAbsent(entry.tableName(), _ -> new ArrayList<>())
                     .add(entry);
             refusalCount += refused ? 1 : 0;
-        } else if (!(result instanceof Result.Written) && !(failure instanceof Result.Unknown)) {
+        } else if (result instanceof Result.Written written) {
+            capacity.addUnits(entry.write().schema(), written.writeUnits());
+        } else if (!(failure instanceof Result.Unknown)) {
             failure = result;
         }
         if (++resultCount < entries.size()) {
@@ -104,7 +110,12 @@ final class BatchWriteRequest implements Runnable {
         } else if (refusalCount == entries.size()) {
             call.handleFailure(result);
         } else {
-            call.respondWithObject(this::writeUnprocessed);
+            call.respondWithObject(json -> {
+                writeUnprocessed(json);
+                if (capacityDetail.isRequested()) {
+                    capacity.writeArray(json);
+                }
+            });
         }
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import wold.gateway.json.JsonReader;
+import wold.gateway.json.Violations;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.item.TableDefinition.KeyType;
@@ -14,6 +15,7 @@ import wold.placement.catalog.Catalog;
 final class CreateTableRequest implements Runnable {
     private static final int MAX_ATTRIBUTE_NAME_BYTES = 255;
     private static final int MAX_KEY_ATTRIBUTES = 2;
+    private static final KeyType[] KEY_TYPES = {KeyType.B, KeyType.N, KeyType.S};
 
     private final Call call;
     private final TableDefinition definition;
@@ -21,12 +23,6 @@ final class CreateTableRequest implements Runnable {
     private enum KeyRole {
         HASH,
         RANGE
-    }
-
-    /** Stock tools always send one of these. No table has a throughput limit under either. */
-    private enum BillingMode {
-        PAY_PER_REQUEST,
-        PROVISIONED
     }
 
     private record Attribute<T>(String name, T property) {}
@@ -43,24 +39,26 @@ final class CreateTableRequest implements Runnable {
                 case "TableName" -> tableName = json.readString();
                 case "KeySchema" ->
                     roles = Parameters.readList(
-                            json, name, MAX_KEY_ATTRIBUTES, _ -> readAttribute(json, "KeyType", KeyRole.values()));
+                            json, MAX_KEY_ATTRIBUTES, _ -> readAttribute(json, "KeyType", KeyRole.values()));
                 // More definitions than keys usually precede an index, whose refusal is the clearer error.
                 case "AttributeDefinitions" ->
                     types = Parameters.readList(
-                            json,
-                            name,
-                            Parameters.MAX_KEY_COUNT,
-                            _ -> readAttribute(json, "AttributeType", KeyType.values()));
+                            json, Parameters.MAX_KEY_COUNT, _ -> readAttribute(json, "AttributeType", KEY_TYPES));
                 case "DeletionProtectionEnabled" -> deletionProtected = json.readBoolean();
-                case "BillingMode" -> json.readEnum(BillingMode.values());
-                case "ProvisionedThroughput" -> readThroughput(json);
-                default -> throw json.createUnsupportedError();
+                default -> TableSettings.readSetting(json, name);
             }
+        }
+        Parameters.requireValidMembers(json, tableName);
+        if (tableName == null) {
+            throw new ValidationException("The parameter 'TableName' is required but was not present in the request");
         }
         tableName = Tables.parseName(tableName);
         roles = Parameters.require(roles, "KeySchema");
         types = Parameters.require(types, "AttributeDefinitions");
-        if (roles.size() != types.size()) {
+        if (roles.size() > types.size()) {
+            throw new ValidationException("Invalid KeySchema: Some index key attribute have no definition");
+        }
+        if (roles.size() < types.size()) {
             throw ValidationException.createForParameter(
                     "Number of attributes in KeySchema does not exactly match number of attributes defined in AttributeDefinitions");
         }
@@ -77,11 +75,11 @@ final class CreateTableRequest implements Runnable {
 
     /** Reads the name of a key attribute or of the time-to-live attribute. */
     static String readAttributeName(JsonReader json) {
+        int offset = json.findNextToken();
         String name = json.readString();
         int length = name.getBytes(UTF_8).length;
         if (length < 1 || length > MAX_ATTRIBUTE_NAME_BYTES) {
-            throw new ValidationException(
-                    "AttributeName must have 1 to " + MAX_ATTRIBUTE_NAME_BYTES + " bytes of UTF-8, got " + length);
+            json.addViolation(offset, name, Violations.formatLengthConstraint(length, 1, MAX_ATTRIBUTE_NAME_BYTES));
         }
         return name;
     }
@@ -103,35 +101,32 @@ final class CreateTableRequest implements Runnable {
                 Parameters.require(attributeName, "AttributeName"), Parameters.require(property, propertyName));
     }
 
-    private static void readThroughput(JsonReader json) {
-        json.beginObject();
-        for (String name; (name = json.nextMember()) != null; ) {
-            if (!name.equals("ReadCapacityUnits") && !name.equals("WriteCapacityUnits")) {
-                throw json.createUnsupportedError();
-            }
-            json.readInt(0, Integer.MAX_VALUE);
-        }
-    }
-
     private static KeyAttribute createKeyAttribute(
             Attribute<KeyRole> key, KeyRole expectedRole, List<Attribute<KeyType>> types) {
         if (key.property() != expectedRole) {
-            throw new ValidationException(
-                    "Invalid KeySchema: the KeyType of " + key.name() + " must be " + expectedRole);
+            throw new ValidationException("Invalid KeySchema: The %s KeySchemaElement is not a %s key type"
+                    .formatted(expectedRole == KeyRole.HASH ? "first" : "second", expectedRole));
         }
         return types.stream()
                 .filter(type -> type.name().equals(key.name()))
                 .map(type -> new KeyAttribute(key.name(), type.property()))
                 .findFirst()
                 .orElseThrow(() -> ValidationException.createForParameter(
-                        "The key attribute " + key.name() + " is not defined in AttributeDefinitions"));
+                        "Some index key attributes are not defined in AttributeDefinitions. Keys: [%s], AttributeDefinitions: %s"
+                                .formatted(
+                                        key.name(),
+                                        types.stream().map(Attribute::name).toList())));
     }
 
     @Override
     public void run() {
         call.getContext().catalog().createTable(definition, status -> {
             if (status == Catalog.Status.OK) {
-                TableRequests.respondWithTable(call, "TableDescription", definition);
+                TableRequests.passCachedTable(
+                        call,
+                        definition.name(),
+                        table -> TableRequests.respondWithTable(
+                                call, "TableDescription", table, new TableSizes.Size(0, 0)));
             } else {
                 TableRequests.respondWithFailure(call, status, definition.name());
             }

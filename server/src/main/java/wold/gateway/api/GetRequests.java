@@ -26,9 +26,11 @@ final class GetRequests {
             Parameter.PROJECTION,
             Parameter.NAMES,
             Parameter.CONSISTENT_READ,
-            Parameter.RETURN_CAPACITY);
+            Parameter.RETURN_CAPACITY,
+            Parameter.ATTRIBUTES_TO_GET);
 
-    record ItemRead(ItemReference item, ReadPlan plan) {
+    /** After a match of a pattern, the key in {@code parameters} has markers for values. */
+    record ItemRead(ItemReference item, ReadPlan plan, Parameters parameters) {
         byte @Nullable [] projectItem(byte @Nullable [] storedItem) {
             return storedItem == null ? null : plan.projectItem(storedItem);
         }
@@ -51,7 +53,7 @@ final class GetRequests {
             return new RequestPatterns.Statement<>(
                     schema,
                     Parameters.require(parameters.key, "Key"),
-                    (key, _) -> new ItemRead(new ItemReference(schema, key), plan));
+                    (key, _) -> new ItemRead(new ItemReference(schema, key), plan, parameters));
         }
     }
 
@@ -61,16 +63,41 @@ final class GetRequests {
         ItemRead read = call.getContext().patterns().gets().readObject(call.getContext());
         return () -> call.getContext().database().readItems(List.of(read.item().key()), false, result -> {
             if (result instanceof Result.Items found) {
-                call.respondWithObject(json -> Json.writeItemMember(
-                        json, "Item", read.projectItem(found.items().getFirst())));
+                call.respondWithObject(
+                        json -> writeResponse(json, read, found.items().getFirst()));
             } else {
                 call.handleFailure(result);
             }
         });
     }
 
+    private static void writeResponse(JsonGenerator json, ItemRead read, byte @Nullable [] storedItem) {
+        Json.writeItemMember(json, "Item", read.projectItem(storedItem));
+        Parameters parameters = read.parameters();
+        if (parameters.capacityDetail.isRequested()) {
+            new ConsumedCapacity(parameters.capacityDetail)
+                    .addItemRead(read.item().schema(), storedItem, parameters.consistentRead)
+                    .writeObject(json);
+        }
+    }
+
     static Runnable prepareTransactGet(Call call) {
-        List<Parameters> actions = readActions(call.getJson());
+        JsonReader json = call.getJson();
+        List<Parameters> actions = null;
+        ConsumedCapacity.Detail capacityDetail = ConsumedCapacity.Detail.NONE;
+        for (String name; (name = json.nextMember()) != null; ) {
+            switch (name) {
+                case "TransactItems" ->
+                    actions = Parameters.readList(json, Parameters.MAX_KEY_COUNT, GetRequests::readAction);
+                case "ReturnConsumedCapacity" -> capacityDetail = Parameters.readCapacityDetail(json);
+                default -> throw json.createUnsupportedError();
+            }
+        }
+        return createTransactGetTask(call, Parameters.require(actions, "TransactItems"), capacityDetail);
+    }
+
+    private static Runnable createTransactGetTask(
+            Call call, List<Parameters> actions, ConsumedCapacity.Detail capacityDetail) {
         List<ItemRead> reads = new ArrayList<>(actions.size());
         for (Parameters action : actions) {
             try {
@@ -85,7 +112,7 @@ final class GetRequests {
         List<byte[]> keys = reads.stream().map(read -> read.item().key()).toList();
         return () -> call.getContext().database().readItems(keys, false, result -> {
             if (result instanceof Result.Items found) {
-                call.respondWithObject(json -> writeResponses(json, reads, found));
+                call.respondWithObject(json -> writeResponses(json, reads, found, capacityDetail));
             } else if (result instanceof Result.Cancelled cancelled && !Call.isTableDeleted(result)) {
                 call.sendResponse(Cancellations.describeTransaction(
                         cancelled, reads.stream().map(ItemRead::item).toList()));
@@ -95,20 +122,8 @@ final class GetRequests {
         });
     }
 
-    private static List<Parameters> readActions(JsonReader json) {
-        List<Parameters> actions = null;
-        for (String name; (name = json.nextMember()) != null; ) {
-            if (name.equals("TransactItems")) {
-                actions = Parameters.readList(json, name, Parameters.MAX_KEY_COUNT, GetRequests::readAction);
-            } else {
-                Parameters.readOption(json, name, Parameters.READ_OPTIONS);
-            }
-        }
-        return Parameters.require(actions, "TransactItems");
-    }
-
     private static Parameters readAction(JsonReader json) {
-        return Parameters.readUnion(json, "Get", name -> {
+        return Parameters.readUnion(json, "TransactItems can only contain Get", name -> {
             if (!name.equals("Get")) {
                 throw json.createUnsupportedError();
             }
@@ -118,12 +133,13 @@ final class GetRequests {
 
     private static ItemRead compileRead(ApiContext context, Parameters parameters) {
         byte[] attributes = Parameters.require(parameters.key, "Key");
-        KeySchema schema = context.tables().resolveTable(parameters.tableName);
+        KeySchema schema = parameters.resolveReadTable(context);
         ReadPlan plan = context.compiler().compileRead(schema, parameters.getReadExpressions());
-        return new ItemRead(new ItemReference(schema, schema.encodeKey(attributes)), plan);
+        return new ItemRead(new ItemReference(schema, schema.encodeKey(attributes)), plan, parameters);
     }
 
-    private static void writeResponses(JsonGenerator json, List<ItemRead> reads, Result.Items found) {
+    private static void writeResponses(
+            JsonGenerator json, List<ItemRead> reads, Result.Items found, ConsumedCapacity.Detail capacityDetail) {
         json.writeArrayPropertyStart("Responses");
         for (int index = 0; index < reads.size(); index++) {
             byte[] item = reads.get(index).projectItem(found.items().get(index));
@@ -132,5 +148,13 @@ final class GetRequests {
             json.writeEndObject();
         }
         json.writeEndArray();
+        if (capacityDetail.isRequested()) {
+            var capacity = ConsumedCapacity.createForReadTransaction(capacityDetail);
+            for (int index = 0; index < reads.size(); index++) {
+                capacity.addItemRead(
+                        reads.get(index).item().schema(), found.items().get(index), true);
+            }
+            capacity.writeArray(json);
+        }
     }
 }

@@ -13,7 +13,14 @@ import wold.transaction.protocol.Operation;
 record ItemWrite(KeySchema schema, WriteAction action, Operation operation) {
     static ItemWrite compile(ApiContext context, WriteKind kind, Parameters parameters, int actionCount) {
         WriteAction action = createAction(kind, parameters, actionCount);
-        KeySchema schema = context.tables().resolveTable(parameters.tableName);
+        KeySchema schema;
+        try {
+            schema = context.tables().resolveTable(parameters.tableName);
+        } catch (ApiException missingTable) {
+            // DynamoDB validates the expressions first.
+            context.compiler().compileWrite(null, action);
+            throw missingTable;
+        }
         byte[] program = context.compiler().compileWrite(schema, action);
         return new ItemWrite(schema, action, new Operation(action.encodeKey(schema), program));
     }

@@ -14,7 +14,7 @@ import wold.item.ScalarList;
 record LoopPatterns(
         RequestPatterns<TransactAction> actions,
         RequestPatterns<GetRequests.ItemRead> gets,
-        List<RequestPatterns<ItemWrite>> writesByKind,
+        List<RequestPatterns<WriteItemRequest.Body>> writesByKind,
         ItemWriter programWriter) {
     /** No value starts earlier than in <code>{"Key":{"k":{"S":"</code>. */
     private static final int HASHED_REQUEST_BYTES = 16;

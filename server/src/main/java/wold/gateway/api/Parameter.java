@@ -7,17 +7,17 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The members that item operations share. */
+/** The members that item operations share. The expressions are adjacent, and so are the legacy parameters. */
 enum Parameter {
     TABLE_NAME("TableName"),
     KEY("Key"),
     KEYS("Keys"),
     ITEM("Item"),
-    CONDITION("ConditionExpression"),
-    UPDATE("UpdateExpression"),
-    KEY_CONDITION("KeyConditionExpression"),
-    FILTER("FilterExpression"),
     PROJECTION("ProjectionExpression"),
+    UPDATE("UpdateExpression"),
+    CONDITION("ConditionExpression"),
+    FILTER("FilterExpression"),
+    KEY_CONDITION("KeyConditionExpression"),
     NAMES("ExpressionAttributeNames"),
     VALUES("ExpressionAttributeValues"),
     RETURN_VALUES("ReturnValues"),
@@ -30,7 +30,14 @@ enum Parameter {
     START_KEY("ExclusiveStartKey"),
     SCAN_FORWARD("ScanIndexForward"),
     SEGMENT("Segment"),
-    TOTAL_SEGMENTS("TotalSegments");
+    TOTAL_SEGMENTS("TotalSegments"),
+    ATTRIBUTES_TO_GET("AttributesToGet"),
+    ATTRIBUTE_UPDATES("AttributeUpdates"),
+    EXPECTED("Expected"),
+    QUERY_FILTER("QueryFilter"),
+    SCAN_FILTER("ScanFilter"),
+    CONDITIONAL_OPERATOR("ConditionalOperator"),
+    KEY_CONDITIONS("KeyConditions");
 
     private static final Map<String, Parameter> BY_MEMBER_NAME = Arrays.stream(values())
             .collect(

@@ -3,7 +3,6 @@ package wold.gateway.api;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -11,36 +10,40 @@ import org.jspecify.annotations.Nullable;
 import wold.expression.ReadExpressions;
 import wold.expression.ReturnValues;
 import wold.gateway.json.JsonReader;
+import wold.gateway.json.Violations;
+import wold.item.KeySchema;
 import wold.item.ValidationException;
 
 /** The values of the {@link Parameter}s of one request, or of one action of a request. */
 final class Parameters {
-    /** The members that may accompany the list of a batch or transaction. */
-    static final Set<Parameter> WRITE_OPTIONS = EnumSet.of(Parameter.RETURN_CAPACITY, Parameter.RETURN_METRICS);
-
-    static final Set<Parameter> READ_OPTIONS = EnumSet.of(Parameter.RETURN_CAPACITY);
     static final int MAX_KEY_COUNT = 100;
 
     private static final int MAX_TOTAL_SEGMENTS = 1_000_000;
-    private static final ReturnValues[] ALL_RETURN_VALUES = ReturnValues.values();
-    private static final ReturnValues[] FAILURE_RETURN_VALUES = {ReturnValues.NONE, ReturnValues.ALL_OLD};
+    private static final ReturnValues[] ALL_RETURN_VALUES = {
+        ReturnValues.ALL_NEW,
+        ReturnValues.UPDATED_OLD,
+        ReturnValues.ALL_OLD,
+        ReturnValues.NONE,
+        ReturnValues.UPDATED_NEW
+    };
+    private static final ReturnValues[] FAILURE_RETURN_VALUES = {ReturnValues.ALL_OLD, ReturnValues.NONE};
     private static final Select[] ALL_SELECTS = Select.values();
 
-    /** Wold meters no capacity. */
-    private static final Report[] CAPACITY_REPORTS = {Report.NONE};
+    private static final ConsumedCapacity.Detail[] CAPACITY_DETAILS = ConsumedCapacity.Detail.values();
 
     /** DynamoDB too reports no metrics for a table without a local secondary index. */
     private static final Report[] METRICS_REPORTS = Report.values();
 
     enum Select {
-        ALL_ATTRIBUTES,
         SPECIFIC_ATTRIBUTES,
-        COUNT
+        COUNT,
+        ALL_ATTRIBUTES,
+        ALL_PROJECTED_ATTRIBUTES
     }
 
     private enum Report {
-        NONE,
-        SIZE
+        SIZE,
+        NONE
     }
 
     @Nullable
@@ -82,21 +85,53 @@ final class Parameters {
     boolean scanForward = true;
     int segment = -1;
     int totalSegments = -1;
+    ConsumedCapacity.Detail capacityDetail = ConsumedCapacity.Detail.NONE;
+
+    /** If not null, the expressions and their placeholders are its translation. */
+    @Nullable
+    LegacyParameters legacy;
 
     /** Reads the current object, which may have only the {@code allowed} members. */
     static Parameters readObject(JsonReader json, Set<Parameter> allowed) {
         json.beginObject();
         var parameters = new Parameters();
+        long presentBits = 0;
         for (String name; (name = json.nextMember()) != null; ) {
-            parameters.readMember(json, name, allowed);
+            Parameter parameter = getParameter(json, name, allowed);
+            presentBits |= 1L << parameter.ordinal();
+            parameters.readMember(json, parameter);
+        }
+        requireValidMembers(json, parameters.tableName);
+        if (parameters.legacy != null) {
+            parameters.legacy.translateInto(parameters, listParameters(presentBits));
         }
         return parameters;
     }
 
-    /** Validates the current member, which is one of the {@code allowed} options that need no action. */
-    static void readOption(JsonReader json, String name, Set<Parameter> allowed) {
-        json.readEnum(
-                getParameter(json, name, allowed) == Parameter.RETURN_CAPACITY ? CAPACITY_REPORTS : METRICS_REPORTS);
+    private static List<Parameter> listParameters(long bits) {
+        return Arrays.stream(Parameter.values())
+                .filter(parameter -> (bits & (1L << parameter.ordinal())) != 0)
+                .toList();
+    }
+
+    /** Throws the violations that {@code json} has recorded. DynamoDB reports an invalid {@code tableName} instead. */
+    static void requireValidMembers(JsonReader json, @Nullable String tableName) {
+        if (json.hasViolations()) {
+            ValidationException error = json.takeViolations();
+            if (tableName != null) {
+                Tables.parseName(tableName);
+            }
+            throw error;
+        }
+    }
+
+    static ConsumedCapacity.Detail readCapacityDetail(JsonReader json) {
+        return json.readEnum(CAPACITY_DETAILS);
+    }
+
+    /** Validates ReturnItemCollectionMetrics, which needs no action. */
+    static void readMetricsOption(JsonReader json) {
+        json.readEnum(METRICS_REPORTS);
     }
 
     private static Parameter getParameter(JsonReader json, String name, Set<Parameter> allowed) {
@@ -107,11 +142,11 @@ final class Parameters {
         return parameter;
     }
 
-    private void readMember(JsonReader json, String name, Set<Parameter> allowed) {
-        switch (getParameter(json, name, allowed)) {
+    private void readMember(JsonReader json, Parameter parameter) {
+        switch (parameter) {
             case TABLE_NAME -> tableName = json.readSymbol();
             case KEY -> key = json.readAttributes();
-            case KEYS -> keys = readList(json, name, MAX_KEY_COUNT, JsonReader::readAttributes);
+            case KEYS -> keys = readList(json, MAX_KEY_COUNT, JsonReader::readAttributes);
             case ITEM -> item = json.readAttributes();
             case CONDITION -> condition = json.readSymbol();
             case UPDATE -> update = json.readSymbol();
@@ -119,11 +154,12 @@ final class Parameters {
             case FILTER -> filter = json.readSymbol();
             case PROJECTION -> projection = json.readSymbol();
             case NAMES -> names = json.readStringMap();
-            case VALUES -> values = json.readAttributes();
+            case VALUES -> values = readValues(json);
             case RETURN_VALUES -> returnValues = json.readEnum(ALL_RETURN_VALUES);
             case RETURN_VALUES_ON_FAILURE ->
                 returnOldOnFailure = json.readEnum(FAILURE_RETURN_VALUES) == ReturnValues.ALL_OLD;
-            case RETURN_CAPACITY, RETURN_METRICS -> readOption(json, name, allowed);
+            case RETURN_CAPACITY -> capacityDetail = readCapacityDetail(json);
+            case RETURN_METRICS -> readMetricsOption(json);
             case CONSISTENT_READ -> consistentRead = json.readBoolean();
             case SELECT -> select = json.readEnum(ALL_SELECTS);
             case LIMIT -> limit = json.readInt(1, Integer.MAX_VALUE);
@@ -131,6 +167,36 @@ final class Parameters {
             case SCAN_FORWARD -> scanForward = json.readBoolean();
             case SEGMENT -> segment = json.readInt(0, MAX_TOTAL_SEGMENTS - 1);
             case TOTAL_SEGMENTS -> totalSegments = json.readInt(1, MAX_TOTAL_SEGMENTS);
+            case ATTRIBUTES_TO_GET,
+                    ATTRIBUTE_UPDATES,
+                    EXPECTED,
+                    QUERY_FILTER,
+                    SCAN_FILTER,
+                    CONDITIONAL_OPERATOR,
+                    KEY_CONDITIONS -> {
+                if (legacy == null) {
+                    legacy = new LegacyParameters();
+                }
+                legacy.readMember(json, parameter);
+            }
+        }
+    }
+
+    private static byte[] readValues(JsonReader json) {
+        try {
+            return json.readAttributes();
+        } catch (ValidationException e) {
+            throw new ValidationException("ExpressionAttributeValues contains invalid value: " + e.getMessage());
+        }
+    }
+
+    /** Returns the table of a read. DynamoDB reports an invalid expression before a missing table. */
+    KeySchema resolveReadTable(ApiContext context) {
+        try {
+            return context.tables().resolveTable(tableName);
+        } catch (ApiException missingTable) {
+            context.compiler().checkRead(getReadExpressions());
+            throw missingTable;
         }
     }
 
@@ -138,28 +204,31 @@ final class Parameters {
         return new ReadExpressions(keyCondition, filter, projection, names, values);
     }
 
-    /** Reads an array of 1 to {@code maxCount} elements, and stops at the first one beyond that. */
-    static <T> List<T> readList(JsonReader json, String name, int maxCount, Function<JsonReader, T> elementReader) {
+    /** Reads an array of 1 to {@code maxCount} elements, and stops at the first one beyond that. An empty array is recorded as a violation. */
+    static <T> List<T> readList(JsonReader json, int maxCount, Function<JsonReader, T> elementReader) {
+        int offset = json.findNextToken();
         json.beginArray();
         List<T> elements = new ArrayList<>();
         while (json.nextElement()) {
             if (elements.size() == maxCount) {
-                throw new ValidationException(name + " must have length less than or equal to " + maxCount);
+                json.addViolation(offset, "[...]", Violations.formatLengthConstraint(maxCount + 1, 1, maxCount));
+                throw json.takeViolations();
             }
             elements.add(elementReader.apply(json));
         }
         if (elements.isEmpty()) {
-            throw new ValidationException(name + " must have length greater than or equal to 1");
+            json.addViolation(offset, "[]", Violations.formatLengthConstraint(0, 1, maxCount));
         }
         return elements;
     }
 
     /** Reads an object that has exactly one member, whose name tells {@code memberReader} its kind. */
-    static <T> T readUnion(JsonReader json, String description, Function<String, T> memberReader) {
+    static <T> T readUnion(JsonReader json, String errorMessage, Function<String, T> memberReader) {
         json.beginObject();
-        T value = memberReader.apply(require(json.nextMember(), description));
-        if (json.nextMember() != null) {
-            throw new ValidationException("An element can contain only one of " + description);
+        String name = json.nextMember();
+        T value = name == null ? null : memberReader.apply(name);
+        if (value == null || json.nextMember() != null) {
+            throw new ValidationException(errorMessage);
         }
         return value;
     }
@@ -179,7 +248,7 @@ final class Parameters {
     @CanIgnoreReturnValue
     static <T> T require(@Nullable T value, String name) {
         if (value == null) {
-            throw new ValidationException("The parameter " + name + " is required");
+            throw Violations.createError(name, null, "not be null");
         }
         return value;
     }

@@ -8,6 +8,7 @@ import java.util.Set;
 import tools.jackson.core.JsonGenerator;
 import wold.expression.ReadPlan;
 import wold.gateway.json.Json;
+import wold.item.Items;
 import wold.item.KeyLayout;
 import wold.item.KeySchema;
 import wold.item.KeySchemaException;
@@ -18,9 +19,10 @@ import wold.transaction.protocol.Result;
 
 /** Query and Scan: one page of a key range, filtered and projected here. */
 final class RangeRequest {
-    private static final Set<Parameter> QUERY_PARAMETERS =
-            listParameters(Parameter.KEY_CONDITION, Parameter.SCAN_FORWARD);
-    private static final Set<Parameter> SCAN_PARAMETERS = listParameters(Parameter.SEGMENT, Parameter.TOTAL_SEGMENTS);
+    private static final Set<Parameter> QUERY_PARAMETERS = listParameters(
+            Parameter.KEY_CONDITION, Parameter.SCAN_FORWARD, Parameter.KEY_CONDITIONS, Parameter.QUERY_FILTER);
+    private static final Set<Parameter> SCAN_PARAMETERS =
+            listParameters(Parameter.SEGMENT, Parameter.TOTAL_SEGMENTS, Parameter.SCAN_FILTER);
 
     private final Call call;
     private final Parameters parameters;
@@ -30,19 +32,34 @@ final class RangeRequest {
     private RangeRequest(Call call, Parameters parameters) {
         this.call = call;
         this.parameters = parameters;
-        if (parameters.select != null
-                && (parameters.select == Parameters.Select.SPECIFIC_ATTRIBUTES) != (parameters.projection != null)) {
-            throw new ValidationException(
-                    "Select must be SPECIFIC_ATTRIBUTES exactly when there is a ProjectionExpression, got "
-                            + parameters.select);
-        }
-        schema = call.getContext().tables().resolveTable(parameters.tableName);
+        checkSelect(parameters);
+        schema = parameters.resolveReadTable(call.getContext());
         plan = call.getContext().compiler().compileRead(schema, parameters.getReadExpressions());
+    }
+
+    private static void checkSelect(Parameters parameters) {
+        Parameters.Select select = parameters.select;
+        if (select == Parameters.Select.ALL_PROJECTED_ATTRIBUTES) {
+            throw new ValidationException("ALL_PROJECTED_ATTRIBUTES can be used only when Querying using an IndexName");
+        }
+        if (select == Parameters.Select.SPECIFIC_ATTRIBUTES && parameters.projection == null) {
+            throw new ValidationException(
+                    "Must specify the AttributesToGet or ProjectionExpression when choosing to get SPECIFIC_ATTRIBUTES");
+        }
+        if (select != null && select != Parameters.Select.SPECIFIC_ATTRIBUTES && parameters.projection != null) {
+            Parameter projection = parameters.legacy == null ? Parameter.PROJECTION : Parameter.ATTRIBUTES_TO_GET;
+            throw new ValidationException("Cannot specify the " + projection.getMemberName() + " when choosing to get "
+                    + (select == Parameters.Select.COUNT ? "only the Count" : select));
+        }
     }
 
     static Runnable prepareQuery(Call call) {
         Parameters parameters = Parameters.readObject(call.getJson(), QUERY_PARAMETERS);
-        Parameters.require(parameters.keyCondition, Parameter.KEY_CONDITION.getMemberName());
+        if (parameters.keyCondition == null) {
+            Tables.parseName(parameters.tableName);
+            throw new ValidationException(
+                    "Either the KeyConditions or KeyConditionExpression parameter must be specified in the request.");
+        }
         var request = new RangeRequest(call, parameters);
         return request.prepareRead(request.plan.getKeyRange());
     }
@@ -50,12 +67,17 @@ final class RangeRequest {
     static Runnable prepareScan(Call call) {
         Parameters parameters = Parameters.readObject(call.getJson(), SCAN_PARAMETERS);
         if ((parameters.segment < 0) != (parameters.totalSegments < 0)) {
-            throw new ValidationException("The parameters Segment and TotalSegments must be given together");
+            throw new ValidationException(
+                    parameters.segment < 0
+                            ? "The Segment parameter is required but was not present in the request when parameter TotalSegments is present"
+                            : "The TotalSegments parameter is required but was not present in the request when Segment parameter is present");
         }
         int segment = Math.max(parameters.segment, 0);
         int segmentCount = Math.max(parameters.totalSegments, 1);
         if (segment >= segmentCount) {
-            throw new ValidationException("Segment " + segment + " must be less than TotalSegments " + segmentCount);
+            throw new ValidationException(
+                    "The Segment parameter is zero-based and must be less than parameter TotalSegments: Segment: "
+                            + segment + " is not less than TotalSegments: " + segmentCount);
         }
         var request = new RangeRequest(call, parameters);
         int tableId = request.schema.getTable().id();
@@ -75,7 +97,9 @@ final class RangeRequest {
                 Parameter.LIMIT,
                 Parameter.START_KEY,
                 Parameter.CONSISTENT_READ,
-                Parameter.RETURN_CAPACITY);
+                Parameter.RETURN_CAPACITY,
+                Parameter.ATTRIBUTES_TO_GET,
+                Parameter.CONDITIONAL_OPERATOR);
         Collections.addAll(allowed, specificParameters);
         return allowed;
     }
@@ -143,6 +167,15 @@ final class RangeRequest {
                     json,
                     "LastEvaluatedKey",
                     schema.extractKeyAttributes(rows.get(scannedCount - 1).value()));
+        }
+        if (parameters.capacityDetail.isRequested()) {
+            int scannedBytes = rows.stream()
+                    .limit(scannedCount)
+                    .mapToInt(row -> Items.getSize(row.value()))
+                    .sum();
+            new ConsumedCapacity(parameters.capacityDetail)
+                    .addRead(schema, scannedBytes, parameters.consistentRead)
+                    .writeObject(json);
         }
     }
 }

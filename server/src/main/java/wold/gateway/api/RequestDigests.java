@@ -3,8 +3,8 @@ package wold.gateway.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import org.jspecify.annotations.Nullable;
+import wold.gateway.json.Violations;
 import wold.item.Digest;
-import wold.item.ValidationException;
 import wold.runtime.ByteWriter;
 
 /** Derives the ledger's identifiers. The first byte keeps tokens and the ids of plain writes apart. */
@@ -19,8 +19,8 @@ public final class RequestDigests {
     public Digest digestToken(String token) {
         int length = token.codePointCount(0, token.length());
         if (length < 1 || length > MAX_TOKEN_CHARS) {
-            throw new ValidationException(
-                    "ClientRequestToken must have 1 to " + MAX_TOKEN_CHARS + " characters, got " + length);
+            throw Violations.createError(
+                    "ClientRequestToken", token, Violations.formatLengthConstraint(length, 1, MAX_TOKEN_CHARS));
         }
         input.truncate(0).writeByte(TOKEN_DOMAIN).writeBytes(token.getBytes(UTF_8));
         return Digest.compute(input.getArray(), 0, input.getLength());

@@ -1,8 +1,11 @@
 package wold.gateway.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -12,6 +15,7 @@ import wold.gateway.json.JsonReader;
 import wold.item.ConflictMode;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
+import wold.item.ValidationException;
 import wold.placement.catalog.Catalog;
 
 /** DescribeTable, ListTables, UpdateTable and DeleteTable. */
@@ -22,7 +26,12 @@ final class TableRequests {
 
     static Runnable prepareDescribe(Call call) {
         String name = readTableName(call);
-        return () -> readTable(call, name, table -> respondWithTable(call, "Table", table));
+        return () -> readTable(
+                call,
+                name,
+                table -> call.getContext()
+                        .sizes()
+                        .estimateSize(table.id(), size -> respondWithTable(call, "Table", table, size)));
     }
 
     static Runnable prepareList(Call call) {
@@ -60,20 +69,22 @@ final class TableRequests {
         String tableName = null;
         Boolean enabled = null;
         ConflictMode conflictMode = null;
+        boolean hasSetting = false;
         for (String name; (name = json.nextMember()) != null; ) {
+            hasSetting |= !name.equals("TableName");
             switch (name) {
                 case "TableName" -> tableName = json.readString();
                 case "DeletionProtectionEnabled" -> enabled = json.readBoolean();
                 case "ConflictMode" -> conflictMode = json.readEnum(ConflictMode.values());
-                default -> throw json.createUnsupportedError();
+                default -> TableSettings.readSetting(json, name);
             }
         }
         String name = Tables.parseName(tableName);
-        return createUpdateTask(
-                call,
-                name,
-                conflictMode == null ? Parameters.require(enabled, "DeletionProtectionEnabled") : enabled,
-                conflictMode);
+        if (!hasSetting) {
+            throw new ValidationException(
+                    "At least one of DeletionProtectionEnabled, ConflictMode or another table setting is required");
+        }
+        return createUpdateTask(call, name, enabled, conflictMode);
     }
 
     /** A null parameter leaves its property unchanged. */
@@ -88,7 +99,7 @@ final class TableRequests {
                                 table.timeToLiveAttribute(),
                                 table.deleting())
                         .withConflictMode(Objects.requireNonNullElse(conflictMode, table.conflictMode())),
-                table -> respondWithTable(call, "TableDescription", table));
+                table -> respondWithTable(call, "TableDescription", table, null));
     }
 
     static Runnable prepareDelete(Call call) {
@@ -99,7 +110,10 @@ final class TableRequests {
                 table -> call.getContext().catalog().deleteTable(name, status -> {
                     if (status == Catalog.Status.OK) {
                         respondWithTable(
-                                call, "TableDescription", copyTable(table, false, table.timeToLiveAttribute(), true));
+                                call,
+                                "TableDescription",
+                                copyTable(table, false, table.timeToLiveAttribute(), true),
+                                null);
                     } else {
                         respondWithFailure(call, status, name);
                     }
@@ -127,7 +141,7 @@ final class TableRequests {
         });
     }
 
-    private static void passCachedTable(Call call, String name, Consumer<TableDefinition> onFound) {
+    static void passCachedTable(Call call, String name, Consumer<TableDefinition> onFound) {
         TableDefinition table = call.getContext().catalog().getTable(name);
         if (table == null) {
             respondWithFailure(call, Catalog.Status.NOT_FOUND, name);
@@ -155,14 +169,17 @@ final class TableRequests {
                 status, "Table: " + name, "it has deletion protection. Disable that with UpdateTable first"));
     }
 
-    static void respondWithTable(Call call, String memberName, TableDefinition table) {
+    static void respondWithTable(Call call, String memberName, TableDefinition table, TableSizes.@Nullable Size size) {
+        BigDecimal creationSeconds = BigDecimal.valueOf(table.creationMillis(), 3);
+        UUID tableId = UUID.nameUUIDFromBytes((table.id() + "/" + table.creationMillis()).getBytes(UTF_8));
         call.respondWithObject(json -> {
             json.writeObjectPropertyStart(memberName)
                     .writeStringProperty("TableName", table.name())
                     .writeStringProperty(
                             "TableArn", Tables.formatArn(call.getContext().region(), table.name()))
                     .writeStringProperty("TableStatus", table.deleting() ? "DELETING" : "ACTIVE")
-                    .writeNumberProperty("CreationDateTime", BigDecimal.valueOf(table.creationMillis(), 3))
+                    .writeNumberProperty("CreationDateTime", creationSeconds)
+                    .writeStringProperty("TableId", tableId.toString())
                     .writeBooleanProperty("DeletionProtectionEnabled", table.deletionProtected())
                     .writeStringProperty("ConflictMode", table.conflictMode().name());
             writeKeys(json, table, "KeySchema", "KeyType", key -> key.equals(table.partitionKey()) ? "HASH" : "RANGE");
@@ -172,11 +189,29 @@ final class TableRequests {
                     "AttributeDefinitions",
                     "AttributeType",
                     key -> key.type().name());
-            json.writeObjectPropertyStart("BillingModeSummary")
-                    .writeStringProperty("BillingMode", "PAY_PER_REQUEST")
-                    .writeEndObject()
-                    .writeEndObject();
+            if (size != null) {
+                json.writeNumberProperty("ItemCount", size.itemCount())
+                        .writeNumberProperty("TableSizeBytes", size.byteCount());
+            }
+            writeBilling(json, creationSeconds);
+            json.writeEndObject();
         });
+    }
+
+    /** Writes the members of an on-demand table of the standard class. */
+    private static void writeBilling(JsonGenerator json, BigDecimal creationSeconds) {
+        json.writeObjectPropertyStart("BillingModeSummary")
+                .writeStringProperty("BillingMode", "PAY_PER_REQUEST")
+                .writeNumberProperty("LastUpdateToPayPerRequestDateTime", creationSeconds)
+                .writeEndObject();
+        json.writeObjectPropertyStart("ProvisionedThroughput")
+                .writeNumberProperty("NumberOfDecreasesToday", 0)
+                .writeNumberProperty("ReadCapacityUnits", 0)
+                .writeNumberProperty("WriteCapacityUnits", 0)
+                .writeEndObject();
+        json.writeObjectPropertyStart("TableClassSummary")
+                .writeStringProperty("TableClass", "STANDARD")
+                .writeEndObject();
     }
 
     private static void writeKeys(

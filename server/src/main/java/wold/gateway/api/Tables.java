@@ -5,15 +5,17 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import wold.gateway.json.Violations;
 import wold.item.KeySchema;
 import wold.item.TableDefinition;
-import wold.item.ValidationException;
 import wold.placement.catalog.Catalog;
 
 /** Resolves table names and ARNs to key schemas through the catalog's cache. */
 final class Tables {
-    private static final Pattern NAME_OR_ARN =
-            Pattern.compile("(?:arn:[^:]*:dynamodb:[^:]*:[^:]*:table/)?([A-Za-z0-9_.-]{3,255})");
+    private static final Pattern ARN_PREFIX = Pattern.compile("arn:[^:]*:dynamodb:[^:]*:[^:]*:table/");
+    private static final Pattern NAME = Pattern.compile("[a-zA-Z0-9_.-]+");
+    private static final int MIN_NAME_CHARS = 3;
+    private static final int MAX_NAME_CHARS = 255;
     private static final int MAX_CACHE_ENTRIES = 4096;
 
     private final Catalog catalog;
@@ -51,12 +53,21 @@ final class Tables {
     }
 
     static String parseName(@Nullable String nameOrArn) {
-        Matcher matcher = NAME_OR_ARN.matcher(Parameters.require(nameOrArn, "TableName"));
-        if (!matcher.matches()) {
-            throw new ValidationException(
-                    "TableName must have 3 to 255 characters of [A-Za-z0-9_.-], got '" + nameOrArn + "'");
+        String name = Parameters.require(nameOrArn, "TableName");
+        Matcher prefix = ARN_PREFIX.matcher(name);
+        if (prefix.lookingAt()) {
+            name = name.substring(prefix.end());
         }
-        return matcher.group(1);
+        if (name.length() < MIN_NAME_CHARS || name.length() > MAX_NAME_CHARS) {
+            // DynamoDB first checks a name against the minimum length of an ARN, which is 1.
+            int minimum = name.isEmpty() ? 1 : MIN_NAME_CHARS;
+            throw Violations.createError(
+                    "TableName", name, Violations.formatLengthConstraint(name.length(), minimum, MAX_NAME_CHARS));
+        }
+        if (!NAME.matcher(name).matches()) {
+            throw Violations.createError("TableName", name, "satisfy regular expression pattern: " + NAME);
+        }
+        return name;
     }
 
     static String formatArn(String region, String name) {

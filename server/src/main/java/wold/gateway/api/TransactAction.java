@@ -36,20 +36,21 @@ sealed interface TransactAction {
         private static final Set<Parameter> DELETE_OR_CHECK = WriteKind.DELETE.listActionParameters();
 
         static Parsed readAction(JsonReader json) {
-            return Parameters.readUnion(json, "ConditionCheck, Put, Update or Delete", name -> {
-                Parsed action = switch (name) {
-                    case "Put" -> new Parsed(WriteKind.PUT, Parameters.readObject(json, PUT));
-                    case "Update" -> new Parsed(WriteKind.UPDATE, Parameters.readObject(json, UPDATE));
-                    case "Delete" -> new Parsed(WriteKind.DELETE, Parameters.readObject(json, DELETE_OR_CHECK));
-                    case "ConditionCheck" ->
-                        new Parsed(WriteKind.CONDITION_CHECK, Parameters.readObject(json, DELETE_OR_CHECK));
-                    default -> throw json.createUnsupportedError();
-                };
-                if (action.kind() == WriteKind.UPDATE) {
-                    Parameters.require(action.parameters().update, "UpdateExpression");
-                }
-                return action;
-            });
+            return Parameters.readUnion(
+                    json, "TransactItems can only contain one of Check, Put, Update or Delete", name -> {
+                        Parsed action = switch (name) {
+                            case "Put" -> new Parsed(WriteKind.PUT, Parameters.readObject(json, PUT));
+                            case "Update" -> new Parsed(WriteKind.UPDATE, Parameters.readObject(json, UPDATE));
+                            case "Delete" -> new Parsed(WriteKind.DELETE, Parameters.readObject(json, DELETE_OR_CHECK));
+                            case "ConditionCheck" ->
+                                new Parsed(WriteKind.CONDITION_CHECK, Parameters.readObject(json, DELETE_OR_CHECK));
+                            default -> throw json.createUnsupportedError();
+                        };
+                        if (action.kind() == WriteKind.UPDATE) {
+                            Parameters.require(action.parameters().update, "UpdateExpression");
+                        }
+                        return action;
+                    });
         }
     }
 }

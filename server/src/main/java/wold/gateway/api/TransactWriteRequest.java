@@ -1,15 +1,22 @@
 package wold.gateway.api;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 import wold.expression.WriteAction;
 import wold.expression.WritePrograms;
 import wold.gateway.http.Response;
 import wold.gateway.json.JsonReader;
 import wold.item.Digest;
+import wold.item.Items;
+import wold.item.KeyLayout;
 import wold.item.KeySchema;
 import wold.item.KeySchemaException;
 import wold.item.ValidationException;
@@ -30,7 +37,7 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
     /** The answer, unless the token has an outcome, if an action does not fit the current tables. */
     private @Nullable Response rejection;
 
-    private boolean isTableMissing;
+    private ConsumedCapacity.Detail capacityDetail = ConsumedCapacity.Detail.NONE;
 
     TransactWriteRequest(Call call) {
         this.call = call;
@@ -43,11 +50,12 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
                 case "TransactItems" ->
                     actions = Parameters.readList(
                             json,
-                            name,
                             Parameters.MAX_KEY_COUNT,
                             _ -> context.patterns().actions().readObject(context));
                 case "ClientRequestToken" -> tokenText = json.readString();
-                default -> Parameters.readOption(json, name, Parameters.WRITE_OPTIONS);
+                case "ReturnConsumedCapacity" -> capacityDetail = Parameters.readCapacityDetail(json);
+                case "ReturnItemCollectionMetrics" -> Parameters.readMetricsOption(json);
+                default -> throw json.createUnsupportedError();
             }
         }
         actions = Parameters.require(actions, "TransactItems");
@@ -132,7 +140,6 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
 
     private void recordRejection(int index, String tableName, RuntimeException error) {
         if (rejection == null) {
-            isTableMissing = error instanceof ApiException;
             rejection = switch (error) {
                 case ApiException missingTable -> missingTable.toResponse();
                 case KeySchemaException invalidKey ->
@@ -143,7 +150,7 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
     }
 
     private void sendRejection(Response response) {
-        if (isTableMissing) {
+        if (ApiError.RESOURCE_NOT_FOUND.isTypeOf(response)) {
             call.handleMissingTable(response);
         } else {
             call.sendResponse(response);
@@ -174,11 +181,33 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
         return items;
     }
 
+    private void respondToCommit() {
+        if (capacityDetail.isRequested()) {
+            call.respondWithObject(this::writeCapacity);
+        } else {
+            call.sendResponse(Response.EMPTY_JSON);
+        }
+    }
+
+    /** Votes carry no item sizes, so only a Put counts more than the minimum. A replay omits the actions that no longer fit a table. */
+    private void writeCapacity(JsonGenerator json) {
+        var capacity = ConsumedCapacity.createForWriteTransaction(capacityDetail);
+        Map<Integer, KeySchema> schemaByTableId = new HashMap<>();
+        Arrays.stream(schemas)
+                .filter(Objects::nonNull)
+                .forEach(schema -> schemaByTableId.put(schema.getTable().id(), schema));
+        for (Operation operation : operations) {
+            KeySchema schema = Objects.requireNonNull(schemaByTableId.get(KeyLayout.getTableId(operation.key())));
+            capacity.addUnits(schema, Items.getWriteUnits(WritePrograms.findPutItem(operation.program())));
+        }
+        capacity.writeArray(json);
+    }
+
     /** The request is its own callback: after the wait, a lambda would be one more cache miss. */
     @Override
     public void accept(Result result) {
         if (result instanceof Result.Committed) {
-            call.sendResponse(Response.EMPTY_JSON);
+            respondToCommit();
         } else if (result instanceof Result.Cancelled cancelled && !Call.isTableDeleted(result)) {
             call.sendResponse(Cancellations.describeTransaction(cancelled, listItems()));
         } else if (result instanceof Result.Absent && rejection != null) {

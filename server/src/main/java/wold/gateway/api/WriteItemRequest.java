@@ -13,36 +13,43 @@ import wold.transaction.protocol.Result;
 /** PutItem, UpdateItem and DeleteItem. */
 final class WriteItemRequest implements Runnable {
     private final Call call;
-    private final ItemWrite write;
+    private final Body body;
+
+    record Body(ItemWrite write, ConsumedCapacity.Detail capacityDetail) {}
 
     /** After a match, the write's action has markers for values. Only its expressions and options are used. */
-    record Syntax(WriteKind kind, Set<Parameter> allowed) implements RequestPatterns.Syntax<ItemWrite> {
+    record Syntax(WriteKind kind, Set<Parameter> allowed) implements RequestPatterns.Syntax<Body> {
         @Override
-        public ItemWrite parseObject(ApiContext context) {
-            return readWrite(context, context.json());
+        public Body parseObject(ApiContext context) {
+            return readBody(context, context.json());
         }
 
         @Override
-        public RequestPatterns.@Nullable Statement<ItemWrite> compileStatement(
+        public RequestPatterns.@Nullable Statement<Body> compileStatement(
                 ApiContext context, JsonReader json, ScalarList markers) {
-            ItemWrite write = readWrite(context, json);
+            Body body = readBody(context, json);
+            ItemWrite write = body.write();
             return write.createStatement(
-                    context, markers, operation -> new ItemWrite(write.schema(), write.action(), operation));
+                    context,
+                    markers,
+                    operation ->
+                            new Body(new ItemWrite(write.schema(), write.action(), operation), body.capacityDetail()));
         }
 
-        private ItemWrite readWrite(ApiContext context, JsonReader json) {
-            return ItemWrite.compile(context, kind, Parameters.readObject(json, allowed), 1);
+        private Body readBody(ApiContext context, JsonReader json) {
+            Parameters parameters = Parameters.readObject(json, allowed);
+            return new Body(ItemWrite.compile(context, kind, parameters, 1), parameters.capacityDetail);
         }
     }
 
     WriteItemRequest(Call call, WriteKind kind) {
         this.call = call;
-        write = call.getContext().patterns().writesByKind().get(kind.ordinal()).readObject(call.getContext());
+        body = call.getContext().patterns().writesByKind().get(kind.ordinal()).readObject(call.getContext());
     }
 
     @Override
     public void run() {
-        Operation operation = write.operation();
+        Operation operation = body.write().operation();
         call.getContext().database().writeItem(call.createRequestId(operation.key()), operation, this::handleResult);
     }
 
@@ -57,15 +64,23 @@ final class WriteItemRequest implements Runnable {
     }
 
     private void respondWithAttributes(Result.Written written) {
-        byte[] item = switch (write.action().getReturnValues()) {
+        byte[] item = switch (body.write().action().getReturnValues()) {
             case NONE -> null;
             case ALL_OLD, UPDATED_OLD -> written.oldItem();
             case ALL_NEW, UPDATED_NEW -> written.newItem();
         };
-        if (item == null || Items.isEmpty(item)) {
+        byte[] attributes = item == null || Items.isEmpty(item) ? null : item;
+        if (attributes == null && !body.capacityDetail().isRequested()) {
             call.sendResponse(Response.EMPTY_JSON);
             return;
         }
-        call.respondWithObject(json -> Json.writeItemMember(json, "Attributes", item));
+        call.respondWithObject(json -> {
+            Json.writeItemMember(json, "Attributes", attributes);
+            if (body.capacityDetail().isRequested()) {
+                new ConsumedCapacity(body.capacityDetail())
+                        .addUnits(body.write().schema(), written.writeUnits())
+                        .writeObject(json);
+            }
+        });
     }
 }

@@ -29,7 +29,16 @@ enum WriteKind {
     /** Returns the members of the operation of its own. */
     Set<Parameter> listRequestParameters() {
         Set<Parameter> parameters = listActionParameters();
-        Collections.addAll(parameters, Parameter.RETURN_VALUES, Parameter.RETURN_CAPACITY, Parameter.RETURN_METRICS);
+        Collections.addAll(
+                parameters,
+                Parameter.RETURN_VALUES,
+                Parameter.RETURN_CAPACITY,
+                Parameter.RETURN_METRICS,
+                Parameter.EXPECTED,
+                Parameter.CONDITIONAL_OPERATOR);
+        if (this == UPDATE) {
+            parameters.add(Parameter.ATTRIBUTE_UPDATES);
+        }
         return parameters;
     }
 }

@@ -9,11 +9,13 @@ import org.jspecify.annotations.Nullable;
 import wold.item.ItemWriter;
 import wold.item.ScalarList;
 import wold.item.ValidationException;
+import wold.item.Value;
 import wold.item.ValueType;
 
 /**
  * A cursor over one request body at a time, which encodes attribute values as it meets them. Malformed JSON and
  * members of the wrong JSON type throw {@link MalformedJsonException}; invalid values throw {@link ValidationException}.
+ * An enum or integer that violates its constraint reads as a valid substitute, and {@link #requireValidMembers} throws.
  */
 public final class JsonReader {
     private static final byte[] NULL = "null".getBytes(ISO_8859_1);
@@ -26,6 +28,7 @@ public final class JsonReader {
     /** Its nesting limit also bounds this class's recursion. */
     private final ItemWriter writer = new ItemWriter();
 
+    private final Violations violations = new Violations();
     private final JsonPattern.@Nullable Recorder recorder;
     private String memberName = "";
 
@@ -48,16 +51,41 @@ public final class JsonReader {
         beginObject();
     }
 
-    /** Checks that nothing follows the body's object. */
+    /** Checks that nothing follows the body's object, and that no member violates a constraint. */
     public void requireEnd() {
         if (scanner.peek() != JsonScanner.END_OF_INPUT) {
             throw scanner.createError("unexpected content after the request's object");
+        }
+        requireValidMembers();
+    }
+
+    public boolean hasViolations() {
+        return !violations.isEmpty();
+    }
+
+    /** Throws one error for all the members so far that violate a constraint. */
+    public void requireValidMembers() {
+        if (hasViolations()) {
+            throw takeViolations();
+        }
+    }
+
+    /** Returns the error of {@link #requireValidMembers}, which then no longer throws it. */
+    public ValidationException takeViolations() {
+        return violations.takeError(scanner.getInput());
+    }
+
+    /** Records that {@code value}, which starts at {@code offset}, violates "Member must {@code constraint}". */
+    public void addViolation(int offset, String value, String constraint) {
+        if (!violations.addViolation(offset, value, constraint)) {
+            throw takeViolations();
         }
     }
 
     /** Lets go of the body. */
     public void close() {
         scanner.reset(NO_INPUT, 0);
+        violations.clearViolations();
     }
 
     /** Leaves the whole body to another parser. */
@@ -102,14 +130,19 @@ public final class JsonReader {
 
     /** Returns the one of {@code allowedValues} that the current string names. */
     public <E extends Enum<E>> E readEnum(E[] allowedValues) {
+        int offset = findNextToken();
         String text = readSymbol();
         for (E value : allowedValues) {
             if (value.name().equals(text)) {
                 return value;
             }
         }
-        throw new ValidationException("Value '" + text + "' of " + memberName + " is not supported; expected one of "
-                + Arrays.stream(allowedValues).map(Enum::name).toList());
+        addViolation(
+                offset,
+                text,
+                "satisfy enum value set: "
+                        + Arrays.stream(allowedValues).map(Enum::name).toList());
+        return allowedValues[0];
     }
 
     public boolean readBoolean() {
@@ -123,12 +156,20 @@ public final class JsonReader {
     }
 
     public int readInt(int minimum, int maximum) {
+        int offset = findNextToken();
         long value = scanner.readInteger();
         if (value < minimum || value > maximum) {
-            throw new ValidationException(
-                    memberName + " must be from " + minimum + " to " + maximum + ", got " + value);
+            addViolation(offset, Long.toString(value), "have value " + Violations.formatBound(value, minimum, maximum));
         }
-        return (int) value;
+        return Math.clamp(value, minimum, maximum);
+    }
+
+    /** Reads one attribute value, with the nesting limit of a top-level attribute. */
+    public Value readAttributeValue() {
+        writer.reset().beginContainer(ValueType.L);
+        copyAttributeValue();
+        Value list = Value.wrap(writer.endContainer().toByteArray());
+        return Value.wrap(list.getArray(), list.getPayloadOffset());
     }
 
     /** Reads an object of attribute values, such as an item, as an encoded map. */

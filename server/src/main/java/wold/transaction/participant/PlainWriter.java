@@ -147,7 +147,7 @@ public final class PlainWriter {
                 ? new Result.Cancelled(List.of(effect.reason()), -1)
                 : createResult(write.operation().program(), effect.oldItem(), change.value());
         if (ledgerKey != null
-                && result instanceof Result.Written(byte[] oldItem, byte[] newItem)
+                && result instanceof Result.Written(byte[] oldItem, byte[] newItem, var _)
                 && !TailTokens.canRecordItem(services, oldItem != null ? oldItem : newItem)) {
             leader.sendReply(caller, THROTTLED);
             return;
@@ -174,9 +174,10 @@ public final class PlainWriter {
 
     private Result createResult(byte[] program, byte @Nullable [] oldItem, byte @Nullable [] newItem) {
         byte[] attributes = evaluator.selectReturnValues(program, oldItem, newItem);
+        int writeUnits = WritePrograms.getWriteUnits(program, oldItem, newItem);
         return WritePrograms.returnsOldItem(program)
-                ? new Result.Written(attributes, null)
-                : new Result.Written(null, attributes);
+                ? new Result.Written(attributes, null, writeUnits)
+                : new Result.Written(null, attributes, writeUnits);
     }
 
     /** The entries that version 0.1.0 stored digest programs without the flag for UPDATED_OLD and UPDATED_NEW. */

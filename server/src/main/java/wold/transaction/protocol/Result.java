@@ -39,8 +39,16 @@ public sealed interface Result {
     /** The ledger has no outcome and no running attempt for the token. */
     record Absent() implements Result {}
 
-    /** A plain write is durable on two sites. Each item is present only if it exists and the program asks for it. */
-    record Written(byte @Nullable [] oldItem, byte @Nullable [] newItem) implements Result {}
+    /**
+     * A plain write is durable on two sites. Each item is present only if it exists and the program asks for it.
+     *
+     * @param writeUnits the capacity units of the larger of the item that the program read and the item that it wrote
+     */
+    record Written(byte @Nullable [] oldItem, byte @Nullable [] newItem, int writeUnits) implements Result {
+        public Written(byte @Nullable [] oldItem, byte @Nullable [] newItem) {
+            this(oldItem, newItem, 1);
+        }
+    }
 
     /**
      * An atomic read.

@@ -25,7 +25,9 @@ final class ResultCodec {
         UNKNOWN,
         VERSIONS,
         VOTES,
-        SIZES
+        SIZES,
+        /** A write of more than one capacity unit. */
+        WRITTEN_WITH_UNITS
     }
 
     private static final Type[] TYPES = Type.values();
@@ -44,10 +46,15 @@ final class ResultCodec {
             case Result.Mismatch _ -> writeType(writer, Type.MISMATCH);
             case Result.InProgress _ -> writeType(writer, Type.IN_PROGRESS);
             case Result.Absent _ -> writeType(writer, Type.ABSENT);
-            case Result.Written written ->
-                writeType(writer, Type.WRITTEN)
+            case Result.Written written -> {
+                boolean hasUnits = written.writeUnits() > 1;
+                writeType(writer, hasUnits ? Type.WRITTEN_WITH_UNITS : Type.WRITTEN)
                         .writeNullableBytes(written.oldItem())
                         .writeNullableBytes(written.newItem());
+                if (hasUnits) {
+                    writer.writeVarint(written.writeUnits());
+                }
+            }
             case Result.Items items -> {
                 writeType(writer, Type.ITEMS)
                         .writeBytes(items.unread().toByteArray())
@@ -90,6 +97,8 @@ final class ResultCodec {
             case IN_PROGRESS -> new Result.InProgress();
             case ABSENT -> new Result.Absent();
             case WRITTEN -> new Result.Written(reader.readNullableBytes(), reader.readNullableBytes());
+            case WRITTEN_WITH_UNITS ->
+                new Result.Written(reader.readNullableBytes(), reader.readNullableBytes(), reader.readVarint());
             case ITEMS -> readItems(reader);
             case PAGE -> {
                 boolean exhausted = reader.readBoolean();

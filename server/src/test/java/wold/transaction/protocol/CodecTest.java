@@ -42,6 +42,7 @@ class CodecTest {
             createCall(new Request.ReadShards(RANGE)),
             new Message.Reply(1, new Result.Cancelled(REASONS, -1)),
             new Message.Reply(1, new Result.Written(null, VALUE)),
+            new Message.Reply(1, new Result.Written(VALUE, null, 400)),
             new Message.Reply(1, new Result.Refused(Result.Cause.DISK_FULL)),
             new Message.Reply(1, new Result.Items(Arrays.asList(null, VALUE), BitSet.valueOf(new byte[] {1}))),
             new Message.Reply(1, new Result.Votes(List.of(VOTE), true, VOTE)),

@@ -1,0 +1,119 @@
+package wold.gateway.api;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wold.item.Items;
+import wold.item.KeyLayout;
+import wold.runtime.Clock;
+import wold.runtime.KeyRange;
+import wold.runtime.Row;
+import wold.transaction.client.Database;
+import wold.transaction.protocol.Result;
+
+/**
+ * Estimates the sizes of tables for DescribeTable, so that no write has to count. Keys sort by the hash of their
+ * partition, so a table's first rows are a random sample of its partitions.
+ */
+final class TableSizes {
+    private static final int MAX_SAMPLE_ROWS = 1000;
+    private static final int MAX_SAMPLE_BYTES = 4 << 20;
+    private static final int MAX_SAMPLE_PAGES = 16;
+    private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** Later requests do not wait for a sample that has taken this long, and it reads no further page. */
+    private static final long SAMPLE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private final Database database;
+    private final Clock clock;
+    private final Map<Integer, Sample> sampleByTableId = new HashMap<>();
+
+    record Size(long itemCount, long byteCount) {}
+
+    TableSizes(Database database, Clock clock) {
+        this.database = database;
+        this.clock = clock;
+    }
+
+    /** Passes the size to {@code callback}, now or later; or null if the table's first shards do not answer. */
+    void estimateSize(int tableId, Consumer<@Nullable Size> callback) {
+        sampleByTableId.values().removeIf(sample -> sample.getAgeNanos() > MAX_AGE_NANOS);
+        Sample recent = sampleByTableId.get(tableId);
+        if (recent != null && (recent.size != null || recent.getAgeNanos() > SAMPLE_TIMEOUT_NANOS)) {
+            callback.accept(recent.size);
+            return;
+        }
+        var sample = new Sample(tableId, callback);
+        sampleByTableId.putIfAbsent(tableId, sample);
+        sample.readPage(KeyLayout.createBound(tableId, 0, 1));
+    }
+
+    private final class Sample {
+        private final long startNanos = clock.getNanos();
+        private final int tableId;
+        private final Consumer<@Nullable Size> callback;
+        private int pageCount;
+        private int rowCount;
+        private long byteCount;
+
+        /** The partition hash of the last row, and the rows below that hash, whose partitions are complete. */
+        private long lastHash;
+
+        private Size belowLastHash = new Size(0, 0);
+        private @Nullable Size size;
+
+        Sample(int tableId, Consumer<@Nullable Size> callback) {
+            this.tableId = tableId;
+            this.callback = callback;
+        }
+
+        long getAgeNanos() {
+            return clock.getNanos() - startNanos;
+        }
+
+        void readPage(byte[] startKey) {
+            var range = new KeyRange(startKey, KeyLayout.createBound(tableId, 1, 1));
+            database.readRange(range, false, MAX_SAMPLE_ROWS - rowCount, this::handleResult);
+        }
+
+        private void handleResult(Result result) {
+            if (result instanceof Result.Page page) {
+                page.rows().forEach(this::addRow);
+                pageCount++;
+                if (!page.exhausted() && !hasReachedLimit()) {
+                    readPage(KeyRange.getSuccessor(page.rows().getLast().key()));
+                    return;
+                }
+                size = page.exhausted() ? new Size(rowCount, byteCount) : extrapolateSize();
+                sampleByTableId.put(tableId, this);
+            }
+            callback.accept(size);
+        }
+
+        private boolean hasReachedLimit() {
+            return rowCount >= MAX_SAMPLE_ROWS
+                    || byteCount >= MAX_SAMPLE_BYTES
+                    || pageCount >= MAX_SAMPLE_PAGES
+                    || getAgeNanos() > SAMPLE_TIMEOUT_NANOS;
+        }
+
+        private void addRow(Row row) {
+            long hash = Integer.toUnsignedLong((int) KeyLayout.getPrefix(row.key()));
+            if (hash != lastHash) {
+                lastHash = hash;
+                belowLastHash = new Size(rowCount, byteCount);
+            }
+            rowCount++;
+            byteCount += Items.getSize(row.value());
+        }
+
+        private Size extrapolateSize() {
+            double scale = (double) (1L << Integer.SIZE) / Math.max(lastHash, 1);
+            return new Size(
+                    Math.max(rowCount, Math.round(belowLastHash.itemCount() * scale)),
+                    Math.max(byteCount, Math.round(belowLastHash.byteCount() * scale)));
+        }
+    }
+}
