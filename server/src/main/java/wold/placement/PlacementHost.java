@@ -139,8 +139,8 @@ public final class PlacementHost implements MessageHandler, Membership {
         health.setMeter(meter);
     }
 
-    /** {@code isSaturated} is whether the loop queues or refuses new work for lack of its own resources. */
-    public void tick(boolean isSaturated) {
+    /** The arguments say whether new work queues for lack of the loop's own resources, and whether some is refused. */
+    public void tick(boolean isQueueing, boolean isRefusing) {
         ClusterMap map = context.getMap();
         if (map.version() != appliedVersion) {
             appliedVersion = map.version();
@@ -151,7 +151,7 @@ public final class PlacementHost implements MessageHandler, Membership {
             }
         }
         collaborators.router().tick();
-        health.tick(isSaturated);
+        health.tick(isQueueing, isRefusing);
         context.timers().tick();
         expiry.tick();
     }

@@ -179,10 +179,11 @@ final class ControlPlaneCluster implements Clock {
 
         void tick() {
             double utilization = getUtilization(self.id());
-            double stepBusyNanos = Math.min(1, utilization) * MILLISECONDS.toNanos(STEP_MILLIS);
-            busyNanos += (long) stepBusyNanos;
-            cpuNanos += (long) (stepBusyNanos * cpuShareByNodeId.getOrDefault(self.id(), 1.0));
-            host.tick(utilization > 1);
+            double cpuShare = cpuShareByNodeId.getOrDefault(self.id(), 1.0);
+            double cpuFraction = Math.min(1, utilization) * cpuShare;
+            cpuNanos += (long) (cpuFraction * MILLISECONDS.toNanos(STEP_MILLIS));
+            busyNanos += (long) ((cpuFraction + 1 - cpuShare) * MILLISECONDS.toNanos(STEP_MILLIS));
+            host.tick(utilization > 1, utilization > 1);
         }
 
         @Override

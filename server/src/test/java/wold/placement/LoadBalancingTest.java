@@ -16,33 +16,45 @@ class LoadBalancingTest {
     private ControlPlaneCluster cluster = new ControlPlaneCluster(4, 255);
 
     @Test
-    void nodeWithHalfOfItsCpuShedsLeadersWithinSecondsAndThenReplicas() {
+    void nodeWithHalfOfItsCpuShedsLeadersWithinSecondsAndKeepsNoneUntilItRecovers() {
         setLeaderUtilization(0.6);
         cluster.runFor(5_000);
         cluster.cpuShareByNodeId.put(1, 0.5);
-        cluster.runUntil(3_000, () -> cluster.getUtilization(1) < 1);
+        cluster.runUntil(4_000, () -> cluster.getUtilization(1) < 1);
         assertThat(getTopology().getLeaderPlacement().shedShards().stream())
-                .hasSize(32)
+                .hasSize(64)
                 .allMatch(shard -> getTopology().getCandidates(shard)[0] == 2);
-        for (int second = 0; second < 180; second++) {
-            cluster.runFor(1_000);
-            assertThat(getTopology().getNodes()).allMatch(node -> cluster.getUtilization(node.getId()) < 1);
-        }
-        assertThat(countShedShards()).isZero();
         assertMapIsStable();
+        cluster.cpuShareByNodeId.clear();
+        cluster.runUntil(8_000, () -> countShedShards() == 0);
     }
 
     @Test
-    void weightsEqualizeMachinesThatDifferTwofoldAndAddFewReplicaPeers() {
+    void noiseThatMovesBetweenMachinesChangesNothing() {
+        setLeaderUtilization(0.7);
+        for (int round = 0; round < 12; round++) {
+            cluster.cpuShareByNodeId.clear();
+            cluster.cpuShareByNodeId.put(1 + 3 * (round % 4), 0.75);
+            cluster.runFor(30_000);
+        }
+        assertThat(cluster.getHost(3).getMap().version()).isZero();
+    }
+
+    @Test
+    void weightsRelieveTheSlowestOfMachinesThatDifferTwofold() {
         cluster = new ControlPlaneCluster(10, 255);
         IntStream.range(0, 10).forEach(index -> cluster.cpuShareByNodeId.put(3 * index + 1, 0.5 + index / 18.0));
         setLeaderUtilization(0.48);
-        cluster.runFor(120_000);
+        cluster.runFor(700_000);
         getTopology().getNodes().forEach(node -> {
-            assertThat(cluster.getUtilization(node.getId())).isLessThan(0.75);
-            assertThat(countReplicaPeers(node.getId())).isLessThanOrEqualTo(6);
+            assertThat(cluster.getUtilization(node.getId())).isLessThan(0.85);
+            assertThat(node.weight()).isLessThanOrEqualTo(NodeEntry.DEFAULT_WEIGHT);
         });
-        assertMapIsStable();
+        double meanPeerCount = getTopology().getNodes().stream()
+                .mapToLong(node -> countReplicaPeers(node.getId()))
+                .average()
+                .orElseThrow();
+        assertThat(meanPeerCount).isLessThan(6);
     }
 
     @Test
@@ -63,11 +75,8 @@ class LoadBalancingTest {
         IntStream.rangeClosed(1, 3).forEach(nodeId -> cluster.cpuShareByNodeId.put(nodeId, 0.5));
         assertMapIsStable();
         cluster.cpuShareByNodeId.keySet().removeIf(nodeId -> nodeId > 1);
-        cluster.runUntil(3_000, () -> countShedShards() == 128);
+        cluster.runUntil(4_000, () -> countShedShards() == 256);
         assertMapIsStable();
-        cluster.cpuShareByNodeId.clear();
-        cluster.runUntil(3_000, () -> countShedShards() < 128);
-        cluster.runUntil(3_000, () -> countShedShards() == 0);
     }
 
     @Test
@@ -93,11 +102,15 @@ class LoadBalancingTest {
     }
 
     @Test
-    void nodeWithSmallDiskGetsSmallerShare() {
+    void nodeWithSmallDiskGivesUpReplicasOneAtATimeAndRegainsThemWithALargerDisk() {
+        setLeaderUtilization(0.7);
         cluster.diskCapacityByNodeId.put(1, 80L);
-        cluster.runFor(120_000);
-        assertThat(cluster.countReplicas(1)).isLessThan(48);
-        assertMapIsStable();
+        cluster.runUntil(360_000, () -> {
+            assertThat(getTopology().getMoves()).hasSizeLessThanOrEqualTo(1);
+            return cluster.countReplicas(1) == 54;
+        });
+        cluster.diskCapacityByNodeId.clear();
+        cluster.runUntil(360_000, () -> cluster.countReplicas(1) > 54);
     }
 
     @Test

@@ -85,7 +85,7 @@ public final class Controller {
                 + context.settings()
                         .getMapIntervalNanos(context.getTopology().getNodes().size());
         ClusterMap map = context.getMap();
-        weightBalancer.recordSamples(map.topology(), context.getNanos());
+        weightBalancer.advanceTime(map.topology(), context.getNanos());
         finishedMoves.retainAll(new HashSet<>(map.topology().getMoves()));
         if (!updating
                 && (map.version() < getMinMapVersion() || !planTopology(map).equals(map.topology()))) {

@@ -23,16 +23,16 @@ import wold.routing.Topology;
  * they survive an election.
  */
 public final class LeaderShedder {
-    /** A node sheds its leaders in this many steps. */
+    /** A node that is not starved sheds its leaders in this many steps. */
     private static final int SHED_STEP_COUNT = 2;
 
     /** A loop that is busier has no headroom, although it may not be saturated. */
     private static final int MAX_BUSY_PERCENT = 85;
 
-    /** While the other leaders have no headroom either, leaders return to a node that is not starved up to this limit. */
+    /** While the other leaders have no headroom either, leaders return up to this limit. */
     private static final int PEAK_BUSY_PERCENT = 95;
 
-    /** A saturated loop is starved if it gets less than this fraction of the CPU that an equally busy peer would get. */
+    /** A loop is starved if it runs for less than this fraction of its busy time, relative to a peer. */
     private static final double STARVED_CPU_FRACTION = 0.65;
 
     /** Following all of its shards costs a node at least as much as leading one in this many. */
@@ -126,23 +126,28 @@ public final class LeaderShedder {
         long headroomCount =
                 leaderHealths.stream().filter(LeaderShedder::hasHeadroom).count();
 
+        long responsiveCount =
+                leaderHealths.stream().filter(Health::isResponsive).count();
         homeByNodeId.forEach((nodeId, home) -> {
             Health health = getHealth.apply(nodeId);
             if (health == null || nowNanos < home.nextStepNanos) {
                 return;
             }
+            boolean isLeading = health.leaderCount() > 0;
+            int otherCount = leaderHealths.size() - (isLeading ? 1 : 0);
             // Under general overload only the slowest leader is saturated, because its refusals relieve the others.
-            int ownCount = health.leaderCount() > 0 ? 1 : 0;
-            long otherHeadroomCount = headroomCount - (hasHeadroom(health) ? ownCount : 0);
             boolean othersHaveHeadroom =
-                    otherHeadroomCount > 0 && 2 * otherHeadroomCount >= leaderHealths.size() - ownCount;
-            if (health.isSaturated() && health.leaderCount() > 0) {
+                    isSupermajority(headroomCount - (isLeading && hasHeadroom(health) ? 1 : 0), otherCount)
+                            && otherCount > 0;
+            boolean isStarved = isStarved(health, getAlternateHealth(topology, home.shards.getFirst()));
+            if (health.isSaturated()
+                    && isLeading
+                    && (othersHaveHeadroom || (isStarved && isSupermajority(responsiveCount, otherCount)))) {
                 home.shards.stream()
-                        .filter(shard -> !current.get(shard) && canShed(topology, shard, health, othersHaveHeadroom))
-                        .limit(Math.ceilDiv(home.shards.size(), SHED_STEP_COUNT))
+                        .filter(shard -> !current.get(shard) && canAcceptLeader(getAlternateHealth(topology, shard)))
+                        .limit(Math.ceilDiv(home.shards.size(), isStarved ? 1 : SHED_STEP_COUNT))
                         .forEach(planned::set);
-            } else if (health.isResponsive() && nowNanos >= home.earliestReturnNanos) {
-
+            } else if (health.isResponsive() && !isStarved && nowNanos >= home.earliestReturnNanos) {
                 home.shards.reversed().stream()
                         .filter(current::get)
                         .limit(computeReturnCount(home, health, othersHaveHeadroom))
@@ -152,20 +157,30 @@ public final class LeaderShedder {
         return planned;
     }
 
-    private boolean canShed(Topology topology, int shard, Health source, boolean othersHaveHeadroom) {
-        Health target = getHealth.apply(
+    private @Nullable Health getAlternateHealth(Topology topology, int shard) {
+        return getHealth.apply(
                 topology.getFirstReplica(shard, topology.getLeaderPlacement().getAlternateSite(shard)));
-        return target != null
-                && target.isResponsive()
-                && (othersHaveHeadroom
-                        || source.cpuPercent() * target.busyPercent()
-                                < STARVED_CPU_FRACTION * 100 * target.cpuPercent());
+    }
+
+    private static boolean canAcceptLeader(@Nullable Health health) {
+        return health != null && health.isResponsive();
+    }
+
+    /** Compares with {@code peer}, because nodes that share cores all lose time, and gain nothing from shedding. */
+    private static boolean isStarved(Health health, @Nullable Health peer) {
+        return peer != null
+                && health.busyPercent() - health.cpuPercent() > 100 * (1 - STARVED_CPU_FRACTION)
+                && health.cpuPercent() * peer.busyPercent()
+                        < STARVED_CPU_FRACTION * health.busyPercent() * peer.cpuPercent();
+    }
+
+    private static boolean isSupermajority(long count, int totalCount) {
+        return 3 * count >= 2L * totalCount;
     }
 
     private static long computeReturnCount(HomeNode home, Health health, boolean othersHaveHeadroom) {
-        boolean isStarved = health.cpuPercent() < STARVED_CPU_FRACTION * health.busyPercent();
-        int headroomPercent =
-                (isStarved || othersHaveHeadroom ? MAX_BUSY_PERCENT : PEAK_BUSY_PERCENT) - health.busyPercent();
+
+        int headroomPercent = (othersHaveHeadroom ? MAX_BUSY_PERCENT : PEAK_BUSY_PERCENT) - health.busyPercent();
         // Attributing all of the load to the remaining leaders underestimates how many more fit.
         long ledCount =
                 Math.max(home.shards.size() - home.shedCount, Math.ceilDiv(home.shards.size(), MIN_LED_DIVISOR));

@@ -1,14 +1,13 @@
 package wold.placement.controller;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -18,43 +17,85 @@ import wold.routing.NodeEntry;
 import wold.routing.Topology;
 
 /**
- * Adjusts the nodes' weights until the nodes of each site are similarly utilized. A node's utilization is that of its
- * busiest loop or of its disk, whichever is higher. Weight passes within pairs of nodes, so that a step adds the replica
- * peers of only one node to another (journal/leader-shedding.md).
+ * Lowers the weight of a node that is near its limit, and well above its site, for minutes; and restores it when the node is
+ * well below. A shorter window would follow the noise of shared hosts, and each move delays transactions
+ * (journal/leader-shedding.md).
  */
 final class WeightBalancer {
-    private static final long WINDOW_NANOS = SECONDS.toNanos(20);
+    private static final long WINDOW_NANOS = MINUTES.toNanos(5);
 
-    /** Below this utilization, or this difference, the snapshots of a step cost more than the balance gains. */
-    private static final int MIN_UTILIZATION_PERCENT = 60;
+    /** The share of a window's samples in which a node must differ from its site. */
+    private static final double MIN_SAMPLE_FRACTION = 0.9;
 
     private static final int MIN_DIFFERENCE_PERCENT = 15;
+    private static final int HIGH_BUSY_PERCENT = 80;
+    private static final int HIGH_DISK_PERCENT = 60;
+
+    /** One window multiplies or divides a weight by this factor. */
+    private static final double STEP_FACTOR = 0.8;
 
     /** A node that is busy for another reason, such as its clients, must not lose all its shards. */
     private static final int MIN_WEIGHT = NodeEntry.DEFAULT_WEIGHT / 3;
 
-    private static final int MAX_WEIGHT = NodeEntry.DEFAULT_WEIGHT * 3;
+    /** With fewer shards per node, a move would only overload its target. */
+    private static final int MIN_SHARDS_PER_NODE = 4;
 
-    private record Utilization(NodeEntry node, double percent) {}
+    /** A weight approaches its target by one shard's worth in this time. */
+    private static final long ADJUSTMENT_INTERVAL_NANOS = SECONDS.toNanos(2);
+
+    private static final class SampleCounts {
+        int highCount;
+        int lowCount;
+    }
+
+    private record Sample(int nodeId, int busyPercent, int diskPercent) {}
 
     private final IntFunction<@Nullable Heartbeat> getHeartbeat;
-    private final Map<Integer, IntSummaryStatistics> samplesByNodeId = new HashMap<>();
-    private final Map<Integer, Integer> weightByNodeId = new HashMap<>();
-    private List<String> leaderSites = List.of();
+    private final Map<Integer, SampleCounts> countsByNodeId = new TreeMap<>();
+    private final Map<Integer, Integer> targetWeightByNodeId = new TreeMap<>();
+    private int sampleCount;
     private long windowStartNanos;
+    private long nextAdjustmentNanos = Long.MIN_VALUE;
+    private int adjustedNodeId;
+    private int adjustedWeight;
 
     /** {@code getHeartbeat} returns null for a node that is not live. */
     WeightBalancer(IntFunction<@Nullable Heartbeat> getHeartbeat) {
         this.getHeartbeat = getHeartbeat;
     }
 
-    /** Samples every node. A move, or a change of the site order, restarts the window. */
-    void recordSamples(Topology topology, long nowNanos) {
-        if (!topology.getMoves().isEmpty() || !topology.getLeaderSites().equals(leaderSites)) {
-            leaderSites = topology.getLeaderSites();
-            startWindow(nowNanos);
-            return;
+    /** Samples every node, or adjusts one weight. The next window starts once all weights have reached their targets. */
+    void advanceTime(Topology topology, long nowNanos) {
+        targetWeightByNodeId.entrySet().removeIf(target -> {
+            NodeEntry node = topology.getNode(target.getKey());
+            return node == null || node.state() != NodeEntry.State.ACTIVE || node.weight() == target.getValue();
+        });
+        if (!topology.getMoves().isEmpty()) {
+            sampleCount = 0;
+        } else if (!targetWeightByNodeId.isEmpty()) {
+            adjustWeight(topology, nowNanos);
+        } else {
+            if (sampleCount++ == 0) {
+                windowStartNanos = nowNanos;
+                countsByNodeId.clear();
+            }
+            recordSamples(topology);
+            if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
+                selectTargetWeights(topology);
+                sampleCount = 0;
+            }
         }
+    }
+
+    /** Returns {@code topology} itself if it already has the last adjustment. */
+    Topology applyWeights(Topology topology) {
+        NodeEntry node = topology.getNode(adjustedNodeId);
+        return node == null || node.weight() == adjustedWeight
+                ? topology
+                : topology.withNode(node.withWeight(adjustedWeight));
+    }
+
+    private void recordSamples(Topology topology) {
         LeaderPlacement leaders = topology.getLeaderPlacement();
         IntHashSet sheddingIds = new IntHashSet();
         IntHashSet substituteIds = new IntHashSet();
@@ -62,73 +103,68 @@ final class WeightBalancer {
             sheddingIds.add(topology.getFirstReplica(shard, leaders.getHomeSite(shard)));
             substituteIds.add(topology.getFirstReplica(shard, leaders.getAlternateSite(shard)));
         });
-        for (NodeEntry node : topology.getNodes()) {
-            Heartbeat heartbeat = getHeartbeat.apply(node.getId());
-            // A node that leads another's shards says nothing about its own share.
-            if (heartbeat != null && !substituteIds.contains(node.getId())) {
-                int percent = Math.max(
-                        heartbeat.health().busyPercent(), heartbeat.disk().getUsedPercent());
-                samplesByNodeId
-                        .computeIfAbsent(node.getId(), _ -> new IntSummaryStatistics())
-                        .accept(sheddingIds.contains(node.getId()) ? 100 : percent);
+        for (String site : topology.getSites()) {
+            // The load of a node that leads another's shards says nothing about its own share.
+            List<Sample> samples = Arrays.stream(topology.getHolderIds(site))
+                    .filter(nodeId -> getHeartbeat.apply(nodeId) != null && !substituteIds.contains(nodeId))
+                    .mapToObj(nodeId -> {
+                        Heartbeat heartbeat = Objects.requireNonNull(getHeartbeat.apply(nodeId));
+                        int busyPercent = sheddingIds.contains(nodeId)
+                                ? 100
+                                : heartbeat.health().busyPercent();
+                        return new Sample(nodeId, busyPercent, heartbeat.disk().getUsedPercent());
+                    })
+                    .toList();
+            if (samples.size() > 1 && getShardsPerNode(topology, site) >= MIN_SHARDS_PER_NODE) {
+                compareSamples(samples);
             }
         }
-        if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
-            topology.getSites().forEach(site -> balanceSite(topology, site));
-            startWindow(nowNanos);
+    }
+
+    /** Compares each node with the mean of the site's other nodes. */
+    private void compareSamples(List<Sample> samples) {
+        int busySum = samples.stream().mapToInt(Sample::busyPercent).sum();
+        int diskSum = samples.stream().mapToInt(Sample::diskPercent).sum();
+        for (Sample sample : samples) {
+            int busyExcess = sample.busyPercent() - (busySum - sample.busyPercent()) / (samples.size() - 1);
+            int diskExcess = sample.diskPercent() - (diskSum - sample.diskPercent()) / (samples.size() - 1);
+            SampleCounts counts = countsByNodeId.computeIfAbsent(sample.nodeId(), _ -> new SampleCounts());
+            if ((sample.busyPercent() >= HIGH_BUSY_PERCENT && busyExcess >= MIN_DIFFERENCE_PERCENT)
+                    || (sample.diskPercent() >= HIGH_DISK_PERCENT && diskExcess >= MIN_DIFFERENCE_PERCENT)) {
+                counts.highCount++;
+            } else if (busyExcess <= -MIN_DIFFERENCE_PERCENT / 2
+                    && sample.diskPercent() < STEP_FACTOR * HIGH_DISK_PERCENT) {
+                counts.lowCount++;
+            }
         }
     }
 
-    /** Returns {@code topology} itself if it already has the weights of the last step. */
-    Topology applyWeights(Topology topology) {
-        List<NodeEntry> nodes = topology.getNodes().stream()
-                .map(node -> node.withWeight(weightByNodeId.getOrDefault(node.getId(), node.weight())))
-                .toList();
-        return nodes.equals(topology.getNodes()) ? topology : topology.withNodes(nodes);
-    }
-
-    private void startWindow(long nowNanos) {
-        windowStartNanos = nowNanos;
-        samplesByNodeId.clear();
-    }
-
-    private void balanceSite(Topology topology, String site) {
-        List<NodeEntry> holders = Arrays.stream(topology.getHolderIds(site))
-                .mapToObj(nodeId -> Objects.requireNonNull(topology.getNode(nodeId)))
-                .toList();
-        long sampleCount = samplesByNodeId.values().stream()
-                .mapToLong(IntSummaryStatistics::getCount)
-                .max()
-                .orElse(0);
-        List<Utilization> ascending = holders.stream()
-                .<Utilization>mapMulti((node, addUtilization) -> {
-                    IntSummaryStatistics samples = samplesByNodeId.get(node.getId());
-                    if (samples != null && samples.getCount() == sampleCount) {
-                        addUtilization.accept(new Utilization(node, Math.max(1, samples.getAverage())));
-                    }
-                })
-                .sorted(Comparator.comparingDouble(Utilization::percent))
-                .toList();
-        double weightPerShard =
-                (double) holders.stream().mapToInt(NodeEntry::weight).sum() / (topology.getShardCount() + 1);
-        for (int index = 0; index < ascending.size() / 2; index++) {
-            transferWeight(ascending.get(ascending.size() - 1 - index), ascending.get(index), weightPerShard);
+    private void selectTargetWeights(Topology topology) {
+        for (NodeEntry node : topology.getNodes()) {
+            SampleCounts counts = countsByNodeId.getOrDefault(node.getId(), new SampleCounts());
+            if (counts.highCount >= MIN_SAMPLE_FRACTION * sampleCount) {
+                targetWeightByNodeId.put(node.getId(), Math.max(MIN_WEIGHT, (int) (node.weight() * STEP_FACTOR)));
+            } else if (counts.lowCount >= MIN_SAMPLE_FRACTION * sampleCount) {
+                targetWeightByNodeId.put(
+                        node.getId(), Math.min(NodeEntry.DEFAULT_WEIGHT, (int) (node.weight() / STEP_FACTOR)));
+            }
         }
     }
 
-    private void transferWeight(Utilization source, Utilization target, double weightPerShard) {
-        double differencePercent = source.percent() - target.percent();
-        int sourceWeight = source.node().weight();
-        int targetWeight = target.node().weight();
-        // This would equalize the two if utilization were proportional to the weight. It grows more slowly, so a step
-        // does not overshoot.
-        double maxWeight = Math.min(
-                differencePercent / (source.percent() / sourceWeight + target.percent() / targetWeight),
-                Math.min(sourceWeight - MIN_WEIGHT, MAX_WEIGHT - targetWeight));
-        int transferredWeight = (int) Math.round(Math.floor(maxWeight / weightPerShard) * weightPerShard);
-        if (source.percent() >= MIN_UTILIZATION_PERCENT && differencePercent >= MIN_DIFFERENCE_PERCENT) {
-            weightByNodeId.put(source.node().getId(), sourceWeight - transferredWeight);
-            weightByNodeId.put(target.node().getId(), targetWeight + transferredWeight);
+    private void adjustWeight(Topology topology, long nowNanos) {
+        if (nowNanos >= nextAdjustmentNanos) {
+            nextAdjustmentNanos = nowNanos + ADJUSTMENT_INTERVAL_NANOS;
+            Map.Entry<Integer, Integer> target =
+                    targetWeightByNodeId.entrySet().iterator().next();
+            NodeEntry node = Objects.requireNonNull(topology.getNode(target.getKey()));
+            int weightPerShard = Math.ceilDiv(NodeEntry.DEFAULT_WEIGHT, getShardsPerNode(topology, node.getSite()));
+            adjustedNodeId = node.getId();
+            adjustedWeight =
+                    Math.clamp(target.getValue(), node.weight() - weightPerShard, node.weight() + weightPerShard);
         }
+    }
+
+    private static int getShardsPerNode(Topology topology, String site) {
+        return Math.ceilDiv(topology.getShardCount(), topology.getHolderIds(site).length);
     }
 }

@@ -27,6 +27,12 @@ public final class HealthMonitor {
     /** Bounds the effect of a single pause. */
     private static final long MAX_COUNTED_TICK_NANOS = MILLISECONDS.toNanos(250);
 
+    /** Queueing soon shows that a loop has no headroom, but harms clients less than leaders in two sites do. */
+    private static final long MAX_QUICK_QUEUEING_NANOS = MILLISECONDS.toNanos(750);
+
+    /** Beyond {@link #MAX_QUICK_QUEUEING_NANOS}, time without refusals counts this many times less. */
+    private static final int QUEUEING_DIVISOR = 8;
+
     private final ControlContext context;
     private final IntFunction<@Nullable ReplicaStatus> getLeaderStatus;
 
@@ -54,12 +60,14 @@ public final class HealthMonitor {
         return meter.getDiskUsage();
     }
 
-    /** {@code isSaturated} is whether the loop queues or refuses new work for lack of its own resources. */
-    public void tick(boolean isSaturated) {
+    /** The arguments say whether new work queues for lack of the loop's own resources, and whether some is refused. */
+    public void tick(boolean isQueueing, boolean isRefusing) {
         long nowNanos = context.getNanos();
         long elapsedNanos = Math.min(nowNanos - tickNanos, MAX_COUNTED_TICK_NANOS);
+        boolean isTolerable = !isRefusing && saturatedNanos >= MAX_QUICK_QUEUEING_NANOS;
+        long increaseNanos = isTolerable ? elapsedNanos / QUEUEING_DIVISOR : elapsedNanos;
         saturatedNanos = Math.clamp(
-                saturatedNanos + (isSaturated ? elapsedNanos : -elapsedNanos),
+                saturatedNanos + (isQueueing ? increaseNanos : -elapsedNanos),
                 0,
                 MILLISECONDS.toNanos(Health.MAX_SATURATED_MILLIS));
         tickNanos = nowNanos;
@@ -107,8 +115,12 @@ public final class HealthMonitor {
                 countBySite,
                 leaderCount,
                 (int) NANOSECONDS.toMillis(saturatedNanos),
-                Math.clamp(100 * cpuNanos / elapsedNanos, 0, 100),
-                Math.clamp(100 * busyNanos / elapsedNanos, 0, 100));
+                smoothPercent(sentHealth.cpuPercent(), cpuNanos, elapsedNanos),
+                smoothPercent(sentHealth.busyPercent(), busyNanos, elapsedNanos));
+    }
+
+    private static int smoothPercent(int previousPercent, long usedNanos, long elapsedNanos) {
+        return (previousPercent + Math.clamp(100 * usedNanos / elapsedNanos, 0, 100)) / 2;
     }
 
     /** A node that is busy or warms up delays the return of its site, but is no reason to leave it. */

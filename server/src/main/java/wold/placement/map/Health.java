@@ -12,7 +12,8 @@ import wold.runtime.ByteWriter;
  *
  * @param unreadyCountBySite in the name order of the sites, the shards that it leads and the site could not take over
  * @param leaderCount the shards that it serves as leader
- * @param saturatedMillis rises with the time during which new work queues or is refused, and falls as fast otherwise
+ * @param saturatedMillis rises with the time during which it refuses work, more slowly while work only queues, and falls
+ *     otherwise
  * @param cpuPercent the share of the time in which it ran
  * @param busyPercent the share of the time in which it ran or was prevented from running
  */
@@ -21,10 +22,10 @@ public record Health(
     public static final Health IDLE = new Health(Collections.nCopies(Topology.SITE_COUNT, 0), 0, 0, 0, 0);
 
     /** The bound of {@code saturatedMillis}. */
-    public static final int MAX_SATURATED_MILLIS = 1_750;
+    public static final int MAX_SATURATED_MILLIS = 2_750;
 
-    /** Longer than a loop at 80% of its capacity needs for the backlog of a pause of 200 ms. */
-    private static final int SUSTAINED_SATURATION_MILLIS = 1_500;
+    /** Longer than the backlog of a pause or of a step in the load lasts. */
+    private static final int SUSTAINED_SATURATION_MILLIS = 2_500;
 
     private static final int NEGLIGIBLE_SATURATION_MILLIS = 250;
 
