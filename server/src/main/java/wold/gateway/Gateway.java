@@ -29,7 +29,10 @@ public final class Gateway {
             GatewaySettings settings,
             HttpMemory nodeMemory) {
         var api = new Api(context, database, catalog, region);
-        extensions.adminOperations().forEach((name, operation) -> api.addAdminOperation(name, operation::execute));
+        extensions
+                .adminOperations()
+                .forEach((name, operation) -> api.addAdminOperation(name, false, operation::execute));
+        extensions.readOperations().forEach((name, operation) -> api.addAdminOperation(name, true, operation::execute));
         admission = new GatewayAdmission(shedder, settings);
         dispatcher = new RequestDispatcher(context, catalog, api, region, admission, extensions.pages());
         server = new HttpServer(context.clock(), context.random().nextLong(), settings.http(), nodeMemory, dispatcher);

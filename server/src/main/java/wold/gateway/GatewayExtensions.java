@@ -10,9 +10,13 @@ import wold.gateway.http.Response;
  *
  * @param pages by path, such as {@code /health}; served for GET without a signature, also under overload
  * @param adminOperations by operation name; they need a signature by an access key with admin rights
+ * @param readOperations by operation name; read-only keys may also call them, and the audit log omits them
  */
-public record GatewayExtensions(Map<String, Page> pages, Map<String, AdminOperation> adminOperations) {
-    public static final GatewayExtensions NONE = new GatewayExtensions(Map.of(), Map.of());
+public record GatewayExtensions(
+        Map<String, Page> pages,
+        Map<String, AdminOperation> adminOperations,
+        Map<String, AdminOperation> readOperations) {
+    public static final GatewayExtensions NONE = new GatewayExtensions(Map.of(), Map.of(), Map.of());
 
     /** Answers a GET request. */
     public interface Page {

@@ -147,6 +147,36 @@ class AdminApiTest {
     }
 
     @Test
+    void deniesEveryChangeToReadOnlyKey() {
+        String id = fixture.call("CreateAccessKey", "{'ReadOnly':true}")
+                .getJson()
+                .get("AccessKeyId")
+                .asString();
+        assertThat(fixture.call("CreateAccessKey", "{'ReadOnly':true,'AdminRights':true}")
+                        .getErrorType())
+                .isEqualTo("ValidationException");
+        fixture.accessKey = fixture.catalog.getAccessKey(id);
+        assertThat(fixture.call("Scan", ACCOUNTS).response().status()).isEqualTo(200);
+        assertThat(fixture.call("DescribeTable", ACCOUNTS).response().status()).isEqualTo(200);
+        assertThat(List.of(
+                        "PutItem",
+                        "UpdateItem",
+                        "DeleteItem",
+                        "BatchWriteItem",
+                        "TransactWriteItems",
+                        "CancelTransaction",
+                        "CreateTable",
+                        "UpdateTable",
+                        "DeleteTable",
+                        "UpdateTimeToLive",
+                        "CreateAccessKey",
+                        "ListAccessKeys",
+                        "DeleteAccessKey"))
+                .allMatch(operation ->
+                        fixture.call(operation, "{}").getErrorType().equals("AccessDeniedException"));
+    }
+
+    @Test
     void revealsSecretOnlyAtCreation() {
         var key = fixture.call("CreateAccessKey", "{}").getJson();
         assertThat(key.get("AdminRights").asBoolean()).isFalse();

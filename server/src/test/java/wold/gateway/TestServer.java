@@ -40,7 +40,8 @@ final class TestServer implements AutoCloseable {
         fixture.httpBytes = httpBytes;
         var extensions = new GatewayExtensions(
                 Map.of("/health", callback -> callback.accept(Response.createText(200, "text/plain", "healthy"))),
-                Map.of("Echo", (body, callback) -> callback.accept(Response.createJson(200, body))));
+                Map.of("Echo", (body, callback) -> callback.accept(Response.createJson(200, body))),
+                Map.of());
         gateway = fixture.createGateway(loop, extensions, settings);
         address = (InetSocketAddress) new ServerBootstrap()
                 .group(loop)

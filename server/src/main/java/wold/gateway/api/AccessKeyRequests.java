@@ -16,17 +16,23 @@ final class AccessKeyRequests {
         JsonReader request = call.getJson();
         boolean dataRights = true;
         boolean adminRights = false;
+        boolean readOnly = false;
         for (String name; (name = request.nextMember()) != null; ) {
             switch (name) {
                 case "DataRights" -> dataRights = request.readBoolean();
                 case "AdminRights" -> adminRights = request.readBoolean();
+                case "ReadOnly" -> readOnly = request.readBoolean();
                 default -> throw request.createUnsupportedError();
             }
         }
         if (!dataRights && !adminRights) {
             throw new ValidationException("At least one of DataRights and AdminRights must be true");
         }
-        AccessKey key = AccessKeys.generateAccessKey(dataRights, adminRights);
+        if (readOnly && adminRights) {
+            throw new ValidationException("ReadOnly and AdminRights cannot both be true");
+        }
+        AccessKey key =
+                readOnly ? AccessKeys.generateReadOnlyKey() : AccessKeys.generateAccessKey(dataRights, adminRights);
         return () -> call.getContext().catalog().addAccessKey(key, status -> {
             if (status == Catalog.Status.OK) {
                 call.respondWithObject(
@@ -63,7 +69,8 @@ final class AccessKeyRequests {
     private static JsonGenerator writeKey(JsonGenerator json, AccessKey key) {
         return json.writeStringProperty("AccessKeyId", key.id())
                 .writeBooleanProperty("DataRights", key.dataRights())
-                .writeBooleanProperty("AdminRights", key.adminRights());
+                .writeBooleanProperty("AdminRights", key.adminRights())
+                .writeBooleanProperty("ReadOnly", key.readOnly());
     }
 
     private static Response describeFailure(Catalog.Status status, String id) {

@@ -26,10 +26,14 @@ public final class Api {
         ApiOperation.listOperations().forEach(this::addOperation);
     }
 
-    /** Adds an operation that needs admin rights. {@code handler} gets the body, and may call back from any thread. */
-    public void addAdminOperation(String name, BiConsumer<byte[], Consumer<Response>> handler) {
+    /**
+     * Adds an operation for admin keys and, if {@code readOnly}, for read-only keys. {@code handler} gets the body, and
+     * may call back from any thread.
+     */
+    public void addAdminOperation(String name, boolean readOnly, BiConsumer<byte[], Consumer<Response>> handler) {
         extensionTargets.add(AsciiString.of(SignatureHeaders.TARGET_PREFIX + name));
-        addOperation(new ApiOperation(name, ApiOperation.Access.ADMINISTER, call -> {
+        var access = readOnly ? ApiOperation.Access.INSPECT : ApiOperation.Access.ADMINISTER;
+        addOperation(new ApiOperation(name, access, call -> {
             call.getJson().skipBody();
             return () -> handler.accept(
                     call.copyBody(), response -> context.loop().executor().execute(() -> call.sendResponse(response)));
@@ -46,18 +50,18 @@ public final class Api {
     }
 
     /** Executes the operation that {@code target} names, and responds exactly once, now or later. */
-    public void execute(CharSequence target, AccessKey accessKey, ApiRequest request) {
+    public void execute(CharSequence target, AccessKey accessKey, ApiRequest received) {
         ApiOperation operation = operationsByTarget.get(AsciiString.of(target));
+        ApiRequest request = operation != null && operation.access() == ApiOperation.Access.ADMINISTER
+                ? AuditedRequest.startAudit(operation.name(), accessKey.id(), received)
+                : received;
         if (operation == null) {
             request.sendResponse(
                     ApiError.UNKNOWN_OPERATION.toResponse("The operation " + target + " is not supported"));
         } else if (!operation.access().isGrantedTo(accessKey)) {
             request.sendResponse(ApiError.ACCESS_DENIED.toResponse(
                     "The access key %s is not authorized to perform %s, which needs %s rights"
-                            .formatted(
-                                    accessKey.id(),
-                                    operation.name(),
-                                    operation.access() == ApiOperation.Access.ADMINISTER ? "admin" : "data")));
+                            .formatted(accessKey.id(), operation.name(), operation.access().requiredRights)));
         } else {
             new Call(context, operation, accessKey, request).start();
         }

@@ -13,16 +13,28 @@ import wold.placement.map.AccessKey;
 record ApiOperation(String name, Access access, Function<Call, Runnable> preparer) {
     /** What an operation does, which decides the rights that it needs. */
     enum Access {
-        READ_ITEMS,
-        WRITE_ITEMS,
-        READ_TABLES,
-        ADMINISTER;
+        READ_ITEMS("read or data"),
+        WRITE_ITEMS("data"),
+        READ_TABLES("read, data or admin"),
+        /** Status reports and backup snapshots. */
+        INSPECT("read or admin"),
+        LIST_KEYS("admin"),
+        /** Changes tables, keys or nodes. {@link AuditedRequest} logs each request. */
+        ADMINISTER("admin");
+
+        final String requiredRights;
+
+        Access(String requiredRights) {
+            this.requiredRights = requiredRights;
+        }
 
         boolean isGrantedTo(AccessKey key) {
             return switch (this) {
-                case READ_ITEMS, WRITE_ITEMS -> key.dataRights();
+                case READ_ITEMS -> key.dataRights();
+                case WRITE_ITEMS -> key.dataRights() && !key.readOnly();
                 case READ_TABLES -> key.dataRights() || key.adminRights();
-                case ADMINISTER -> key.adminRights();
+                case INSPECT -> key.readOnly() || key.adminRights();
+                case LIST_KEYS, ADMINISTER -> key.adminRights();
             };
         }
     }
@@ -51,7 +63,7 @@ record ApiOperation(String name, Access access, Function<Call, Runnable> prepare
                 new ApiOperation("DeleteTable", Access.ADMINISTER, TableRequests::prepareDelete),
                 new ApiOperation("UpdateTimeToLive", Access.ADMINISTER, TimeToLiveRequests::prepareUpdate),
                 new ApiOperation("CreateAccessKey", Access.ADMINISTER, AccessKeyRequests::prepareCreate),
-                new ApiOperation("ListAccessKeys", Access.ADMINISTER, AccessKeyRequests::prepareList),
+                new ApiOperation("ListAccessKeys", Access.LIST_KEYS, AccessKeyRequests::prepareList),
                 new ApiOperation("DeleteAccessKey", Access.ADMINISTER, AccessKeyRequests::prepareDelete));
     }
 }

@@ -14,6 +14,11 @@ public final class AccessKeys {
         return new AccessKey("WOLD" + generateHex(8), generateHex(20), dataRights, adminRights);
     }
 
+    public static AccessKey generateReadOnlyKey() {
+        AccessKey key = generateAccessKey(true, false);
+        return new AccessKey(key.id(), key.secret(), true, false, true);
+    }
+
     private static String generateHex(int byteCount) {
         byte[] bytes = new byte[byteCount];
         RANDOM.nextBytes(bytes);

@@ -23,7 +23,7 @@ import wold.node.ReplicaInventory;
 import wold.node.snapshot.SnapshotApi;
 import wold.placement.Membership;
 
-/** What a node offers to operators on its client port: three unsigned pages, and operations for admin keys. */
+/** What a node offers to operators on its client port: three unsigned pages, and signed operations. */
 public final class OperatorApi {
     /** Names members as the rest of the API does. */
     public static final JsonMapper MAPPER = JsonMapper.builder()
@@ -52,26 +52,29 @@ public final class OperatorApi {
     }
 
     public GatewayExtensions createExtensions(Node node, NodeLoop loop) {
-        var operations = new HashMap<>(
+        var readOperations = new HashMap<>(
                 new SnapshotApi(loop.getTransactions().getSnapshots(), loop.getCatalog()).createOperations());
-        operations.put("DescribeNode", (_, callback) -> renderJson(NodeReport::createFrom, callback));
-        operations.put(
+        readOperations.put("DescribeNode", (_, callback) -> renderJson(NodeReport::createFrom, callback));
+        readOperations.put(
                 "DescribeCluster",
                 (_, callback) -> renderJson(
                         current ->
                                 ClusterReport.createFrom(current.status().map().topology()),
                         callback));
-        operations.put(
+        readOperations.put(
                 "DescribeReplicas",
                 (_, callback) -> renderJson(current -> ReplicaInventory.createFrom(current.status()), callback));
-        operations.put("ResetShards", new ResetShardsOperation(node));
-        operations.put("RemoveNode", (body, callback) -> removeNode(loop.getMembership(), body, callback));
         return new GatewayExtensions(
                 Map.of(
                         "/health", callback -> callback.accept(Response.createText(200, TEXT, "ok\n")),
                         "/ready", callback -> renderSnapshot(OperatorApi::renderReadiness, callback),
                         "/metrics", callback -> renderSnapshot(Metrics::renderMetrics, callback)),
-                operations);
+                Map.of(
+                        "ResetShards",
+                        new ResetShardsOperation(node),
+                        "RemoveNode",
+                        (body, callback) -> removeNode(loop.getMembership(), body, callback)),
+                readOperations);
     }
 
     private void renderJson(Function<ProcessSnapshot, Object> createReport, Consumer<Response> callback) {

@@ -32,6 +32,10 @@ public final class ClusterMapCodec {
     private static final int DELETING_FLAG = 1;
     private static final int PIPELINED_FLAG = 2;
 
+    // The flags of an access key. Format 1 has a boolean here, which equals DATA_RIGHTS_FLAG.
+    private static final int DATA_RIGHTS_FLAG = 1;
+    private static final int READ_ONLY_FLAG = 2;
+
     private ClusterMapCodec() {}
 
     /** The members of a topology, and their encoding. */
@@ -225,11 +229,16 @@ public final class ClusterMapCodec {
     private static void writeAccessKey(ByteWriter writer, AccessKey key) {
         writeString(writer, key.id());
         writeString(writer, key.secret());
-        writer.writeBoolean(key.dataRights()).writeBoolean(key.adminRights());
+        writer.writeByte((key.dataRights() ? DATA_RIGHTS_FLAG : 0) | (key.readOnly() ? READ_ONLY_FLAG : 0))
+                .writeBoolean(key.adminRights());
     }
 
     private static AccessKey readAccessKey(ByteReader reader) {
-        return new AccessKey(readString(reader), readString(reader), reader.readBoolean(), reader.readBoolean());
+        String id = readString(reader);
+        String secret = readString(reader);
+        int flags = reader.readByte();
+        return new AccessKey(
+                id, secret, (flags & DATA_RIGHTS_FLAG) != 0, reader.readBoolean(), (flags & READ_ONLY_FLAG) != 0);
     }
 
     static void writeString(ByteWriter writer, String text) {

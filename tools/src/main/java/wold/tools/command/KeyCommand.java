@@ -10,6 +10,7 @@ import wold.tools.cluster.CommandException;
 @Command(name = "key", description = "Manage access keys.")
 public final class KeyCommand {
     enum Rights {
+        READ,
         DATA,
         ADMIN,
         ALL
@@ -20,12 +21,20 @@ public final class KeyCommand {
             @Mixin ClusterFileOption cluster,
             @Option(
                             names = "--rights",
-                            paramLabel = "data|admin|all",
+                            paramLabel = "read|data|admin|all",
                             defaultValue = "data",
-                            description = "data: items (default). admin: tables, keys and nodes.")
+                            description =
+                                    "read: reads, backups and status. data: reads and writes (default). admin: tables, keys and nodes.")
                     Rights rights) {
         cluster.printResponse(
-                "CreateAccessKey", Map.of("DataRights", rights != Rights.ADMIN, "AdminRights", rights != Rights.DATA));
+                "CreateAccessKey",
+                Map.of(
+                        "DataRights",
+                        rights != Rights.ADMIN,
+                        "AdminRights",
+                        rights == Rights.ADMIN || rights == Rights.ALL,
+                        "ReadOnly",
+                        rights == Rights.READ));
     }
 
     @Command(name = "list", description = "Print the id and rights of every key, as JSON.")

@@ -19,7 +19,7 @@ import wold.routing.NodeEntry;
 
 /** Real node processes, with TLS. */
 class LocalClusterTest {
-    private static final LocalClusterOptions OPTIONS = LocalClusterOptions.DEFAULT
+    static final LocalClusterOptions OPTIONS = LocalClusterOptions.DEFAULT
             .withNodesPerSite(1)
             .withLoopCount(2)
             .withMemoryMib(512)

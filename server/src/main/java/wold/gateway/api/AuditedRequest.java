@@ -1,0 +1,116 @@
+package wold.gateway.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.json.JsonWriteFeature;
+import tools.jackson.databind.json.JsonMapper;
+import wold.gateway.http.Response;
+
+/**
+ * Logs an administrative request twice: before it runs, because the change can outlive a crash of this node, and with
+ * its response. Text from the client is truncated, and quoted as an ASCII JSON string.
+ */
+final class AuditedRequest implements ApiRequest {
+    private static final Logger LOG = LoggerFactory.getLogger("Audit");
+    private static final JsonMapper MAPPER =
+            JsonMapper.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build();
+    private static final int MAX_TEXT_LENGTH = 1024;
+
+    /** Logged separately, so that truncation of the body cannot hide them. */
+    private static final Set<String> REQUEST_MEMBERS = Set.of("TableName", "AccessKeyId", "Name");
+
+    /** The rest of a response can hold a secret. */
+    private static final Set<String> RESPONSE_MEMBERS = Set.of("__type", "AccessKeyId");
+
+    private final ApiRequest request;
+    private final String description;
+
+    private AuditedRequest(ApiRequest request, String description) {
+        this.request = request;
+        this.description = description;
+    }
+
+    static ApiRequest startAudit(String operation, String accessKeyId, ApiRequest request) {
+        byte[] body = request.getBody();
+        int length = request.getBodyLength();
+        String description =
+                "operation=" + operation + " caller=" + accessKeyId + formatMembers(body, length, REQUEST_MEMBERS);
+        LOG.info(
+                "{} status=received body={}",
+                description,
+                quoteText(new String(body, 0, Math.min(length, MAX_TEXT_LENGTH), UTF_8)));
+        return new AuditedRequest(request, description);
+    }
+
+    @Override
+    public void sendResponse(Response response) {
+        LOG.info(
+                "{} status={}{}",
+                description,
+                response.status(),
+                formatMembers(response.body(), response.body().length, RESPONSE_MEMBERS));
+        request.sendResponse(response);
+    }
+
+    @Override
+    public byte[] getBody() {
+        return request.getBody();
+    }
+
+    @Override
+    public int getBodyLength() {
+        return request.getBodyLength();
+    }
+
+    @Override
+    public @Nullable CharSequence getInvocationId() {
+        return request.getInvocationId();
+    }
+
+    @Override
+    public int getFirstAttemptHash() {
+        return request.getFirstAttemptHash();
+    }
+
+    @Override
+    public boolean tryReserve(int byteCount) {
+        return request.tryReserve(byteCount);
+    }
+
+    @Override
+    public void releaseInput() {
+        request.releaseInput();
+    }
+
+    /** Formats the top-level string members that {@code names} lists, each with a leading space. */
+    private static String formatMembers(byte[] json, int length, Set<String> names) {
+        Map<String, String> valueByName = new TreeMap<>();
+        try (JsonParser parser = MAPPER.createParser(json, 0, length)) {
+            parser.nextToken();
+            for (String name; (name = parser.nextName()) != null; parser.skipChildren()) {
+                if (parser.nextToken() == JsonToken.VALUE_STRING && names.contains(name)) {
+                    valueByName.put(name, parser.getString());
+                }
+            }
+        } catch (JacksonException _) {
+            // The operation reports a malformed body to the client.
+        }
+        return valueByName.entrySet().stream()
+                .map(member -> " " + member.getKey() + "=" + quoteText(member.getValue()))
+                .collect(Collectors.joining());
+    }
+
+    private static String quoteText(String text) {
+        return MAPPER.writeValueAsString(text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH)));
+    }
+}

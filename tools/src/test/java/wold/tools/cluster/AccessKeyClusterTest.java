@@ -1,0 +1,103 @@
+package wold.tools.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import wold.tools.Main;
+
+/** Read-only keys and the audit log, on real node processes. */
+class AccessKeyClusterTest {
+    @TempDir
+    static Path directory;
+
+    private static LocalCluster cluster;
+    private static ClusterFile readerFile;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = LocalCluster.start(directory, LocalClusterTest.OPTIONS.withBasePort(FreePorts.findRange(6)));
+        ClusterFile file = cluster.getClusterFile();
+        sendRequest(file, "CreateTable", """
+                {"TableName": "accounts", "KeySchema": [{"AttributeName": "id", "KeyType": "HASH"}],
+                 "AttributeDefinitions": [{"AttributeName": "id", "AttributeType": "N"}]}""").requireSuccess();
+        sendRequest(file, "PutItem", """
+                {"TableName": "accounts", "Item": {"id": {"N": "1"}}}""").requireSuccess();
+        JsonNode key = sendRequest(file, "CreateAccessKey", "{\"ReadOnly\": true}")
+                .requireSuccess()
+                .parseBody();
+        readerFile = new ClusterFile(
+                key.get("AccessKeyId").asString(),
+                key.get("SecretAccessKey").asString(),
+                file.region(),
+                file.caFile(),
+                null,
+                file.nodes(),
+                List.of());
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void readOnlyKeyTakesBackupAndStaysReadOnlyAfterRestart() {
+        cluster.stop();
+        cluster.startNodes(false);
+        Path readerPath = directory.resolve("reader/cluster.json");
+        readerFile.write(readerPath);
+        assertThat(Main.createCommandLine()
+                        .execute("backup", "--cluster=" + readerPath, "--output=" + directory.resolve("backup")))
+                .isZero();
+        try (AdminClient client = new AdminClient(readerFile)) {
+            assertThat(ClusterStatus.fetchStatus(client).listReports()).hasSize(3);
+            assertThat(client.callCluster("Scan", Map.of("TableName", "accounts"))
+                            .get("Items"))
+                    .hasSize(1);
+            for (String operation : List.of("PutItem", "RemoveNode", "ResetShards")) {
+                assertThatThrownBy(() -> client.callCluster(operation, Map.of()))
+                        .hasMessageStartingWith("AccessDeniedException");
+            }
+        }
+    }
+
+    @Test
+    void logsChangesAndDenialsWithoutSecrets() throws IOException {
+        sendRequest(readerFile, "DeleteTable", "{" + " ".repeat(5000) + "\"TableName\": \"accounts\"}");
+        String adminId = cluster.getClusterFile().accessKeyId();
+        assertThat(Files.readString(cluster.getLogFile("a0")))
+                .contains("operation=CreateTable caller=" + adminId + " TableName=\"accounts\" status=200")
+                .contains("operation=CreateAccessKey caller=" + adminId + " status=200 AccessKeyId=\""
+                        + readerFile.accessKeyId())
+                .containsPattern("operation=DeleteTable caller=" + readerFile.accessKeyId()
+                        + " TableName=\"accounts\" status=400 .*AccessDenied")
+                .doesNotContain(readerFile.secretAccessKey(), "operation=PutItem");
+    }
+
+    @Test
+    void escapesControlCharactersInLog() throws IOException {
+        sendRequest(cluster.getClusterFile(), "RemoveNode", "{\"Name\": \"x\\\"\\nforged\\u001b\\u2028\"}\nforged");
+        assertThat(Files.readString(cluster.getLogFile("a0")))
+                .contains("Name=\"x\\\"\\nforged\\u001B\\u2028\" status=400")
+                .doesNotContain("\nforged");
+    }
+
+    private static AdminClient.Response sendRequest(ClusterFile file, String operation, String body)
+            throws IOException {
+        try (AdminClient client = new AdminClient(file)) {
+            return client.sendRequest(
+                    file.getNode("a0"), operation, body.getBytes(UTF_8), AdminClient.OPERATION_TIMEOUT);
+        }
+    }
+}
