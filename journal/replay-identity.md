@@ -19,11 +19,16 @@ Go v1 and JavaScript v2 were not checked.
 | rule for two requests with one id, item and payload | finding |
 | --- | --- |
 | One call | Loses a write after a collision |
-| Two calls if both say `attempt=1` | A proxy or an HTTP library that repeats the same bytes would apply twice |
-| Two calls if both say `attempt=1` and their signatures differ | Chosen. Only a collision within one second, to one host name, is still one call |
+| Two calls if both say `attempt=1` and their signatures differ | Built first. It absorbs a proxy's replay, but a collision within one second, to one host name, has one signature, and loses a write that got a 200 |
+| Two calls if both say `attempt=1` | Chosen. A proxy that repeats a request applies it twice, as with DynamoDB. An operator can turn that off, and nobody can prevent a collision |
 
-The signature's hash is folded into the stored payload digest, so an entry does not grow and older entries stay valid. A write
-costs up to three ledger lookups instead of one. A retry cannot say which of two equal, colliding calls it belongs to.
+The gateway draws a 31-bit nonce for each first attempt, and keeps it in its own resends to a new leader. The nonce is folded
+into the stored payload digest, so an entry does not grow and older entries stay valid. A write costs up to three ledger lookups
+instead of one. A retry cannot say which of two equal, colliding calls it belongs to.
+
+An entry that a retry recorded has no nonce, and at first it matched every first attempt, so it absorbed a second call too. The
+first one to arrive now appends a claim with its nonce, and is answered after that commits. Only an overtaken first attempt pays
+for this entry.
 
 ## Deleted tables
 

@@ -51,6 +51,16 @@ public final class PlainWriter {
                 if (entry == null) {
                     freeKey = key;
                 } else if (id.matchesEntry(payload, entry.payload())) {
+                    if (id.isOvertakenBy(payload, entry.payload())) {
+                        LedgerEntry claim = tokens.findEntry(leader, WriteId.getClaimKey(key));
+                        if (claim == null) {
+                            claimRetry(leader, caller, write, WriteId.getClaimKey(key), id.addNonce(payload));
+                            return;
+                        }
+                        if (!id.matchesEntry(payload, claim.payload())) {
+                            continue;
+                        }
+                    }
                     tokens.replayEntry(leader, caller, key, entry);
                     return;
                 }
@@ -59,15 +69,9 @@ public final class PlainWriter {
                 leader.replyAfterCommit(caller, new Result.Mismatch());
                 return;
             }
-            payload = id.addAttemptHash(payload);
+            payload = id.addNonce(payload);
         }
-        if (!leader.isAcceptingWork()) {
-            leader.requestRetry(caller, false);
-            return;
-        }
-        Result refusal = findRefusal(leader, caller);
-        if (refusal != null) {
-            leader.sendReply(caller, refusal);
+        if (!canAppend(leader, caller)) {
             return;
         }
         if (leader.shard != services.router.getShardCount() && !admitWrite(leader, caller, write)) {
@@ -99,6 +103,35 @@ public final class PlainWriter {
         releaseWrites(leader, leader.uncommittedWriteCount);
     }
 
+    /** A call has one first attempt. The claim records which one a retry overtook, so that any other is a new call. */
+    private void claimRetry(ShardLeader leader, Caller caller, Request.Write write, Digest claimKey, Digest payload) {
+        if (canAppend(leader, caller)) {
+            tokens.appendResult(leader, claimKey, payload, new Result.Written(null, null), ItemChange.NO_CHANGES);
+            leader.awaitCommit(() -> resumeWrite(leader, caller, write));
+        }
+    }
+
+    private void resumeWrite(ShardLeader leader, Caller caller, Request.Write write) {
+        if (leader.isServing()) {
+            handleWrite(leader, caller, write);
+        } else {
+            leader.requestRetry(caller, false);
+        }
+    }
+
+    /** Returns false after answering {@code caller}. */
+    private boolean canAppend(ShardLeader leader, Caller caller) {
+        if (!leader.isAcceptingWork()) {
+            leader.requestRetry(caller, false);
+            return false;
+        }
+        Result refusal = findRefusal(leader, caller);
+        if (refusal != null) {
+            leader.sendReply(caller, refusal);
+        }
+        return refusal == null;
+    }
+
     private @Nullable Result findRefusal(ShardLeader leader, Caller caller) {
         // An operator must be able to add nodes to an overloaded or full cluster. A write of the map is conditional on
         // the map's version, so a stale one cannot apply twice.
@@ -113,13 +146,7 @@ public final class PlainWriter {
         long costNanos = AdmissionQueue.estimateCostNanos(1, write.operation().program().length);
         AdmissionQueue.Decision decision = services.admission.admitWrite(caller, costNanos);
         if (decision == AdmissionQueue.Decision.WAIT) {
-            services.admission.queueWrite(costNanos, () -> {
-                if (leader.isServing()) {
-                    handleWrite(leader, caller, write);
-                } else {
-                    leader.requestRetry(caller, false);
-                }
-            });
+            services.admission.queueWrite(costNanos, () -> resumeWrite(leader, caller, write));
         }
         return decision == AdmissionQueue.Decision.START;
     }

@@ -43,7 +43,7 @@ final class RequestCodec {
                 writeType(writer, Type.WRITE).writeBoolean(write.requestId() != null);
                 if (write.requestId() != null) {
                     writeDigest(writer, write.requestId().digest());
-                    writer.writeInt(write.requestId().firstAttemptHash());
+                    writer.writeInt(write.requestId().firstAttemptNonce());
                 }
                 FieldCodec.writeOperation(writer, write.operation());
                 writer.writeVarint(write.roundTripMillis());

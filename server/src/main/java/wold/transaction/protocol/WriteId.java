@@ -8,27 +8,35 @@ import wold.item.Digest;
  * as few as 48 bits.
  *
  * @param digest differs between the items of one call, and from every token
- * @param firstAttemptHash the hash of the request's signature if the client declares a first attempt, otherwise 0
+ * @param firstAttemptNonce random and nonzero if the client declares a first attempt, otherwise 0. A gateway's own resends keep it.
  */
-public record WriteId(Digest digest, int firstAttemptHash) {
+public record WriteId(Digest digest, int firstAttemptNonce) {
+    /** Returns the key whose entry has the nonce of the first attempt that the retry at {@code ledgerKey} overtook. */
+    public static Digest getClaimKey(Digest ledgerKey) {
+        return new Digest(~ledgerKey.high(), ~ledgerKey.low());
+    }
+
     /** Returns the ledger keys that the write may have. It takes the first one that no other call has. */
     public List<Digest> listLedgerKeys(Digest payload) {
         var payloadKey = new Digest(digest.high() ^ payload.high(), digest.low() ^ payload.low());
-        return firstAttemptHash == 0
-                ? List.of(digest, payloadKey)
-                : List.of(digest, payloadKey, addAttemptHash(payloadKey));
+        return firstAttemptNonce == 0 ? List.of(digest, payloadKey) : List.of(digest, payloadKey, addNonce(payloadKey));
     }
 
     /** Returns {@code payload} as the write's ledger entry stores it. */
-    public Digest addAttemptHash(Digest payload) {
-        return new Digest(payload.high(), payload.low() ^ firstAttemptHash);
+    public Digest addNonce(Digest payload) {
+        return new Digest(payload.high(), payload.low() ^ firstAttemptNonce);
     }
 
     /** Returns whether an entry has this write's {@code payload}, and is not from another first attempt. */
     public boolean matchesEntry(Digest payload, Digest storedPayload) {
-        long storedHash = storedPayload.low() ^ payload.low();
+        long storedNonce = storedPayload.low() ^ payload.low();
         return storedPayload.high() == payload.high()
-                && storedHash == (int) storedHash
-                && (storedHash == 0 || firstAttemptHash == 0 || storedHash == firstAttemptHash);
+                && storedNonce == (int) storedNonce
+                && (storedNonce == 0 || firstAttemptNonce == 0 || storedNonce == firstAttemptNonce);
+    }
+
+    /** Returns whether this is a first attempt, and a retry recorded the matching entry. */
+    public boolean isOvertakenBy(Digest payload, Digest storedPayload) {
+        return firstAttemptNonce != 0 && storedPayload.equals(payload);
     }
 }

@@ -36,7 +36,7 @@ class ReplayClusterTest {
             + "'ExpressionAttributeValues':{':n':{'N':'%d'}},'ReturnValues':'UPDATED_NEW'}";
 
     private static LocalCluster cluster;
-    private long signingMillis = System.currentTimeMillis();
+    private final long signingMillis = System.currentTimeMillis();
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) {
@@ -62,13 +62,40 @@ class ReplayClusterTest {
                 .at("/Attributes/n/N")
                 .asInt();
         assertThat(add.apply(1, first)).isEqualTo(1);
-        assertThat(add.apply(1, first)).as("a proxy's replay").isEqualTo(1);
-        signingMillis += 1_000;
-        assertThat(add.apply(1, retry)).as("an SDK's retry").isEqualTo(1);
-        assertThat(add.apply(1, first)).as("another call").isEqualTo(2);
-        assertThat(add.apply(1, first)).as("its replay").isEqualTo(2);
-        assertThat(add.apply(10, retry)).as("another payload").isEqualTo(12);
-        assertThat(add.apply(10, first)).as("its delayed first attempt").isEqualTo(12);
+        assertThat(add.apply(1, retry)).as("its retry").isEqualTo(1);
+        for (int callCount = 2; callCount <= 4; callCount++) {
+            assertThat(add.apply(1, first))
+                    .as("another call with the same signature")
+                    .isEqualTo(callCount);
+        }
+        assertThat(add.apply(1, retry)).as("a retry of one of them").isBetween(1, 4);
+        assertThat(add.apply(10, retry)).as("a retry with another payload").isEqualTo(14);
+        assertThat(add.apply(10, first)).as("its delayed first attempt").isEqualTo(14);
+        assertThat(add.apply(10, retry)).as("its second retry").isEqualTo(14);
+        assertThat(add.apply(10, first))
+                .as("another call after an overtaken one")
+                .isEqualTo(24);
+        for (int sendCount = 0; sendCount < 2; sendCount++) {
+            assertThat(sendRequest("UpdateItem", ADD.formatted(idHeader, 100), idHeader, "id-1")
+                            .at("/Attributes/n/N")
+                            .asInt())
+                    .as("a request without an attempt header")
+                    .isEqualTo(124);
+        }
+    }
+
+    @Test
+    void replaysCapacityOfTheItemThatWasDeleted() {
+        sendRequest(
+                "PutItem", "{'TableName':'counters','Item':{'id':{'S':'large'},'v':{'S':'" + "x".repeat(3000) + "'}}}");
+        String delete =
+                "{'TableName':'counters','Key':{'id':{'S':'large'}},'ConditionExpression':'attribute_exists(v)','ReturnConsumedCapacity':'TOTAL'}";
+        for (int sendCount = 0; sendCount < 2; sendCount++) {
+            assertThat(sendRequest("DeleteItem", delete, "amz-sdk-invocation-id", "id-2")
+                            .at("/ConsumedCapacity/CapacityUnits")
+                            .asDouble())
+                    .isEqualTo(3);
+        }
     }
 
     @Test
