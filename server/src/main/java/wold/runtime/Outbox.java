@@ -8,6 +8,9 @@ public interface Outbox {
     /** Messages of this type use the loop's own connection, so that they do not delay a link that loops share. */
     int BULK_TYPE = 47;
 
+    /** A frame with a message of this type waits for no frame budget, and for no period of the receiving loop. */
+    int PRIORITY_TYPE = 46;
+
     /**
      * Starts a message, whose body the caller appends to the returned writer before {@link #endMessage}.
      *

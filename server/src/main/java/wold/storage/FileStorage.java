@@ -1,5 +1,7 @@
 package wold.storage;
 
+import org.jspecify.annotations.Nullable;
+import wold.runtime.PriorityTask;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.util.List;
@@ -99,6 +101,8 @@ public final class FileStorage {
     private static final class PacedExecutor implements Executor {
         private final Executor delegate;
         private final LongSupplier intervalNanos;
+        private volatile boolean skipsPause;
+        private volatile @Nullable Thread pausingThread;
         private final ThreadLocal<Long> taskStartNanos = new ThreadLocal<>();
 
         PacedExecutor(Executor delegate, LongSupplier intervalNanos) {
@@ -108,13 +112,21 @@ public final class FileStorage {
 
         @Override
         public void execute(Runnable task) {
+            if (task instanceof PriorityTask) {
+                skipsPause = true;
+                LockSupport.unpark(pausingThread);
+                delegate.execute(task);
+                return;
+            }
             Long submitterStartNanos = taskStartNanos.get();
             delegate.execute(() -> {
-                if (submitterStartNanos != null) {
+                pausingThread = Thread.currentThread();
+                if (submitterStartNanos != null && !skipsPause) {
                     LockSupport.parkNanos(submitterStartNanos
                             + Math.max(MIN_SYNC_INTERVAL_NANOS, intervalNanos.getAsLong())
                             - System.nanoTime());
                 }
+                skipsPause = false;
                 taskStartNanos.set(System.nanoTime());
                 task.run();
             });

@@ -76,6 +76,11 @@ public final class NodeStorage implements AutoCloseable {
         return disk.trust();
     }
 
+    /** Starts the sync of the loop's open batch without a pause. {@code onSynced} runs after its listener. */
+    public void prioritizeSync(int loopIndex, Runnable onSynced) {
+        loops.get(loopIndex).prioritizeSync(onSynced);
+    }
+
     public LoopStorage getLoopStorage(int loopIndex) {
         return loops.get(loopIndex);
     }

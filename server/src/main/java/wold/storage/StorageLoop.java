@@ -1,5 +1,8 @@
 package wold.storage;
 
+import wold.runtime.PriorityTask;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -32,6 +35,7 @@ public final class StorageLoop implements LoopStorage {
     private final RowLoader loader;
     final DiskScratchFile scratchFile;
     private final Int2ObjectHashMap<CachedShardStore> stores = new Int2ObjectHashMap<>();
+    private final List<Runnable> priorityActions = new ArrayList<>();
     private final ArrayDeque<ByteWriter> pooledBatches = new ArrayDeque<>();
     private ByteWriter openBatch = new ByteWriter(INITIAL_BATCH_BYTES);
     private long openBatchNumber = 1;
@@ -107,6 +111,7 @@ public final class StorageLoop implements LoopStorage {
     @Override
     public void flush() {
         if (openBatch.getLength() == 0) {
+            priorityActions.clear();
             return;
         }
         submitBatch(openBatch);
@@ -116,7 +121,21 @@ public final class StorageLoop implements LoopStorage {
     private void submitBatch(ByteWriter batch) {
         long batchNumber = openBatchNumber++;
         unsyncedBytes += batch.getLength();
-        disk.log().appendBatch(batch, _ -> loop.executor().execute(() -> onBatchSynced(batch, batchNumber)));
+        if (priorityActions.isEmpty()) {
+            disk.log().appendBatch(batch, _ -> loop.executor().execute(() -> onBatchSynced(batch, batchNumber)));
+            return;
+        }
+        List<Runnable> actions = List.copyOf(priorityActions);
+        priorityActions.clear();
+        disk.log().appendBatch(batch, _ -> loop.executor().execute(new PriorityTask(() -> {
+            onBatchSynced(batch, batchNumber);
+            actions.forEach(Runnable::run);
+        })));
+        disk.log().endPause();
+    }
+
+    void prioritizeSync(Runnable onSynced) {
+        priorityActions.add(onSynced);
     }
 
     private void onBatchSynced(ByteWriter batch, long batchNumber) {

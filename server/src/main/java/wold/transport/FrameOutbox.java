@@ -1,5 +1,6 @@
 package wold.transport;
 
+import java.util.Objects;
 import java.util.ArrayDeque;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -90,11 +91,16 @@ final class FrameOutbox {
     }
 
     void flushOldestFrame() {
+        flushFrame(usedBuffers.element().destination);
+    }
+
+    /** {@code destination} must have messages. */
+    void flushFrame(int destination) {
         if (openBuffer != null) {
             throw Invariants.createViolation("flush inside an open message to address=%d", openAddress);
         }
-        Buffer buffer = usedBuffers.remove();
-        bufferByDestination.remove(buffer.destination);
+        Buffer buffer = Objects.requireNonNull(bufferByDestination.remove(destination));
+        usedBuffers.remove(buffer);
         if (buffer.frame.getLength() > 0) {
             emitFrame(buffer);
         }

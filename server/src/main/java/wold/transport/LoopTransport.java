@@ -1,5 +1,7 @@
 package wold.transport;
 
+import org.agrona.collections.IntHashSet;
+import wold.runtime.PriorityTask;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,6 +35,8 @@ public final class LoopTransport implements Outbox {
     private final long maxInboxBytes;
     private final FrameOutbox peerOutbox;
     private final FrameOutbox bulkOutbox;
+    /** The destinations whose next frame has a message of {@link Outbox#PRIORITY_TYPE}. */
+    private final IntHashSet priorityNodeIds = new IntHashSet();
     private final FrameOutbox siblingOutbox;
     private final FrameOutbox ownOutbox;
     private final ArrayDeque<byte[]> ownFrames = new ArrayDeque<>();
@@ -44,7 +48,7 @@ public final class LoopTransport implements Outbox {
     /** Null once link threads send on the shared links. */
     private @Nullable SharedLinks ownedLinks;
 
-    private FrameOutbox.Sink sharedSink;
+    private SharedLinks.Sink sharedSink;
 
     @SuppressWarnings("UnusedVariable")
     private long prefetchSum;
@@ -99,6 +103,9 @@ public final class LoopTransport implements Outbox {
             openOutbox = destination == context.loopIndex() ? ownOutbox : siblingOutbox;
         } else {
             openOutbox = type == BULK_TYPE ? bulkOutbox : peerOutbox;
+            if (type == PRIORITY_TYPE) {
+                priorityNodeIds.add(nodeId);
+            }
         }
         return openOutbox.beginMessage(destination, address, type);
     }
@@ -142,16 +149,17 @@ public final class LoopTransport implements Outbox {
     }
 
     /** Any thread may call it. */
-    void postPeerFrame(int senderId, byte[] frame) {
+    void postPeerFrame(int senderId, byte[] frame, boolean hasPriority) {
         if (inboxBytes.get() > maxInboxBytes) {
             transport.getCounters().droppedFrames().increment();
             return;
         }
         inboxBytes.addAndGet(frame.length);
-        context.executor().execute(() -> {
+        Runnable task = () -> {
             inboxBytes.addAndGet(-frame.length);
             deliverFrame(senderId, frame);
-        });
+        };
+        context.executor().execute(hasPriority ? new PriorityTask(task) : task);
     }
 
     void setSharedLinks(SharedLinks links) {
@@ -160,8 +168,9 @@ public final class LoopTransport implements Outbox {
     }
 
     private void dispatchFrame(int nodeId, ByteWriter frame) {
+        boolean hasPriority = priorityNodeIds.remove(nodeId);
         if (routes != null && routes.sharesLinks()) {
-            sharedSink.acceptFrame(nodeId, frame);
+            sharedSink.acceptFrame(nodeId, frame, hasPriority);
         } else {
             sendFrame(nodeId, frame);
         }
@@ -174,7 +183,7 @@ public final class LoopTransport implements Outbox {
     /** Only large frames are subject to the inbox limit, so that the loops of a node lose no message under normal load. */
     private void postLocalFrame(byte[] frame) {
         if (frame.length >= FrameOutbox.TARGET_FRAME_BYTES) {
-            postPeerFrame(context.nodeId(), frame);
+            postPeerFrame(context.nodeId(), frame, false);
         } else {
             context.executor().execute(() -> deliverFrame(context.nodeId(), frame));
         }

@@ -1,5 +1,6 @@
 package wold.transport;
 
+import wold.runtime.PriorityTask;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -15,6 +16,11 @@ import wold.runtime.Clock;
 public final class SharedLinks {
     /** Longer than an iteration of a busy loop, which could otherwise not spend its budget. */
     private static final long BURST_NANOS = MILLISECONDS.toNanos(20);
+
+    /** Takes a loop's frame, which is valid only during the call. One with priority is sent outside the budget. */
+    interface Sink {
+        void acceptFrame(int nodeId, ByteWriter frame, boolean hasPriority);
+    }
 
     private final FrameOutbox outbox;
     private final Executor owner;
@@ -48,13 +54,21 @@ public final class SharedLinks {
     }
 
     /** Only the owner may call it. */
-    void addFrame(int nodeId, ByteWriter frame) {
-        outbox.appendMessages(nodeId, frame.getArray(), frame.getLength());
+    void addFrame(int nodeId, ByteWriter frame, boolean hasPriority) {
+        addMessages(nodeId, frame.getArray(), frame.getLength(), hasPriority);
     }
 
     /** Any thread may call it. */
-    void postFrame(int nodeId, ByteWriter frame) {
+    void postFrame(int nodeId, ByteWriter frame, boolean hasPriority) {
         byte[] copy = frame.toByteArray();
-        owner.execute(() -> outbox.appendMessages(nodeId, copy, copy.length));
+        Runnable task = () -> addMessages(nodeId, copy, copy.length, hasPriority);
+        owner.execute(hasPriority ? new PriorityTask(task) : task);
+    }
+
+    private void addMessages(int nodeId, byte[] array, int length, boolean hasPriority) {
+        outbox.appendMessages(nodeId, array, length);
+        if (hasPriority) {
+            outbox.flushFrame(nodeId);
+        }
     }
 }

@@ -86,18 +86,19 @@ public final class Transport implements Network.Receiver {
 
     @Override
     public void receiveFrame(int senderId, byte[] frame) {
-        byte[][] frameByLoop;
+        FrameSplitter.Parts parts;
         try {
-            frameByLoop = FrameSplitter.splitFrame(frame, loops.size());
+            parts = FrameSplitter.splitFrame(frame, loops.size());
         } catch (DecodingException exception) {
             counters.malformedMessages().increment();
             LOG.error("dropped malformed frame from node={}: {}", senderId, exception.getMessage());
             return;
         }
         detector.recordFrame(senderId, frame);
+        byte[][] frameByLoop = parts.frameByLoop();
         for (int loopIndex = 0; loopIndex < frameByLoop.length; loopIndex++) {
             if (frameByLoop[loopIndex] != null) {
-                loops.get(loopIndex).postPeerFrame(senderId, frameByLoop[loopIndex]);
+                loops.get(loopIndex).postPeerFrame(senderId, frameByLoop[loopIndex], parts.hasPriority(loopIndex));
             }
         }
     }

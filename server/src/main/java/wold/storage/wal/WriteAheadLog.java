@@ -1,5 +1,6 @@
 package wold.storage.wal;
 
+import wold.runtime.PriorityTask;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +57,11 @@ public final class WriteAheadLog {
             queue.add(new Batch(records, onSynced));
         }
         startIfIdle();
+    }
+
+    /** Ends the pause that the log executor makes between two syncs. */
+    public void endPause() {
+        context.environment().logExecutor().execute(new PriorityTask(() -> {}));
     }
 
     /** Writes a frame after all earlier batches. */

@@ -35,6 +35,9 @@ public final class ContentionTracker {
     /** A shorter deferral gains nothing (journal/retry-slots.md), so one is then made only to measure it. */
     private static final double MIN_DEFERRAL_MILLIS = 2;
 
+    /** A writer is late only behind a longer backlog, and priority costs CPU (journal/priority-path.md). */
+    private static final int MIN_BACKLOG_SLOT_COUNT = 3;
+
     private static final int PROBE_INTERVAL_MILLIS = 250;
 
     /** An item that had a conflict at a participant of this loop. */
@@ -100,6 +103,11 @@ public final class ContentionTracker {
         }
         nextProbeMillis = timers.getNowMillis() + PROBE_INTERVAL_MILLIS;
         return true;
+    }
+
+    /** Returns whether so many rejected writers are due back that the item's next hold is worth the priority path. */
+    public boolean hasBacklog(Contention hotItem) {
+        return hotItem.schedule.countSlotsAfter(clock.getNanos() / 1e6) >= MIN_BACKLOG_SLOT_COUNT;
     }
 
     public void recordDeferral(double deferralMillis) {

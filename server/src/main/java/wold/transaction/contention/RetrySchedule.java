@@ -60,6 +60,14 @@ final class RetrySchedule {
         return timeMillis;
     }
 
+    int countSlotsAfter(double timeMillis) {
+        int count = 0;
+        while (count < slots.size() && slots.get(slots.size() - 1 - count).timeMillis > timeMillis) {
+            count++;
+        }
+        return count;
+    }
+
     private double findSlotTime(
             Conflict conflict,
             HoldEstimate.Hold hold,

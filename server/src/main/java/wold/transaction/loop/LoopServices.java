@@ -1,5 +1,6 @@
 package wold.transaction.loop;
 
+import java.util.function.IntConsumer;
 import wold.ledger.PagePool;
 import wold.load.LoadControl;
 import wold.routing.Router;
@@ -44,6 +45,8 @@ public final class LoopServices {
 
     /** Its timeouts follow the measured round trip in a cluster with relays. */
     public TransactionSettings settings;
+
+    public IntConsumer priorityPath = _ -> {};
 
     public boolean hasRelays;
     /** Receives the sums of prefetching reads, which keeps the compiler from removing them. */

@@ -78,6 +78,10 @@ final class HotItemPolicy {
         if (deferralMillis > 0) {
             services.contention.recordDeferral(deferralMillis);
         }
+        if (vote.hotItem != null && vote.isPending() && services.contention.hasBacklog(vote.hotItem)) {
+            services.priorityPath.accept(vote.leader.shard);
+            services.reachFaultPoint("participant.afterPriorityRequest");
+        }
         for (int index = 0; index < vote.reasons.size(); index++) {
             if (vote.reasons.get(index).code() == Reason.Code.CONFLICT) {
                 var writer = new RejectedWriter(

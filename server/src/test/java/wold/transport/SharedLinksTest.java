@@ -1,0 +1,45 @@
+package wold.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import wold.runtime.ByteWriter;
+import wold.runtime.ManualClock;
+import wold.runtime.Outbox;
+import wold.runtime.PriorityTask;
+
+class SharedLinksTest {
+    private final ManualClock clock = new ManualClock();
+    private final List<Runnable> tasks = new ArrayList<>();
+    private final List<String> frames = new ArrayList<>();
+    private final SharedLinks links = new SharedLinks(
+            (nodeId, frame) -> frames.add(nodeId + ":" + Arrays.toString(frame.toByteArray())), tasks::add, clock, 1000);
+
+    @Test
+    void sendsPriorityFrameWithEarlierMessagesOfItsLinkAlthoughBudgetIsSpent() {
+        links.postFrame(1, new ByteWriter(1).writeByte(10), false);
+        links.postFrame(2, new ByteWriter(1).writeByte(20), false);
+        links.postFrame(2, new ByteWriter(1).writeByte(21), true);
+        assertThat(tasks).extracting(task -> task instanceof PriorityTask).containsExactly(false, false, true);
+
+        tasks.forEach(Runnable::run);
+        links.flushFrames();
+        assertThat(frames).containsExactly("2:[20, 21]");
+        assertThat(links.hasFrames()).isTrue();
+    }
+
+    @Test
+    void givesPriorityOnlyToAddressedLoop() {
+        List<byte[]> encodedFrames = new ArrayList<>();
+        var outbox = new FrameOutbox((_, frame) -> encodedFrames.add(frame.toByteArray()));
+        outbox.beginMessage(1, 0, 16);
+        outbox.endMessage();
+        outbox.beginMessage(1, 4, Outbox.PRIORITY_TYPE);
+        outbox.endMessage();
+        outbox.flushFrames();
+        assertThat(FrameSplitter.splitFrame(encodedFrames.getFirst(), 3).priorityLoopMask()).isEqualTo(0b010);
+    }
+}
