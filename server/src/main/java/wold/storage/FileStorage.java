@@ -1,7 +1,5 @@
 package wold.storage;
 
-import org.jspecify.annotations.Nullable;
-import wold.runtime.PriorityTask;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,7 +10,9 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import wold.runtime.Marker;
+import wold.runtime.PriorityTask;
 import wold.storage.environment.StorageEnvironment;
 import wold.storage.environment.StorageSettings;
 import wold.storage.file.AnonymousMemory;

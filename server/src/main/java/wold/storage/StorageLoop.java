@@ -1,9 +1,8 @@
 package wold.storage;
 
-import wold.runtime.PriorityTask;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.ArrayDeque;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +12,7 @@ import wold.runtime.ByteWriter;
 import wold.runtime.Invariants;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
+import wold.runtime.PriorityTask;
 import wold.runtime.ScratchFile;
 import wold.runtime.ShardStore;
 import wold.runtime.StorageException;
@@ -127,10 +127,13 @@ public final class StorageLoop implements LoopStorage {
         }
         List<Runnable> actions = List.copyOf(priorityActions);
         priorityActions.clear();
-        disk.log().appendBatch(batch, _ -> loop.executor().execute(new PriorityTask(() -> {
-            onBatchSynced(batch, batchNumber);
-            actions.forEach(Runnable::run);
-        })));
+        disk.log()
+                .appendBatch(
+                        batch,
+                        _ -> loop.executor().execute(new PriorityTask(() -> {
+                            onBatchSynced(batch, batchNumber);
+                            actions.forEach(Runnable::run);
+                        })));
         disk.log().endPause();
     }
 

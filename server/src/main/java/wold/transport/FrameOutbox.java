@@ -1,7 +1,7 @@
 package wold.transport;
 
-import java.util.Objects;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.ByteWriter;

@@ -1,6 +1,7 @@
 package wold.transport;
 
 import wold.runtime.Outbox;
+
 /** Divides an inbound frame among the loops, so that only one of them reads past the messages of the others. */
 final class FrameSplitter {
     /** {@code priorityLoopMask} has a bit for each loop that gets a message of {@link Outbox#PRIORITY_TYPE}. */

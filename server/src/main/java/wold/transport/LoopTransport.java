@@ -1,10 +1,9 @@
 package wold.transport;
 
-import org.agrona.collections.IntHashSet;
-import wold.runtime.PriorityTask;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,6 +16,7 @@ import wold.runtime.LoopContext;
 import wold.runtime.MessageHandler;
 import wold.runtime.Network;
 import wold.runtime.Outbox;
+import wold.runtime.PriorityTask;
 import wold.runtime.Routes;
 
 /**
@@ -37,6 +37,7 @@ public final class LoopTransport implements Outbox {
     private final FrameOutbox bulkOutbox;
     /** The destinations whose next frame has a message of {@link Outbox#PRIORITY_TYPE}. */
     private final IntHashSet priorityNodeIds = new IntHashSet();
+
     private final FrameOutbox siblingOutbox;
     private final FrameOutbox ownOutbox;
     private final ArrayDeque<byte[]> ownFrames = new ArrayDeque<>();

@@ -1,12 +1,12 @@
 package wold.transport;
 
-import wold.runtime.PriorityTask;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.concurrent.Executor;
 import wold.runtime.ByteWriter;
 import wold.runtime.Clock;
+import wold.runtime.PriorityTask;
 
 /**
  * The links that several loops share, owned by one thread. It merges their frames for each link, and sends the oldest ones

@@ -16,7 +16,10 @@ class SharedLinksTest {
     private final List<Runnable> tasks = new ArrayList<>();
     private final List<String> frames = new ArrayList<>();
     private final SharedLinks links = new SharedLinks(
-            (nodeId, frame) -> frames.add(nodeId + ":" + Arrays.toString(frame.toByteArray())), tasks::add, clock, 1000);
+            (nodeId, frame) -> frames.add(nodeId + ":" + Arrays.toString(frame.toByteArray())),
+            tasks::add,
+            clock,
+            1000);
 
     @Test
     void sendsPriorityFrameWithEarlierMessagesOfItsLinkAlthoughBudgetIsSpent() {
@@ -40,6 +43,7 @@ class SharedLinksTest {
         outbox.beginMessage(1, 4, Outbox.PRIORITY_TYPE);
         outbox.endMessage();
         outbox.flushFrames();
-        assertThat(FrameSplitter.splitFrame(encodedFrames.getFirst(), 3).priorityLoopMask()).isEqualTo(0b010);
+        assertThat(FrameSplitter.splitFrame(encodedFrames.getFirst(), 3).priorityLoopMask())
+                .isEqualTo(0b010);
     }
 }

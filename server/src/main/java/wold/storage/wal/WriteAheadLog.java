@@ -1,6 +1,5 @@
 package wold.storage.wal;
 
-import wold.runtime.PriorityTask;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.runtime.ByteWriter;
+import wold.runtime.PriorityTask;
 import wold.storage.environment.StorageContext;
 import wold.storage.format.FrameHeader;
 

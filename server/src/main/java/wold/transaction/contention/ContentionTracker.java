@@ -57,8 +57,10 @@ public final class ContentionTracker {
     private final int clientTimeoutMillis;
     private final Map<ItemKey, Contention> contentionByKey = new HashMap<>();
     private final Long2LongHashMap conflictMillisByPrefix = new Long2LongHashMap(-1);
-    /** A superset of that map's keys and of the hot items' prefixes, small enough to stay in the CPU cache. */
+    /** A superset of that map's keys, small enough to stay in the CPU cache. */
     private final BitSet prefixFilter = new BitSet();
+    /** The same for the hot items. They are few, so this one stays sparse when chance conflicts fill the other. */
+    private final BitSet hotPrefixFilter = new BitSet();
 
     private final Clock clock;
     private final HoldEstimate ordinaryHold = new HoldEstimate();
@@ -75,8 +77,9 @@ public final class ContentionTracker {
 
     /** Returns the state of the item if its conflicts here make it hot. */
     public @Nullable Contention findHotItem(byte[] key) {
-        Contention contention =
-                prefixFilter.get(getFilterBit(KeyLayout.getPrefix(key))) ? contentionByKey.get(new ItemKey(key)) : null;
+        Contention contention = hotPrefixFilter.get(getFilterBit(KeyLayout.getPrefix(key)))
+                ? contentionByKey.get(new ItemKey(key))
+                : null;
         return contention != null && contention.conflictCount >= MIN_HOT_CONFLICT_COUNT ? contention : null;
     }
 
@@ -182,7 +185,7 @@ public final class ContentionTracker {
         contention.lastConflictMillis = timers.getNowMillis();
         contention.conflictCount += count;
         if (contention.conflictCount >= MIN_HOT_CONFLICT_COUNT) {
-            prefixFilter.set(getFilterBit(KeyLayout.getPrefix(key.bytes())));
+            hotPrefixFilter.set(getFilterBit(KeyLayout.getPrefix(key.bytes())));
         }
         return contention;
     }
@@ -221,10 +224,11 @@ public final class ContentionTracker {
         long oldestMillis = timers.getNowMillis() - RETENTION_MILLIS;
         contentionByKey.values().removeIf(contention -> contention.lastConflictMillis < oldestMillis);
         prefixFilter.clear();
+        hotPrefixFilter.clear();
         contentionByKey.forEach((key, contention) -> {
             contention.pipelined.halveCounts();
             if (contention.conflictCount >= MIN_HOT_CONFLICT_COUNT) {
-                prefixFilter.set(getFilterBit(KeyLayout.getPrefix(key.bytes())));
+                hotPrefixFilter.set(getFilterBit(KeyLayout.getPrefix(key.bytes())));
             }
         });
         for (var iterator = conflictMillisByPrefix.entrySet().iterator(); iterator.hasNext(); ) {
