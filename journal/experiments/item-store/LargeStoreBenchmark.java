@@ -8,6 +8,7 @@ import wold.runtime.ShardStore;
 /**
  * One node's share of a large cluster, in 30 shards. A first run loads it; a second run on the same directory measures
  * the start, cache misses, a member's statement and a snapshot.
+ * The property reserveMib withholds free space, to model a smaller disk.
  * Usage: ./wold java LargeStoreBenchmark.java DIRECTORY MEMORY_MIB ACCOUNT_COUNT EVENT_COUNT
  */
 public class LargeStoreBenchmark extends StoreBenchmark {

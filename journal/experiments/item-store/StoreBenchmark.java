@@ -44,7 +44,8 @@ public class StoreBenchmark implements Clock, LoopStorage.Listener {
 
     void openStorage(String[] arguments) {
         Path directory = Path.of(arguments[0]);
-        StorageSettings settings = StorageSettings.DEFAULT.withMemoryBytes(Long.parseLong(arguments[1]) << 20);
+        StorageSettings settings = new StorageSettings(Long.parseLong(arguments[1]) << 20, 768L << 20, TimeUnit.SECONDS.toNanos(60), 64 << 20, 4096,
+                Long.getLong("reserveMib", 512) << 20, false);
         accountCount = Integer.parseInt(arguments[2]);
         var environment = FileStorage.createEnvironment(
                 directory, directory.resolve("marker"), settings, () -> 0, (_, failure) -> failure.printStackTrace());
