@@ -105,6 +105,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         loop.nowNanos += elapsedNanos;
         loop.tickMeter.recordInterval(clockNanos - tickClockNanos);
         tickClockNanos = clockNanos;
+        loop.isDiskFull = loop.storage.getPressure() == LoopStorage.Pressure.DISK_FULL;
         loop.isDiskStalled = loop.syncQueue.measureStallNanos(elapsedNanos) > 2 * loop.settings.heartbeatNanos();
         pollRollback();
         pollPeers();

@@ -73,6 +73,10 @@ public final class RaftLoop {
     public boolean isShuttingDown;
     public boolean isWarmingUp;
     public boolean isDiskStalled;
+
+    /** A leader with a full disk refuses every write, so it transfers its shards, and takes none. It still campaigns. */
+    public boolean isDiskFull;
+
     long logBytes;
     public long electionCount;
     public long retransmissionCount;

@@ -145,7 +145,7 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
                 "-XX:+AlwaysPreTouch",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+UseTransparentHugePages",
-                // RocksDB's cache frees blocks in one thread's malloc arena and allocates them in another's.
+                // The compiler's freed arenas would otherwise stay resident.
                 "-XX:TrimNativeHeapInterval=10000",
                 "-XX:+ExitOnOutOfMemoryError",
                 // A memory-mapped statistics file can block a safepoint behind the disk.

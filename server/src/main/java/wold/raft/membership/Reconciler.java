@@ -49,6 +49,7 @@ public final class Reconciler {
     private boolean isSettled() {
         long ownRank = getRank(loop.nodeId);
         return !loop.isShuttingDown
+                && !loop.isDiskFull
                 && learners.isEmpty()
                 && group.getConfiguration().exchangedVoters().isEmpty()
                 && voters.equals(desiredVoters)
@@ -57,6 +58,9 @@ public final class Reconciler {
     }
 
     private void takeStep() {
+        if (loop.isDiskFull && transferLeadership(true)) {
+            return;
+        }
         if (loop.isShuttingDown || !voters.contains(loop.nodeId)) {
             transferLeadership(true);
         } else if (!isPlacementStale && !changeMembers() && desiredVoters.contains(loop.nodeId)) {
@@ -165,7 +169,7 @@ public final class Reconciler {
                 bestRank = getRank(member.nodeId);
             }
         }
-        boolean isPaced = !leader.isIdle() && (loop.isShuttingDown || !isRequired);
+        boolean isPaced = !leader.isIdle() && (loop.isShuttingDown || loop.isDiskFull || !isRequired);
         if (best != null && (!isPaced || best.peer.transferPacer.tryAcquireTransfer(best.isLagging()))) {
             leader.transfer.start(best);
         }

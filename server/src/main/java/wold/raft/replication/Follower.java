@@ -133,7 +133,11 @@ public final class Follower {
         if (sourceId == NO_NODE) {
             return;
         }
-        boolean isBusy = loop.isShuttingDown || loop.isDiskStalled || loop.isStarved() || group.applier.hasBacklog();
+        boolean isBusy = loop.isShuttingDown
+                || loop.isDiskStalled
+                || loop.isDiskFull
+                || loop.isStarved()
+                || group.applier.hasBacklog();
         loop.outbox
                 .beginMessage(sourceId, group.shard, Message.ACKNOWLEDGEMENT)
                 .writeVarint(group.getTerm())

@@ -359,7 +359,7 @@ public final class Leader {
 
     public boolean isReconciliationDue() {
         return isServing
-                && (loop.placement.getVersion() != settledPlacementVersion || loop.isShuttingDown)
+                && (loop.placement.getVersion() != settledPlacementVersion || loop.isShuttingDown || loop.isDiskFull)
                 && !isTransferring
                 && group.isConfigurationCommitted();
     }

@@ -1,0 +1,51 @@
+package wold.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scenario.COORDINATOR_SHARD;
+import static wold.simulation.Scenario.NEIGHBOR_SHARD;
+import static wold.simulation.Scenario.SITE_B;
+import static wold.simulation.Scheduler.SECOND;
+
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wold.transaction.protocol.Result;
+
+class FullDiskTest {
+    private final Scenario scenario = new Scenario();
+    private final String key = scenario.createKey(NEIGHBOR_SHARD);
+
+    @AfterEach
+    void auditCluster() {
+        scenario.cluster.listMachines(_ -> true).forEach(machine -> machine.disk.space = SimulatedDisk.Space.AMPLE);
+        scenario.finishScenario();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"LOW", "EXHAUSTED"})
+    void commitsOnTheOtherSitesWhileALeadersDiskIsFull(SimulatedDisk.Space space) {
+        SimulatedMachine leader = scenario.getLeader(COORDINATOR_SHARD);
+        leader.disk.space = space;
+        for (int i = 0; i < 20; i++) {
+            scenario.scheduler.runFor(SECOND);
+            assertThat(scenario.sendOnce(SITE_B, scenario.createTransaction(key)))
+                    .isInstanceOf(Result.Committed.class);
+        }
+        leader.disk.space = SimulatedDisk.Space.AMPLE;
+        scenario.waitUntil(
+                "leadership returns",
+                () -> scenario.getLeader(COORDINATOR_SHARD).equals(leader));
+    }
+
+    @Test
+    void refusesWritesAndServesReadsWhileEveryDiskIsFull() {
+        var write = scenario.createTransaction(key);
+        scenario.commitWrite(SITE_B, write);
+        scenario.cluster.listMachines(_ -> true).forEach(machine -> machine.disk.space = SimulatedDisk.Space.LOW);
+        scenario.scheduler.runFor(3 * SECOND);
+        assertThat(scenario.sendOnce(SITE_B, scenario.createTransaction(key)))
+                .isEqualTo(new Result.Refused(Result.Cause.DISK_FULL));
+        scenario.assertApplied(key, write);
+    }
+}
