@@ -14,8 +14,7 @@ import wold.raft.replication.Leader;
 public final class GroupPrefetcher {
     /** Few enough that the first group is still in the cache when the last is visited. */
     private static final int CAPACITY = 128;
-    /** A flush also reads entries, so it loads more lines for each group. */
-    private static final int FLUSH_CAPACITY = 32;
+    
 
     private final @Nullable RaftGroup[] groupsByShard;
     private final int[] shards = new int[CAPACITY];
@@ -62,26 +61,6 @@ public final class GroupPrefetcher {
         prefetchSum += log.prefetchSpan(previousIndex, endIndex);
     }
 
-    /** Reads what the flushes of the first leaders of {@code queue} need, and returns the number of those leaders. */
-    int prefetchFlushes(Collection<Leader> queue) {
-        int count = Math.min(queue.size(), FLUSH_CAPACITY);
-        Iterator<Leader> iterator = queue.iterator();
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += iterator.next().prefetchFields();
-        }
-        iterator = queue.iterator();
-        for (int index = 0; index < count; index++) {
-            Leader leader = iterator.next();
-            sum += leader.prefetchWrittenOffset() + leader.prefetchMembers();
-        }
-        iterator = queue.iterator();
-        for (int index = 0; index < count; index++) {
-            sum += iterator.next().prefetchUnwrittenEntries();
-        }
-        prefetchSum += sum;
-        return count;
-    }
 
     private long readGroups() {
         long sum = 0;

@@ -145,9 +145,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     /** Writes and sends this iteration's urgent entries and confirmations. Call it before {@link LoopStorage#flush}. */
     public void flush() {
         while (!loop.dirtyLeaders.isEmpty()) {
-            for (int count = loop.prefetcher.prefetchFlushes(loop.dirtyLeaders); count > 0; count--) {
-                loop.dirtyLeaders.remove().flush();
-            }
+            loop.dirtyLeaders.remove().flush();
         }
         loop.remainingApplyCount = MAX_BACKLOG_ENTRIES_PER_ITERATION;
         if (!loop.applyingGroups.isEmpty() && !isBacklogScheduled) {

@@ -157,13 +157,7 @@ public final class Leader {
         return sum;
     }
 
-    public long prefetchWrittenOffset() {
-        return isClosed ? 0 : log.prefetchOffset(writtenIndex) + group.storage.getLastBatch();
-    }
 
-    public long prefetchUnwrittenEntries() {
-        return isClosed ? 0 : log.prefetchSpan(writtenIndex, log.getLastIndex());
-    }
 
     public @Nullable Progress findMember(int nodeId) {
         for (Progress member : members) {

@@ -40,20 +40,6 @@ public final class AttemptTable {
         byToken.queuePrefetch(hashToken(token));
     }
 
-    /** Reads the first {@code count} of {@code attempts}, and their slots. */
-    public long prefetchRemoval(Attempt[] attempts, int count) {
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += attempts[index].prefetchFields();
-        }
-        for (int index = 0; index < count; index++) {
-            sum += attempts[index].prefetchParts() + byId.prefetchSlot(attempts[index].hash);
-        }
-        for (int index = 0; index < count; index++) {
-            sum += byToken.prefetchSlot(attempts[index].tokenEntry.hash);
-        }
-        return sum;
-    }
 
     /** Reads the slots of the ids next to {@code id}. */
     public int prefetchSlot(Position id) {

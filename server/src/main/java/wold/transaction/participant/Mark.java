@@ -45,9 +45,6 @@ public sealed class Mark extends ChainedTable.Entry<Vote> permits Vote {
         return hash + resolvedIndex;
     }
 
-    long prefetchItems() {
-        return items.length == 0 ? 0 : items[items.length - 1].hash;
-    }
 
     public boolean isPending() {
         return resolution == Resolution.PENDING;

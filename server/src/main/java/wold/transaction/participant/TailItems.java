@@ -322,13 +322,6 @@ public final class TailItems {
         mark.resumeReaders();
     }
 
-    long prefetchRemoval(Mark mark) {
-        long sum = 0;
-        for (Item item : mark.items) {
-            sum += table.prefetchSlot(item.hash);
-        }
-        return sum;
-    }
 
     /** For a mark whose resolution the store reflects, or whose leader's term has ended. */
     void removeItems(Mark mark) {

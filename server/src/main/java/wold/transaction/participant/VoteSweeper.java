@@ -20,20 +20,6 @@ public final class VoteSweeper {
         this.votes = votes;
     }
 
-    /** Reads what {@link #sweepMarks} needs for the first {@code count} of {@code marks}. */
-    public long prefetchRemoval(Mark[] marks, int count) {
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += marks[index].prefetchFields();
-        }
-        for (int index = 0; index < count; index++) {
-            sum += marks[index].prefetchItems() + votes.prefetchSlot(marks[index].hash);
-        }
-        for (int index = 0; index < count; index++) {
-            sum += items.prefetchRemoval(marks[index]);
-        }
-        return sum;
-    }
 
     /** Forgets the marks that the store reflects, and drops the votes of decided attempts with one entry. */
     public void sweepMarks(ShardLeader leader) {

@@ -42,7 +42,4 @@ final class VoteTable {
         return votes.prefetchQueued();
     }
 
-    int prefetchSlot(int hash) {
-        return votes.prefetchSlot(hash);
-    }
 }

@@ -22,12 +22,6 @@ public final class SweepList<T> {
         return elementCount;
     }
 
-    /** Copies as many aged elements as fit into {@code target} from {@code offset} on, and returns the next offset. */
-    public int copyAgedElements(T[] target, int offset) {
-        int count = Math.min(agedCount, target.length - offset);
-        System.arraycopy(elements, 0, target, offset, count);
-        return offset + count;
-    }
 
     @SuppressWarnings("NullAway")
     public // The first elementCount elements are set.
