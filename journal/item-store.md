@@ -1,5 +1,7 @@
 # Item store
 
+RocksDB was later replaced; see [storage-engine.md](storage-engine.md).
+
 ## Problem
 
 The roofline puts RocksDB at 58 µs per transaction over three sites, more than the whole budget. The aim was 15 µs. The

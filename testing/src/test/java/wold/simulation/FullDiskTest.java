@@ -1,5 +1,7 @@
 package wold.simulation;
 
+import wold.runtime.LoopStorage;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.COORDINATOR_SHARD;
 import static wold.simulation.Scenario.NEIGHBOR_SHARD;
@@ -33,9 +35,11 @@ class FullDiskTest {
                     .isInstanceOf(Result.Committed.class);
         }
         leader.disk.space = SimulatedDisk.Space.AMPLE;
-        scenario.waitUntil(
-                "leadership returns",
-                () -> scenario.getLeader(COORDINATOR_SHARD).equals(leader));
+        scenario.scheduler.runFor(2 * SECOND);
+        assertThat(leader.getProcess().loops.getFirst().getNodeLoop().getStorage().getPressure()).isEqualTo(LoopStorage.Pressure.NONE);
+        // After the leaders have left a site, the controller waits a minute before it returns them.
+        scenario.scheduler.runFor(90 * SECOND);
+        assertThat(scenario.getLeader(COORDINATOR_SHARD)).isEqualTo(leader);
     }
 
     @Test
