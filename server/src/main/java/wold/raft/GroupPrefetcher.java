@@ -1,10 +1,7 @@
 package wold.raft;
 
-import java.util.Collection;
-import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 import wold.raft.log.RaftLog;
-import wold.raft.replication.Leader;
 
 /**
  * Reads the objects of groups that are about to be visited, which are cold in the CPU cache. Java has no prefetch
@@ -14,7 +11,6 @@ import wold.raft.replication.Leader;
 public final class GroupPrefetcher {
     /** Few enough that the first group is still in the cache when the last is visited. */
     private static final int CAPACITY = 128;
-    
 
     private final @Nullable RaftGroup[] groupsByShard;
     private final int[] shards = new int[CAPACITY];
@@ -60,7 +56,6 @@ public final class GroupPrefetcher {
     void prefetchSpan(RaftLog log, long previousIndex, long endIndex) {
         prefetchSum += log.prefetchSpan(previousIndex, endIndex);
     }
-
 
     private long readGroups() {
         long sum = 0;

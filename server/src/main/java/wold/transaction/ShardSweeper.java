@@ -1,27 +1,20 @@
 package wold.transaction;
 
-import java.util.ArrayList;
-import java.util.List;
-import wold.transaction.coordinator.Attempt;
 import wold.transaction.coordinator.Coordinator;
 import wold.transaction.loop.LoopServices;
-import wold.transaction.participant.Mark;
 import wold.transaction.participant.Participant;
 import wold.transaction.replica.ShardLeader;
 
 /**
- * Sweeps the marks and attempts of each leader that has any. 
+ * Sweeps the marks and attempts of each leader that has any.
  */
 final class ShardSweeper {
     /** Two of these are long enough for a transaction's last entries to be committed and applied. */
     static final int SWEEP_MILLIS = 100;
 
-    
-
     private final LoopServices services;
     private final Participant participant;
     private final Coordinator coordinator;
-    
 
     ShardSweeper(LoopServices services, Participant participant, Coordinator coordinator) {
         this.services = services;
@@ -32,7 +25,6 @@ final class ShardSweeper {
     void scheduleSweep(ShardLeader leader, int delayMillis) {
         services.timers.scheduleTask(delayMillis, () -> sweepShard(leader));
     }
-
 
     private void sweepShard(ShardLeader leader) {
         participant.getSweeper().sweepMarks(leader);

@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import wold.runtime.KeyRange;
 import wold.storage.engine.Engine;
 import wold.storage.engine.RowCursor;
+import wold.storage.engine.SortedFile;
 import wold.storage.engine.SortedFileWriter;
 import wold.storage.format.EngineLayout;
 
@@ -98,6 +100,30 @@ class EngineModelTest {
             }
             node.runSteps(10_000);
             assertThat(measureRowFiles(root)).isLessThanOrEqualTo(operation.equals("overwrite") ? 3 * initialBytes : 0);
+        }
+    }
+
+    @Test
+    void leavesAFileWithoutGarbageAloneWhileSpaceIsLow(@TempDir Path root) {
+        random = new SplittableRandom(1);
+        try (TestNode node = new TestNode(root, 1)) {
+            node.disk.freeBytes = TestNode.SETTINGS.reserveBytes();
+            List<SortedFile> files = List.of();
+            for (int round = 0; round < 2; round++) {
+                NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+                for (int i = 0; i < 500; i++) {
+                    rows.put(createKey(0, 0, 2 * i + round, new byte[0]), createRandomBytes(100));
+                }
+                commitRows(node.getEngine(), rows, List.of());
+                files = node.getEngine().listFiles();
+                node.runSteps(3000);
+            }
+            assertThat(node.getEngine().listFiles()).isEqualTo(files);
+            commitRows(
+                    node.getEngine(),
+                    new TreeMap<>(expectedRows.headMap(createKey(0, 0, 400, new byte[0]))),
+                    List.of());
+            node.runUntil(() -> node.getEngine().listFiles().size() == 1);
         }
     }
 

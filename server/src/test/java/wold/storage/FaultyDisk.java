@@ -2,7 +2,9 @@ package wold.storage;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 import wold.runtime.Disk;
+import wold.runtime.Row;
 import wold.runtime.StorageException;
 
 /** A real disk whose writes and syncs fail on demand. */
@@ -11,7 +13,8 @@ final class FaultyDisk implements Disk {
     boolean areFilesFull;
     boolean isEngineFull;
     boolean isSyncFailing;
-    long rowFileReadCount;
+    long sequentialRowReadCount;
+    Consumer<Consumer<Row>> format1Store = _ -> {};
 
     /** Reads of the files whose names start with this fail with a device error, until the disk is quarantined. */
     String unreadablePrefix = "none";
@@ -45,8 +48,13 @@ final class FaultyDisk implements Disk {
             @Override
             public void read(ByteBuffer target, long offset) {
                 failIf(name.startsWith(unreadablePrefix), StorageException.Kind.DEVICE_ERROR);
-                rowFileReadCount += name.startsWith("rows-") ? 1 : 0;
                 file.read(target, offset);
+            }
+
+            @Override
+            public void readUncached(ByteBuffer target, long offset) {
+                sequentialRowReadCount += name.startsWith("rows-") ? 1 : 0;
+                read(target, offset);
             }
 
             @Override
@@ -77,6 +85,11 @@ final class FaultyDisk implements Disk {
     @Override
     public void deleteFile(String name) {
         delegate.deleteFile(name);
+    }
+
+    @Override
+    public void readFormat1Store(Consumer<Row> consumer) {
+        format1Store.accept(consumer);
     }
 
     @Override

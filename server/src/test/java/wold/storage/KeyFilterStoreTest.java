@@ -35,7 +35,7 @@ class KeyFilterStoreTest {
 
     @Test
     void scansOnlyFilesThatAreNewerThanTheCopy() {
-        assertThat(startAndCountFileReads()).isBetween(1L, 100L);
+        assertThat(startAndCountFileReads()).isBetween(1L, 50L);
     }
 
     @Test
@@ -54,7 +54,7 @@ class KeyFilterStoreTest {
                 assertThat(node.getStore(0).get(createKey(index))).isSameAs(ShardStore.NOT_CACHED);
             }
             assertThat(node.getStore(0).get(createKey(ROW_COUNT))).isNull();
-            return node.disk.rowFileReadCount;
+            return node.disk.sequentialRowReadCount;
         }
     }
 

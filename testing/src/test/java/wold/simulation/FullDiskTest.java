@@ -1,7 +1,5 @@
 package wold.simulation;
 
-import wold.runtime.LoopStorage;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.COORDINATOR_SHARD;
 import static wold.simulation.Scenario.NEIGHBOR_SHARD;
@@ -12,6 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wold.runtime.LoopStorage;
 import wold.transaction.protocol.Result;
 
 class FullDiskTest {
@@ -36,7 +35,13 @@ class FullDiskTest {
         }
         leader.disk.space = SimulatedDisk.Space.AMPLE;
         scenario.scheduler.runFor(2 * SECOND);
-        assertThat(leader.getProcess().loops.getFirst().getNodeLoop().getStorage().getPressure()).isEqualTo(LoopStorage.Pressure.NONE);
+        assertThat(leader.getProcess()
+                        .loops
+                        .getFirst()
+                        .getNodeLoop()
+                        .getStorage()
+                        .getPressure())
+                .isEqualTo(LoopStorage.Pressure.NONE);
         // After the leaders have left a site, the controller waits a minute before it returns them.
         scenario.scheduler.runFor(90 * SECOND);
         assertThat(scenario.getLeader(COORDINATOR_SHARD)).isEqualTo(leader);

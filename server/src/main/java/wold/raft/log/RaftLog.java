@@ -158,7 +158,6 @@ public final class RaftLog {
         return (long) bytes.length + endOffsets.length;
     }
 
-
     /** Reads the entries after {@code previousIndex} through {@code endIndex}, or their first part if they are large. */
     public long prefetchSpan(long previousIndex, long endIndex) {
         return CacheLines.prefetchBytes(bytes, getEndOffset(previousIndex), getEndOffset(endIndex));

@@ -157,8 +157,6 @@ public final class Leader {
         return sum;
     }
 
-
-
     public @Nullable Progress findMember(int nodeId) {
         for (Progress member : members) {
             if (member.nodeId == nodeId) {

@@ -69,6 +69,10 @@ final class Block {
         return FileFormat.readInt(array, keyOffsets[rowIndex] - Integer.BYTES);
     }
 
+    byte[] copyKey(int rowIndex) {
+        return Arrays.copyOfRange(array, keyOffsets[rowIndex], keyOffsets[rowIndex] + getKeyLength(rowIndex));
+    }
+
     /** Returns null for a deletion. */
     byte @Nullable [] copyValue(int rowIndex) {
         int offset = keyOffsets[rowIndex] + getKeyLength(rowIndex);

@@ -66,6 +66,18 @@ final class BlockReader {
         readBlock(file, low);
     }
 
+    /** Reads the block that holds the byte at {@code offset}, or else the block before that byte. */
+    void readBlockAt(SortedFile file, long offset) {
+        int position = Arrays.binarySearch(file.footer.sectionOffsets(), offset);
+        openSection(file, position >= 0 ? position : -position - 2);
+        int index = 0;
+        while (index < getBlockCount() - 1
+                && getBlockEnd(index) <= offset - file.footer.sectionOffsets()[sectionIndex]) {
+            index++;
+        }
+        readBlock(file, index);
+    }
+
     /** Reads the next block for a {@code direction} of 1 and the previous for -1. Returns false if there is none. */
     boolean readAdjacentBlock(SortedFile file, int direction) {
         int index = blockIndex + direction;

@@ -11,15 +11,16 @@ import org.jspecify.annotations.Nullable;
  * @param minFileBytes smaller files count as this size
  */
 record CompactionPolicy(int fanIn, long minFileBytes) {
-    /** A merge includes all files if their total size is this multiple of the largest. That bounds overwritten rows. */
-    private static final double MAX_GROWTH = 3;
+    /** Rewriting files for their garbage is worth its cost from this fraction on. */
+    private static final double MAX_GARBAGE_FRACTION = 0.6;
 
-    private static final double MAX_GROWTH_WITH_LOW_SPACE = 1.25;
+    private static final double MAX_GARBAGE_FRACTION_WITH_LOW_SPACE = 0.15;
     private static final double MAX_DELETED_FRACTION = 0.25;
     private static final int MAX_WIDTH_FACTOR = 3;
 
-    /** The sizes are those before compression, except {@code fileBytes}. */
-    record FileSize(long rowBytes, long fileBytes, long deletedBytes, long rowCount, long deletionCount) {}
+    /** The sizes are those before compression, except {@code fileBytes} and its superseded part, {@code garbageBytes}. */
+    record FileSize(
+            long rowBytes, long fileBytes, long garbageBytes, long deletedBytes, long rowCount, long deletionCount) {}
 
     /** The files from {@code startIndex}, inclusive, to {@code endIndex}, exclusive. */
     record Selection(int startIndex, int endIndex) {}
@@ -36,14 +37,27 @@ record CompactionPolicy(int fanIn, long minFileBytes) {
      */
     List<Selection> selectMerges(List<FileSize> files, boolean isSpaceLow) {
         long totalBytes = files.stream().mapToLong(FileSize::rowBytes).sum();
-        long largestBytes = files.stream().mapToLong(FileSize::rowBytes).max().orElse(0);
+
         Selection tier = selectTier(files);
         List<Selection> selections = new ArrayList<>();
-        if (estimateDeletedBytes(files, totalBytes) > Math.max((double) minFileBytes, MAX_DELETED_FRACTION * totalBytes)
-                || (isSpaceLow
-                        && totalBytes > Math.max((double) minFileBytes, MAX_GROWTH_WITH_LOW_SPACE * largestBytes))
-                || (tier != null && totalBytes >= MAX_GROWTH * largestBytes)) {
+        if (estimateDeletedBytes(files, totalBytes)
+                > Math.max((double) minFileBytes, MAX_DELETED_FRACTION * totalBytes)) {
             selections.add(new Selection(0, Math.min(files.size(), getMaxWidth())));
+        }
+        double maxFraction = isSpaceLow ? MAX_GARBAGE_FRACTION_WITH_LOW_SPACE : MAX_GARBAGE_FRACTION;
+        long partitionBytes = files.stream().mapToLong(FileSize::fileBytes).sum();
+        long fileBytes = partitionBytes;
+        long garbageBytes = files.stream().mapToLong(FileSize::garbageBytes).sum();
+        // A file's garbage disappears only in a merge with the newer files.
+        for (int start = 0; garbageBytes > minFileBytes; start++) {
+            FileSize file = files.get(start);
+            boolean extendsTier = tier != null && start <= tier.startIndex();
+            if (file.garbageBytes() >= maxFraction * file.fileBytes()
+                    && garbageBytes >= maxFraction * (extendsTier ? fileBytes : partitionBytes)) {
+                selections.add(new Selection(start, Math.min(files.size(), start + getMaxWidth())));
+            }
+            fileBytes -= file.fileBytes();
+            garbageBytes -= file.garbageBytes();
         }
         if (tier != null) {
             selections.add(tier);

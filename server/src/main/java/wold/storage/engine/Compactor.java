@@ -24,12 +24,18 @@ final class Compactor {
     /** Checkpoints wait while a partition has this many times the files of the widest merge. */
     private static final int BACKLOG_WIDTH_FACTOR = 4;
 
+    /** A partition's garbage is sampled after it has grown by this factor; by the second before a merge or with low space. */
+    private static final double SAMPLING_GROWTH = 1.5;
+
+    private static final double PRECISE_SAMPLING_GROWTH = 1.04;
+
     private static final long SPACE_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     final PacedTask task;
     private final StorageContext context;
     private final FileDirectory directory;
     private final List<Partition> partitions;
+    private final List<GarbageSampler> samplers;
     private final Committer committer;
     private final CompactionPolicy policy;
     private @Nullable Compaction compaction;
@@ -41,10 +47,18 @@ final class Compactor {
         void commitCompaction(Compaction compaction, @Nullable SortedFile output);
     }
 
-    Compactor(StorageContext context, FileDirectory directory, List<Partition> partitions, Committer committer) {
+    Compactor(
+            StorageContext context,
+            FileDirectory directory,
+            EngineReader reader,
+            List<Partition> partitions,
+            Committer committer) {
         this.context = context;
         this.directory = directory;
         this.partitions = partitions;
+        this.samplers = partitions.stream()
+                .map(_ -> new GarbageSampler(reader, directory.format.getSectionBytes() / 4))
+                .toList();
         this.committer = committer;
         this.policy = new CompactionPolicy(
                 context.settings().getCompactionFanIn(),
@@ -103,28 +117,31 @@ final class Compactor {
 
     /** Starts a due merge in the partition with the most files, and returns the result of this step. */
     private long startCompaction() {
-        List<List<CompactionPolicy.FileSize>> sizes = partitions.stream()
-                .map(partition -> partition.getFiles().stream()
-                        .map(Compactor::measureFile)
-                        .toList())
-                .toList();
         long spareBytes = context.monitor().getFreeBytes()
                 - context.settings().reserveBytes()
                 - context.settings().getWriteBufferBytes();
-        long storeBytes =
-                sizes.stream().mapToLong(Compactor::estimateOutputBytes).sum();
+        long storeBytes = IntStream.range(0, partitions.size())
+                .mapToLong(index -> estimateOutputBytes(measureFiles(index)))
+                .sum();
         boolean isSpaceLow = spareBytes < storeBytes / 2;
         // Compression adds a third to the CPU of a merge, so it starts once the store takes a third of its space.
         boolean compressesBlocks = spareBytes < 2 * storeBytes;
-        List<Integer> indexes = IntStream.range(0, sizes.size())
+        List<Integer> indexes = IntStream.range(0, partitions.size())
                 .boxed()
-                .sorted(Comparator.comparingInt(index -> -sizes.get(index).size()))
+                .sorted(Comparator.comparingInt(
+                        index -> -partitions.get(index).getFiles().size()))
                 .toList();
         long result = PacedTask.FINISHED;
         for (int index : indexes) {
-            for (CompactionPolicy.Selection selection : policy.selectMerges(sizes.get(index), isSpaceLow)) {
-                long outputBytes =
-                        estimateOutputBytes(sizes.get(index).subList(selection.startIndex(), selection.endIndex()));
+            boolean isMergeDue =
+                    !policy.selectMerges(measureFiles(index), isSpaceLow).isEmpty();
+            samplers.get(index)
+                    .sampleIfGrown(
+                            partitions.get(index).getFiles(),
+                            isMergeDue || isSpaceLow ? PRECISE_SAMPLING_GROWTH : SAMPLING_GROWTH);
+            List<CompactionPolicy.FileSize> sizes = measureFiles(index);
+            for (CompactionPolicy.Selection selection : policy.selectMerges(sizes, isSpaceLow)) {
+                long outputBytes = estimateOutputBytes(sizes.subList(selection.startIndex(), selection.endIndex()));
                 // While writes are refused anyway, a merge may use half of the reserve to free more.
                 if (outputBytes
                         <= (spareBytes > 0 ? spareBytes : context.monitor().getFreeBytes() / 2)) {
@@ -152,11 +169,18 @@ final class Compactor {
                 .sum();
     }
 
-    private static CompactionPolicy.FileSize measureFile(LiveFile live) {
+    private List<CompactionPolicy.FileSize> measureFiles(int partitionIndex) {
+        return partitions.get(partitionIndex).getFiles().stream()
+                .map(live -> measureFile(live, samplers.get(partitionIndex)))
+                .toList();
+    }
+
+    private static CompactionPolicy.FileSize measureFile(LiveFile live, GarbageSampler sampler) {
         FileFooter footer = live.file().footer;
         return new CompactionPolicy.FileSize(
                 footer.rowBytes(),
                 live.file().getFileBytes(),
+                sampler.getGarbageBytes(live.file()),
                 live.deletedBytes(),
                 footer.rowCount(),
                 footer.deletionCount());

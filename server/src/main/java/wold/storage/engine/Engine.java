@@ -56,7 +56,7 @@ public final class Engine implements AutoCloseable {
             directory.closeFiles();
             throw e;
         }
-        this.compactor = new Compactor(context, directory, partitions, this::commitCompaction);
+        this.compactor = new Compactor(context, directory, reader, partitions, this::commitCompaction);
     }
 
     /** Returns an empty store, which is on the disk after its first commit. */

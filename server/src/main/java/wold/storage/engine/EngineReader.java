@@ -24,7 +24,11 @@ final class EngineReader {
         BlockReader reader = acquireReader();
         byte[] value;
         try (Partition.Version version = partition.pinVersion()) {
-            value = searchFiles(version.files, reader, key);
+            LiveFile live = findNewestFile(version.files, reader, key);
+            // A range that is deleted from one file is also deleted from all older files.
+            value = live == null || live.isDeleted(key)
+                    ? null
+                    : reader.block.copyValue(reader.block.findLowerBound(key));
         }
         releaseReader(reader);
         return value;
@@ -75,7 +79,18 @@ final class EngineReader {
         return hasRows;
     }
 
-    private byte @Nullable [] searchFiles(List<LiveFile> files, BlockReader reader, byte[] key) {
+    /** Returns whether {@code newerFiles} hold the key of an arbitrary row in the block at {@code offset} of {@code file}. */
+    boolean isRowSuperseded(SortedFile file, long offset, List<LiveFile> newerFiles) {
+        BlockReader reader = acquireReader();
+        reader.readBlockAt(file, offset);
+        byte[] key = reader.block.copyKey((int) (offset % reader.block.getRowCount()));
+        boolean isSuperseded = findNewestFile(newerFiles, reader, key) != null;
+        releaseReader(reader);
+        return isSuperseded;
+    }
+
+    /** Returns the newest file with a row or a deletion of {@code key}, and leaves its block in {@code reader}. */
+    private @Nullable LiveFile findNewestFile(List<LiveFile> files, BlockReader reader, byte[] key) {
         long hash = directory.format.hashKey(key, 0, key.length);
         for (int i = files.size() - 1; i >= 0; i--) {
             SortedFile file = files.get(i).file();
@@ -87,8 +102,7 @@ final class EngineReader {
                 Block block = reader.block;
                 int rowIndex = block.findLowerBound(key);
                 if (rowIndex < block.getRowCount() && block.compareKey(rowIndex, key) == 0) {
-                    // A range that is deleted from one file is also deleted from all older files.
-                    return files.get(i).isDeleted(key) ? null : block.copyValue(rowIndex);
+                    return files.get(i);
                 }
             }
         }

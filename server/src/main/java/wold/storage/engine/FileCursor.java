@@ -1,6 +1,5 @@
 package wold.storage.engine;
 
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.KeyRange;
@@ -60,9 +59,7 @@ public final class FileCursor {
     @Nullable
     Row copyRow() {
         byte[] value = block.copyValue(rowIndex);
-        return value == null
-                ? null
-                : new Row(Arrays.copyOfRange(getArray(), getKeyOffset(), getKeyOffset() + getKeyLength()), value);
+        return value == null ? null : new Row(block.copyKey(rowIndex), value);
     }
 
     private boolean moveToNextBlock() {

@@ -40,7 +40,6 @@ public final class AttemptTable {
         byToken.queuePrefetch(hashToken(token));
     }
 
-
     /** Reads the slots of the ids next to {@code id}. */
     public int prefetchSlot(Position id) {
         return byId.prefetchSlot(Attempt.hashId(id));

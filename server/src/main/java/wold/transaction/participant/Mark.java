@@ -45,7 +45,6 @@ public sealed class Mark extends ChainedTable.Entry<Vote> permits Vote {
         return hash + resolvedIndex;
     }
 
-
     public boolean isPending() {
         return resolution == Resolution.PENDING;
     }

@@ -322,7 +322,6 @@ public final class TailItems {
         mark.resumeReaders();
     }
 
-
     /** For a mark whose resolution the store reflects, or whose leader's term has ended. */
     void removeItems(Mark mark) {
         releaseSharedMarks(mark);

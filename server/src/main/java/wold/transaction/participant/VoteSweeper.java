@@ -20,7 +20,6 @@ public final class VoteSweeper {
         this.votes = votes;
     }
 
-
     /** Forgets the marks that the store reflects, and drops the votes of decided attempts with one entry. */
     public void sweepMarks(ShardLeader leader) {
         leader.marks.sweepElements(this::removeIfFinished);

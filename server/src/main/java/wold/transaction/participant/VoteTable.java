@@ -41,5 +41,4 @@ final class VoteTable {
     long prefetchQueued() {
         return votes.prefetchQueued();
     }
-
 }

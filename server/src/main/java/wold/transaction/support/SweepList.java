@@ -22,7 +22,6 @@ public final class SweepList<T> {
         return elementCount;
     }
 
-
     @SuppressWarnings("NullAway")
     public // The first elementCount elements are set.
     T getElement(int index) {

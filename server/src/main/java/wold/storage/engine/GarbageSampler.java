@@ -1,0 +1,56 @@
+package wold.storage.engine;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/** Estimates how much of each file of one partition a newer file has overwritten or deleted, by looking up some rows. */
+final class GarbageSampler {
+    private static final int SAMPLE_COUNT = 128;
+
+    private final EngineReader reader;
+    private final int minStrideBytes;
+    private final SplittableRandom random = new SplittableRandom(0);
+    private final Map<SortedFile, Long> garbageBytesByFile = new HashMap<>();
+
+    /** The least size of the partition since the last sample. */
+    private long baselineBytes;
+
+    GarbageSampler(EngineReader reader, int minStrideBytes) {
+        this.minStrideBytes = minStrideBytes;
+        this.reader = reader;
+    }
+
+    /** Returns stored bytes. An old estimate stays valid as a lower bound. */
+    long getGarbageBytes(SortedFile file) {
+        return garbageBytesByFile.getOrDefault(file, 0L);
+    }
+
+    /** Reads rows at equal distances in {@code files} if those have grown by more than {@code growthFactor}. */
+    void sampleIfGrown(List<LiveFile> files, double growthFactor) {
+        if (files.size() < 2) {
+            return;
+        }
+        long totalBytes = files.stream()
+                .mapToLong(live -> live.file().descriptor.footerOffset())
+                .sum();
+        baselineBytes = Math.min(baselineBytes, totalBytes);
+        if (totalBytes <= growthFactor * baselineBytes) {
+            return;
+        }
+        baselineBytes = totalBytes;
+        garbageBytesByFile.clear();
+        long strideBytes = Math.max(minStrideBytes, totalBytes / SAMPLE_COUNT);
+        long offset = random.nextLong(strideBytes);
+        for (int index = 0; index < files.size() - 1; index++) {
+            SortedFile file = files.get(index).file();
+            for (; offset < file.descriptor.footerOffset(); offset += strideBytes) {
+                if (reader.isRowSuperseded(file, offset, files.subList(index + 1, files.size()))) {
+                    garbageBytesByFile.put(file, Math.min(file.getFileBytes(), getGarbageBytes(file) + strideBytes));
+                }
+            }
+            offset -= file.descriptor.footerOffset();
+        }
+    }
+}
