@@ -13,6 +13,8 @@ import java.util.SplittableRandom;
 /**
  * A model of the multi-shard read that returns write marks. Each shard holds one item. Random schedules run three
  * writers and two readers, and a search over all serial orders checks strict serializability.
+ *
+ * <p>Each item's conflict mode changes at any time. A last agent may hold an exclusive item, as in a mixed transaction.
  */
 @SuppressWarnings("ReferenceEquality")
 public class ReadModel {
@@ -34,16 +36,22 @@ public class ReadModel {
         // Rules that were added with the last agent.
         SECOND_PASS_UNDISCLOSED_INSTALL,
         READ_WAITS_FOR_INSTALLED_VOTE,
-        SECOND_PASS_AT_LAST_AGENT
-    }
+        SECOND_PASS_AT_LAST_AGENT,
+SHARED_MARKS_EXCLUDE_WRITES,
+WRITE_MARK_EXCLUDES_CHECKS,
+EXCLUSIVE_ITEM_HELD_UNTIL_COMMIT
+}
 
     /** A yes vote. It is durable on two sites before its leader knows. Identity is the vote id. */
     static final class Vote {
         final Writer writer;
         final List<Writer> baseValue;
+/** They precede this vote in the log. */
+final List<Vote> earlierFinalVotes;
         boolean reported, durable, knownDurable;
 
-        Vote(Writer writer, List<Writer> baseValue) {
+        Vote(Writer writer, List<Writer> baseValue, List<Vote> earlierFinalVotes) {
+this.earlierFinalVotes = earlierFinalVotes;
             this.writer = writer;
             this.baseValue = baseValue;
         }
@@ -56,14 +64,10 @@ public class ReadModel {
         /** The votes that this shard installed as a last agent, in log order. */
         final List<Vote> finalVotes = new ArrayList<>();
 
-        int term;
+        final List<Vote> sharedMarks = new ArrayList<>();
+boolean pipelined;
+int term;
 
-        /** Returns those of {@code finalVotes} that precede {@code vote} in the log. */
-        List<Vote> listEarlierVotes(Vote vote) {
-            return finalVotes.stream()
-                    .filter(other -> vote.baseValue.contains(other.writer))
-                    .toList();
-        }
     }
 
     static class Call {
@@ -80,7 +84,10 @@ public class ReadModel {
         /** What the coordinator holds. */
         final Map<Integer, Vote> heldVotes = new HashMap<>();
 
-        boolean committed;
+        /** The shard whose item it only checks, or -1. */
+int checkedIndex = -1;
+
+boolean committed;
 
         boolean holdsAllVotes() {
             return heldVotes.size() == shardIndexes.size();
@@ -114,18 +121,21 @@ public class ReadModel {
     final List<Call> calls = new ArrayList<>();
     final List<Runnable> actions = new ArrayList<>();
     int step, failoverCount, includedMarkCount;
+boolean exclusiveItemSawUncommittedWrite;
 
     ReadModel(Set<Rule> rules, long seed) {
         this.rules = rules;
         random = new SplittableRandom(seed);
         Arrays.setAll(shards, _ -> new Shard());
+for (Shard shard : shards) shard.pipelined = random.nextBoolean();
         for (int index = 0; index < WRITER_COUNT + READER_COUNT; index++) {
             Call call = index < WRITER_COUNT ? new Writer() : new Reader();
             int firstIndex = random.nextInt(SHARD_COUNT);
             int itemCount = index < WRITER_COUNT ? 1 + random.nextInt(2) : 2 + random.nextInt(2);
             for (int offset = 0; offset < itemCount; offset++)
                 call.shardIndexes.add((firstIndex + offset) % SHARD_COUNT);
-            calls.add(call);
+            if (call instanceof Writer writer && random.nextInt(3) == 0) writer.checkedIndex = firstIndex;
+calls.add(call);
         }
     }
 
@@ -135,7 +145,8 @@ public class ReadModel {
         for (step = 0; step < MAX_STEP_COUNT; step++) {
             if (random.nextInt(5) == 0) call = calls.get(random.nextInt(calls.size()));
             if (call.startStep == NEVER) call.startStep = step;
-            actions.clear();
+            if (random.nextInt(50) == 0) shards[random.nextInt(SHARD_COUNT)].pipelined ^= true;
+actions.clear();
             if (call instanceof Writer writer) writer.shardIndexes.forEach(index -> addWriterActions(writer, index));
             if (call instanceof Reader reader && !reader.aborted && reader.endStep == NEVER) addReaderActions(reader);
             if (failoverCount < MAX_FAILOVER_COUNT && random.nextInt(25) == 0) failOver(random.nextInt(SHARD_COUNT));
@@ -148,6 +159,11 @@ public class ReadModel {
         Shard shard = shards[index];
         failoverCount++;
         shard.term++;
+for (Vote check : shard.sharedMarks) {
+check.knownDurable = check.durable;
+if (!check.durable) check.writer.votes.remove(index);
+}
+shard.sharedMarks.removeIf(check -> !check.durable);
         if (shard.mark != null && shard.mark.durable) {
             shard.mark.knownDurable = true;
         } else if (shard.mark != null) {
@@ -167,20 +183,20 @@ public class ReadModel {
         Vote vote = writer.votes.get(index);
         if (vote == null) {
             if (writer.aborted) return;
+            boolean isCheck = writer.checkedIndex == index;
             actions.add(() -> {
-                writer.aborted = shard.mark != null;
-                if (!writer.aborted) {
-                    shard.mark = new Vote(writer, shard.value);
-                    writer.votes.put(index, shard.mark);
-                }
+                writer.aborted = hasConflict(shard, isCheck);
+                if (writer.aborted) return;
+                if (isCheck) shard.sharedMarks.add(castVote(writer, index));
+                else shard.mark = castVote(writer, index);
             });
             boolean isLastAgent = writer.shardIndexes.stream()
                     .allMatch(other -> other == index
                             || (writer.heldVotes.containsKey(other) && writer.heldVotes.get(other).knownDurable));
-            if (isLastAgent && shard.mark == null) {
+            if (isLastAgent && !hasConflict(shard, isCheck)) {
                 actions.add(() -> {
-                    shard.finalVotes.add(new Vote(writer, shard.value));
-                    writer.votes.put(index, shard.finalVotes.getLast());
+                    shard.finalVotes.add(castVote(writer, index));
+if (!isCheck)
                     shard.value = appendWriter(shard.value, writer);
                 });
             }
@@ -190,13 +206,13 @@ public class ReadModel {
         if (!vote.durable) {
             actions.add(() -> {
                 vote.durable = true;
-                shard.listEarlierVotes(vote).forEach(earlier -> earlier.durable = true);
+                vote.earlierFinalVotes.forEach(earlier -> earlier.durable = true);
             });
         }
         if (vote.durable && !vote.knownDurable) {
             actions.add(() -> {
                 vote.knownDurable = true;
-                shard.listEarlierVotes(vote).forEach(earlier -> earlier.knownDurable = true);
+                vote.earlierFinalVotes.forEach(earlier -> earlier.knownDurable = true);
             });
         }
         if ((vote.reported || vote.knownDurable) && writer.heldVotes.get(index) != vote)
@@ -213,12 +229,27 @@ public class ReadModel {
                 shard.mark = null;
             });
         }
-        if (!writer.holdsAllVotes() || writer.aborted) return;
+        if (shard.sharedMarks.contains(vote) && (mayInstall || writer.aborted)) actions.add(() -> shard.sharedMarks.remove(vote));
+if (!writer.holdsAllVotes() || writer.aborted) return;
         // The client's site can answer before any leader knows that the votes are durable.
         if (writer.endStep == NEVER && writer.heldVotes.values().stream().allMatch(held -> held.durable))
             actions.add(() -> writer.endStep = step);
         if (!writer.committed && writer.heldVotes.values().stream().allMatch(held -> held.knownDurable))
             actions.add(() -> writer.committed = true);
+    }
+
+    boolean hasConflict(Shard shard, boolean isCheck) {
+        boolean hasUncommittedInstall = shard.finalVotes.stream().anyMatch(vote -> !vote.knownDurable);
+        return (shard.mark != null && (!isCheck || rules.contains(Rule.WRITE_MARK_EXCLUDES_CHECKS)))
+            || (!shard.sharedMarks.isEmpty() && (isCheck ? !shard.pipelined : rules.contains(Rule.SHARED_MARKS_EXCLUDE_WRITES)))
+            || (hasUncommittedInstall && !shard.pipelined && rules.contains(Rule.EXCLUSIVE_ITEM_HELD_UNTIL_COMMIT));
+    }
+
+    Vote castVote(Writer writer, int index) {
+        Shard shard = shards[index];
+        exclusiveItemSawUncommittedWrite |= !shard.pipelined && shard.finalVotes.stream().anyMatch(vote -> !vote.durable);
+        writer.votes.put(index, new Vote(writer, shard.value, List.copyOf(shard.finalVotes)));
+        return writer.votes.get(index);
     }
 
     void addReaderActions(Reader reader) {
@@ -339,7 +370,7 @@ public class ReadModel {
             }
             Map<Integer, List<Writer>> nextValues = new HashMap<>(values);
             if (call instanceof Writer writer)
-                writer.seenValues.forEach((index, value) -> nextValues.put(index, appendWriter(value, writer)));
+                writer.seenValues.forEach((index, value) -> nextValues.put(index, index == writer.checkedIndex ? value : appendWriter(value, writer)));
             if (hasSerialOrder(remaining.stream().filter(other -> other != call).toList(), nextValues)) return true;
         }
         return remaining.isEmpty();
@@ -352,8 +383,8 @@ public class ReadModel {
             ReadModel model = new ReadModel(rules, seed);
             model.runSchedule();
             includedMarkCount += model.includedMarkCount;
-            if (!model.isSerializable()) {
-                System.out.printf("%-40s no serial order at seed=%d%n", label, seed);
+            if (model.exclusiveItemSawUncommittedWrite || !model.isSerializable()) {
+                System.out.printf("%-40s violation at seed=%d%n", label, seed);
                 return true;
             }
         }
