@@ -94,6 +94,17 @@ final class FaultInjector {
         listNames(target).forEach(name -> deleteTree(cluster.getMarkerFile(name)));
     }
 
+    void deleteWitnesses(String target) {
+        run.logFault("delete the witness files of " + target);
+        for (Node node : listNodes(target)) {
+            try (var files = Files.newDirectoryStream(getDataDirectory(node).resolveSibling(""), "*.witness")) {
+                files.forEach(FaultInjector::deleteTree);
+            } catch (IOException exception) {
+                throw new UncheckedIOException("cannot list the files of node=" + node.name(), exception);
+            }
+        }
+    }
+
     void wipeDisks(String target) {
         run.logFault("wipe the disks of " + target);
         listNodes(target).forEach(node -> deleteTree(getDataDirectory(node)));

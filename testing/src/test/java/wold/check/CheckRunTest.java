@@ -50,7 +50,10 @@ class CheckRunTest {
         run.audit.checkNotPending(List.of(run.keys.createFreshKey()));
         faults.killNodes(FaultInjector.ALL);
         faults.restoreDisks(FaultInjector.ALL);
-        faults.endFaults();
+        // With this evidence the nodes would detect the rollback, and not serve.
+faults.deleteMarkers(FaultInjector.ALL);
+faults.deleteWitnesses(FaultInjector.ALL);
+faults.endFaults();
         run.finishLoad();
 
         assertThat(run.checkHistory())

@@ -1,6 +1,5 @@
 package wold.model;
 
-import com.google.errorprone.annotations.FormatMethod;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -447,7 +446,7 @@ public class TransactionModel {
     record FinishRead(int shard, int term) implements Action {}
 
     static final class InvariantViolation extends RuntimeException {
-        @FormatMethod
+        @SuppressWarnings("AnnotateFormatMethod") // The model runs without a class path.
         InvariantViolation(String format, Object... arguments) {
             super(format.formatted(arguments), null, false, false);
         }
