@@ -51,9 +51,9 @@ class CheckRunTest {
         faults.killNodes(FaultInjector.ALL);
         faults.restoreDisks(FaultInjector.ALL);
         // With this evidence the nodes would detect the rollback, and not serve.
-faults.deleteMarkers(FaultInjector.ALL);
-faults.deleteWitnesses(FaultInjector.ALL);
-faults.endFaults();
+        faults.deleteMarkers(FaultInjector.ALL);
+        faults.deleteWitnesses(FaultInjector.ALL);
+        faults.endFaults();
         run.finishLoad();
 
         assertThat(run.checkHistory())

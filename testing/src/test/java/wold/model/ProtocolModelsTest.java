@@ -29,9 +29,11 @@ class ProtocolModelsTest {
     }
 
     /** The two excluded rules need over 50,000 schedules, and are left to the long search. */
-@ParameterizedTest
-@EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"SECOND_PASS_UNDISCLOSED_INSTALL", "SECOND_PASS_AT_LAST_AGENT"})
-void findsAViolationWithoutAReadRule(ReadModel.Rule rule) {
+    @ParameterizedTest
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"SECOND_PASS_UNDISCLOSED_INSTALL", "SECOND_PASS_AT_LAST_AGENT"})
+    void findsAViolationWithoutAReadRule(ReadModel.Rule rule) {
         assertThat(ReadModel.searchSchedules("without " + rule, EnumSet.complementOf(EnumSet.of(rule)), 1_000_000))
                 .isTrue();
     }

@@ -37,21 +37,22 @@ public class ReadModel {
         SECOND_PASS_UNDISCLOSED_INSTALL,
         READ_WAITS_FOR_INSTALLED_VOTE,
         SECOND_PASS_AT_LAST_AGENT,
-SHARED_MARKS_EXCLUDE_WRITES,
-WRITE_MARK_EXCLUDES_CHECKS,
-EXCLUSIVE_ITEM_HELD_UNTIL_COMMIT
-}
+        SHARED_MARKS_EXCLUDE_WRITES,
+        WRITE_MARK_EXCLUDES_CHECKS,
+        EXCLUSIVE_ITEM_HELD_UNTIL_COMMIT
+    }
 
     /** A yes vote. It is durable on two sites before its leader knows. Identity is the vote id. */
     static final class Vote {
         final Writer writer;
         final List<Writer> baseValue;
-/** They precede this vote in the log. */
-final List<Vote> earlierFinalVotes;
+        /** They precede this vote in the log. */
+        final List<Vote> earlierFinalVotes;
+
         boolean reported, durable, knownDurable;
 
         Vote(Writer writer, List<Writer> baseValue, List<Vote> earlierFinalVotes) {
-this.earlierFinalVotes = earlierFinalVotes;
+            this.earlierFinalVotes = earlierFinalVotes;
             this.writer = writer;
             this.baseValue = baseValue;
         }
@@ -65,9 +66,8 @@ this.earlierFinalVotes = earlierFinalVotes;
         final List<Vote> finalVotes = new ArrayList<>();
 
         final List<Vote> sharedMarks = new ArrayList<>();
-boolean pipelined;
-int term;
-
+        boolean pipelined;
+        int term;
     }
 
     static class Call {
@@ -85,9 +85,9 @@ int term;
         final Map<Integer, Vote> heldVotes = new HashMap<>();
 
         /** The shard whose item it only checks, or -1. */
-int checkedIndex = -1;
+        int checkedIndex = -1;
 
-boolean committed;
+        boolean committed;
 
         boolean holdsAllVotes() {
             return heldVotes.size() == shardIndexes.size();
@@ -121,13 +121,13 @@ boolean committed;
     final List<Call> calls = new ArrayList<>();
     final List<Runnable> actions = new ArrayList<>();
     int step, failoverCount, includedMarkCount;
-boolean exclusiveItemSawUncommittedWrite;
+    boolean exclusiveItemSawUncommittedWrite;
 
     ReadModel(Set<Rule> rules, long seed) {
         this.rules = rules;
         random = new SplittableRandom(seed);
         Arrays.setAll(shards, _ -> new Shard());
-for (Shard shard : shards) shard.pipelined = random.nextBoolean();
+        for (Shard shard : shards) shard.pipelined = random.nextBoolean();
         for (int index = 0; index < WRITER_COUNT + READER_COUNT; index++) {
             Call call = index < WRITER_COUNT ? new Writer() : new Reader();
             int firstIndex = random.nextInt(SHARD_COUNT);
@@ -135,7 +135,7 @@ for (Shard shard : shards) shard.pipelined = random.nextBoolean();
             for (int offset = 0; offset < itemCount; offset++)
                 call.shardIndexes.add((firstIndex + offset) % SHARD_COUNT);
             if (call instanceof Writer writer && random.nextInt(3) == 0) writer.checkedIndex = firstIndex;
-calls.add(call);
+            calls.add(call);
         }
     }
 
@@ -146,7 +146,7 @@ calls.add(call);
             if (random.nextInt(5) == 0) call = calls.get(random.nextInt(calls.size()));
             if (call.startStep == NEVER) call.startStep = step;
             if (random.nextInt(50) == 0) shards[random.nextInt(SHARD_COUNT)].pipelined ^= true;
-actions.clear();
+            actions.clear();
             if (call instanceof Writer writer) writer.shardIndexes.forEach(index -> addWriterActions(writer, index));
             if (call instanceof Reader reader && !reader.aborted && reader.endStep == NEVER) addReaderActions(reader);
             if (failoverCount < MAX_FAILOVER_COUNT && random.nextInt(25) == 0) failOver(random.nextInt(SHARD_COUNT));
@@ -159,11 +159,11 @@ actions.clear();
         Shard shard = shards[index];
         failoverCount++;
         shard.term++;
-for (Vote check : shard.sharedMarks) {
-check.knownDurable = check.durable;
-if (!check.durable) check.writer.votes.remove(index);
-}
-shard.sharedMarks.removeIf(check -> !check.durable);
+        for (Vote check : shard.sharedMarks) {
+            check.knownDurable = check.durable;
+            if (!check.durable) check.writer.votes.remove(index);
+        }
+        shard.sharedMarks.removeIf(check -> !check.durable);
         if (shard.mark != null && shard.mark.durable) {
             shard.mark.knownDurable = true;
         } else if (shard.mark != null) {
@@ -196,8 +196,7 @@ shard.sharedMarks.removeIf(check -> !check.durable);
             if (isLastAgent && !hasConflict(shard, isCheck)) {
                 actions.add(() -> {
                     shard.finalVotes.add(castVote(writer, index));
-if (!isCheck)
-                    shard.value = appendWriter(shard.value, writer);
+                    if (!isCheck) shard.value = appendWriter(shard.value, writer);
                 });
             }
             return;
@@ -229,8 +228,9 @@ if (!isCheck)
                 shard.mark = null;
             });
         }
-        if (shard.sharedMarks.contains(vote) && (mayInstall || writer.aborted)) actions.add(() -> shard.sharedMarks.remove(vote));
-if (!writer.holdsAllVotes() || writer.aborted) return;
+        if (shard.sharedMarks.contains(vote) && (mayInstall || writer.aborted))
+            actions.add(() -> shard.sharedMarks.remove(vote));
+        if (!writer.holdsAllVotes() || writer.aborted) return;
         // The client's site can answer before any leader knows that the votes are durable.
         if (writer.endStep == NEVER && writer.heldVotes.values().stream().allMatch(held -> held.durable))
             actions.add(() -> writer.endStep = step);
@@ -241,13 +241,15 @@ if (!writer.holdsAllVotes() || writer.aborted) return;
     boolean hasConflict(Shard shard, boolean isCheck) {
         boolean hasUncommittedInstall = shard.finalVotes.stream().anyMatch(vote -> !vote.knownDurable);
         return (shard.mark != null && (!isCheck || rules.contains(Rule.WRITE_MARK_EXCLUDES_CHECKS)))
-            || (!shard.sharedMarks.isEmpty() && (isCheck ? !shard.pipelined : rules.contains(Rule.SHARED_MARKS_EXCLUDE_WRITES)))
-            || (hasUncommittedInstall && !shard.pipelined && rules.contains(Rule.EXCLUSIVE_ITEM_HELD_UNTIL_COMMIT));
+                || (!shard.sharedMarks.isEmpty()
+                        && (isCheck ? !shard.pipelined : rules.contains(Rule.SHARED_MARKS_EXCLUDE_WRITES)))
+                || (hasUncommittedInstall && !shard.pipelined && rules.contains(Rule.EXCLUSIVE_ITEM_HELD_UNTIL_COMMIT));
     }
 
     Vote castVote(Writer writer, int index) {
         Shard shard = shards[index];
-        exclusiveItemSawUncommittedWrite |= !shard.pipelined && shard.finalVotes.stream().anyMatch(vote -> !vote.durable);
+        exclusiveItemSawUncommittedWrite |=
+                !shard.pipelined && shard.finalVotes.stream().anyMatch(vote -> !vote.durable);
         writer.votes.put(index, new Vote(writer, shard.value, List.copyOf(shard.finalVotes)));
         return writer.votes.get(index);
     }
@@ -370,7 +372,8 @@ if (!writer.holdsAllVotes() || writer.aborted) return;
             }
             Map<Integer, List<Writer>> nextValues = new HashMap<>(values);
             if (call instanceof Writer writer)
-                writer.seenValues.forEach((index, value) -> nextValues.put(index, index == writer.checkedIndex ? value : appendWriter(value, writer)));
+                writer.seenValues.forEach((index, value) ->
+                        nextValues.put(index, index == writer.checkedIndex ? value : appendWriter(value, writer)));
             if (hasSerialOrder(remaining.stream().filter(other -> other != call).toList(), nextValues)) return true;
         }
         return remaining.isEmpty();

@@ -168,6 +168,7 @@ final class PrepareSender {
                         attempt.abandonedAttempt,
                         attempt.isReleased(),
                         attempt.reportsTentative || part.hot,
+                        part.voteIndex != 0,
                         attempt.retryLatencyMillis,
                         (int) attempt.payload.low(),
                         mustVote ? Message.Prepare.Kind.MUST_VOTE : kind,

@@ -211,20 +211,24 @@ public final class TailItems {
      * @param requestBytes the size of the request that {@code action} keeps alive
      */
     public void loadItems(ShardLeader leader, List<byte[]> keys, int requestBytes, Runnable action) {
+        loadItems(leader, keys, requestBytes, memory.getWriteBudget(requestBytes), action);
+    }
+
+    void loadItems(ShardLeader leader, List<byte[]> keys, int requestBytes, ByteBudget budget, Runnable action) {
         if (!admission.acceptsLoad()) {
             return;
         }
         // The limit on the load delay bounds the small requests.
         int[] reservedBytes = {requestBytes > memory.getSmallReadBytes() ? requestBytes : 0};
         Runnable release = () -> {
-            memory.releaseWrite(reservedBytes[0]);
+            budget.addBytes(-reservedBytes[0]);
             reservedBytes[0] = 0;
         };
         if (reservedBytes[0] > 0) {
-            if (!memory.canContinueWrite(requestBytes)) {
+            if (!memory.canContinue(budget)) {
                 return;
             }
-            memory.reserveWrite(requestBytes);
+            budget.addBytes(requestBytes);
             timers.scheduleTask(LOAD_CHARGE_TIMEOUT_MILLIS, release);
         }
         leader.store.load(keys, () -> {

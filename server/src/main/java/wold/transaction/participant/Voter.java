@@ -232,10 +232,14 @@ final class Voter {
                 .filter(operation -> needsItem(leader, operation))
                 .map(Operation::key)
                 .toList();
+        int requestBytes = PayloadSizes.getOperationBytes(prepare.operations());
         items.loadItems(
                 leader,
                 keys,
-                PayloadSizes.getOperationBytes(prepare.operations()),
+                requestBytes,
+                prepare.delegation() != null || prepare.replacesVote()
+                        ? services.memory.getFinalVoteBudget()
+                        : services.memory.getWriteBudget(requestBytes),
                 () -> resumePrepare(leader, senderId, prepare));
     }
 
@@ -255,7 +259,9 @@ final class Voter {
         if (prepare.delegation() != null) {
             return !services.memory.getFinalVoteBudget().isExhausted();
         }
-        return services.memory.canContinueWrite(
-                prepare.allowedBytes() > 0 ? RequestMemory.MAX_TRANSACTION_BYTES : itemBytes);
+        // An earlier leader admitted the lost vote, and its attempt may hold the budget without a timeout.
+        return prepare.replacesVote()
+                || services.memory.canContinueWrite(
+                        prepare.allowedBytes() > 0 ? RequestMemory.MAX_TRANSACTION_BYTES : itemBytes);
     }
 }

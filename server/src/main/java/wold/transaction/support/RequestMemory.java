@@ -84,8 +84,13 @@ public final class RequestMemory {
 
     /** An attempt that has started may use twice the budget, since its abort would waste the other votes. */
     public boolean canContinueWrite(long byteCount) {
-        ByteBudget budget = getWriteBudget(byteCount);
-        return budget.getUsedBytes() < 2 * budget.getMaxBytes();
+        return canContinue(getWriteBudget(byteCount));
+    }
+
+    public boolean canContinue(ByteBudget budget) {
+        // One transaction is charged at its coordinator and in its votes, and must be able to finish alone.
+        long minOverdraftBytes = budget.equals(largeWrites) ? 2L * MAX_TRANSACTION_BYTES : 0;
+        return budget.getUsedBytes() < budget.getMaxBytes() + Math.max(budget.getMaxBytes(), minOverdraftBytes);
     }
 
     /** Must be followed by {@link #releaseWrite} with the same {@code byteCount}. */
