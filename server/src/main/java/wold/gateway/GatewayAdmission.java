@@ -11,13 +11,17 @@ import wold.load.LoadShedder;
 
 /** Refuses a request before any work on it: while the node starts or stops, or as the {@link LoadShedder} decides. */
 final class GatewayAdmission {
-    /**
-     * By the refused share, in thirtieths. The retry hint reaches 1 s when a third of all requests are refused: earlier
-     * retries would be refused again, and would multiply the refusals (journal/overload.md).
-     */
-    private static final List<Response> OVERLOADED = IntStream.rangeClosed(1, 10)
-            .mapToObj(step -> Failures.OVERLOADED.withRetryHint(100 * step))
+    private static final int HINT_STEP_MILLIS = 100;
+
+    /** By retry hint, in steps. */
+    private static final List<Response> OVERLOADED = IntStream.rangeClosed(0, 10)
+            .mapToObj(step -> Failures.OVERLOADED.withRetryHint(HINT_STEP_MILLIS * step))
             .toList();
+
+    /** The hint reaches 1 s when a third of all requests are refused. Earlier retries would be refused again. */
+    private static final int STEPS_PER_REFUSED_SHARE = 30;
+
+    private static final int AVERAGED_RESPONSE_COUNT = 512;
 
     private static final Response DRAINING =
             ApiError.UNAVAILABLE.toResponse(Failures.NOT_STARTED + "the node is shutting down");
@@ -27,6 +31,7 @@ final class GatewayAdmission {
     private final LoadShedder shedder;
     private final int maxInFlightCount;
     private int inFlightCount;
+    private double refusedShare;
     private boolean starting;
     private boolean draining;
 
@@ -48,7 +53,7 @@ final class GatewayAdmission {
                         && (!shedder.isShedding()
                                 || shedder.beginRequest(RetryHeaders.isRetry(exchange), inFlightCount))
                 ? null
-                : getOverloadResponse();
+                : Failures.OVERLOADED;
     }
 
     /** Runs {@code dispatch}, which must lead to one call of {@link #finishRequest}. */
@@ -58,11 +63,27 @@ final class GatewayAdmission {
         shedder.endRequest();
     }
 
-    /** Returns {@code response}, with a retry hint if it is a refusal for overload. */
-    @SuppressWarnings("ReferenceEquality")
-    Response finishRequest(Response response) {
+    void finishRequest() {
         inFlightCount--;
-        return response == Failures.OVERLOADED ? getOverloadResponse() : response;
+    }
+
+    /**
+     * Adds a retry hint to a refusal for overload. On HTTP/1.1 most of that time passes before the refusal is sent, because the
+     * retries of clients that ignore hints would otherwise take all the CPU time (journal/load-control.md).
+     */
+    @SuppressWarnings("ReferenceEquality")
+    void sendResponse(Exchange exchange, Response response) {
+        refusedShare -= refusedShare / AVERAGED_RESPONSE_COUNT;
+        if (response != Failures.OVERLOADED) {
+            // A first attempt should move to another node at once, but an SDK that retries has no other node.
+            boolean isDelayed = response == STARTING && RetryHeaders.isRetry(exchange);
+            exchange.sendResponse(response, isDelayed ? exchange.getMaxDelayMillis() : 0);
+            return;
+        }
+        refusedShare += 1.0 / AVERAGED_RESPONSE_COUNT;
+        int stepCount = Math.min(1 + (int) (STEPS_PER_REFUSED_SHARE * refusedShare), OVERLOADED.size() - 1);
+        int delayedStepCount = Math.min(stepCount - 1, exchange.getMaxDelayMillis() / HINT_STEP_MILLIS);
+        exchange.sendResponse(OVERLOADED.get(stepCount - delayedStepCount), HINT_STEP_MILLIS * delayedStepCount);
     }
 
     void setStarting(boolean isStarting) {
@@ -75,9 +96,5 @@ final class GatewayAdmission {
 
     int getInFlightCount() {
         return inFlightCount;
-    }
-
-    private Response getOverloadResponse() {
-        return OVERLOADED.get(Math.min((int) (30 * shedder.getRefusedShare()), OVERLOADED.size() - 1));
     }
 }

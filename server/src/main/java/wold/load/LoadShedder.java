@@ -78,11 +78,6 @@ public final class LoadShedder {
         return admitsAllShards() || shard == shardCount || currentRank <= getShardLevel(shard);
     }
 
-    /** Returns the share of first attempts that the most congested node refuses, from 0 to 1. */
-    public double getRefusedShare() {
-        return Math.max(0, 1 - lowestLevel);
-    }
-
     public void recordLevel(int nodeId, double level) {
         reportsByNodeId.put(nodeId, new Report(level, context.clock().getNanos() + REPORT_VALIDITY_NANOS));
         lowestLevel = Math.min(lowestLevel, level);

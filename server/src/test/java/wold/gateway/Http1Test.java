@@ -1,6 +1,7 @@
 package wold.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.gateway.GatewayFixture.encodeJson;
 
@@ -31,8 +32,8 @@ class Http1Test {
     private static final byte[] SCAN = encodeJson("{'TableName':'events'}");
     private static final String SCAN_RESULT = "\"ScannedCount\":0}";
 
-    private final TestServer server =
-            new TestServer(new GatewaySettings(MAX_IN_FLIGHT, new HttpSettings(2, 1000, 20_000, 3_600_000)), 6 << 20);
+    private final TestServer server = new TestServer(
+            new GatewaySettings(MAX_IN_FLIGHT, new HttpSettings(2, 1000, 20_000, 3_600_000, 1_000)), 6 << 20);
     private Socket socket;
     private InputStream input;
 
@@ -162,11 +163,39 @@ class Http1Test {
     void closesIdleConnectionsAndThoseBeyondTheLimit() throws IOException {
         try (Socket second = openSocket();
                 Socket third = openSocket()) {
+            third.getOutputStream().write("POST".getBytes(UTF_8));
             assertThat(third.getInputStream().read()).isEqualTo(-1);
             assertThat(exchange(formatRequest("Scan", SCAN))).endsWith(SCAN_RESULT);
             server.advanceClock(Duration.ofHours(2));
             assertThat(second.getInputStream().read()).isEqualTo(-1);
             assertThat(input.read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void servesOnePageOnAConnectionBeyondTheLimit() throws IOException {
+        try (Socket _ = openSocket();
+                Socket third = openSocket()) {
+            third.getOutputStream().write("GET /health HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+            assertThat(new String(third.getInputStream().readAllBytes(), UTF_8)).endsWith("healthy");
+        }
+    }
+
+    @Test
+    void delaysRefusalWhileMostRequestsAreRefused() throws IOException {
+        assertThat(exchange(formatRequest("Scan", SCAN))).endsWith(SCAN_RESULT);
+        server.runOnLoop(() -> server.fixture.database.holding = true);
+        try (Socket flooding = openSocket()) {
+            flooding.getOutputStream()
+                    .write(formatRequest("Scan", SCAN).repeat(2 * MAX_IN_FLIGHT).getBytes(UTF_8));
+            server.waitUntil(() -> server.gateway.getStatistics().throttledTotal() == MAX_IN_FLIGHT);
+            send(formatRequest("Scan", SCAN));
+            server.waitUntil(() -> server.gateway.getStatistics().throttledTotal() == MAX_IN_FLIGHT + 1);
+            server.advanceClock(Duration.ofMillis(600));
+            assertThat(input.available()).isZero();
+            server.advanceClock(Duration.ofMillis(110));
+            assertThat(readResponse()).contains("ThrottlingException", "x-amz-retry-after: 300");
+            server.releaseAnswers(MAX_IN_FLIGHT);
         }
     }
 

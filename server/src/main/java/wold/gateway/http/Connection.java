@@ -28,6 +28,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private @Nullable Protocol protocol;
     private boolean flushScheduled;
     private boolean outputEnded;
+    private boolean isRestrictedToOnePage;
     private long unsentBytes;
     private long stateBytes;
     private int inputBytes;
@@ -52,9 +53,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return channel;
     }
 
+    boolean hasProtocol() {
+        return protocol != null;
+    }
+
+    void restrictToOnePage() {
+        isRestrictedToOnePage = true;
+    }
+
+    boolean isRestrictedToOnePage() {
+        return isRestrictedToOnePage;
+    }
+
     void setProtocol(Protocol newProtocol) {
         protocol = newProtocol;
-        if (server.isShutdownAnnounced()) {
+        if (server.isShutdownAnnounced() || isRestrictedToOnePage) {
             // An HTTP/2 connection has just queued its settings, which must be its first frame.
             announceShutdown();
         }

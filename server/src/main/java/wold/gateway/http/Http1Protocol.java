@@ -28,6 +28,23 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     private static final byte[] HEAD_END = "\r\n\r\n".getBytes(US_ASCII);
     private static final byte[] CLOSING_HEAD_END = "\r\nconnection: close\r\n\r\n".getBytes(US_ASCII);
     private static final long NEVER = Long.MAX_VALUE;
+
+    /** Of the client's timeout. A client that times out closes its connection, which costs more than a retry. */
+    private static final int MAX_DELAY_PERCENT = 79;
+
+    /** A timer task that can be cancelled, so that it does not keep a closed connection in memory. */
+    private static final class DelayedWrite implements Runnable {
+        @Nullable
+        Runnable write;
+
+        @Override
+        public void run() {
+            if (write != null) {
+                write.run();
+                write = null;
+            }
+        }
+    }
     /** The shortest header line, "a:" and a line feed, has three bytes. */
     private static final int HEAP_BYTES_PER_HEADER_BYTE = HeaderList.HEADER_OVERHEAD_BYTES / 3;
 
@@ -36,6 +53,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
 
     private final ArrayDeque<Http1Exchange> exchanges = new ArrayDeque<>();
     private @Nullable Http1Exchange receiving;
+    private @Nullable DelayedWrite delayedWrite;
 
     /** When the first byte of the incomplete request arrived. */
     private long receiveStartNanos = NEVER;
@@ -44,6 +62,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     private long closingNanos = NEVER;
 
     private boolean isShutdownAnnounced;
+    private boolean hasResponded;
     /** The charge for the headers or trailers that Netty has parsed and not yet delivered. */
     private int partialHeadBytes;
     /** The charge for the queue of exchanges and the line buffer of the decoder, which never shrink. */
@@ -173,6 +192,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
             if (isShutdownAnnounced && exchanges.isEmpty()) {
                 stopReceiving(first);
             }
+            hasResponded = true;
             closing = first.closesConnection;
             connection.addTransferBytes(-getRetainedBytes(response));
             output.writeBytes(server.createHttp1Head(response));
@@ -225,6 +245,9 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
 
     @Override
     public void release() {
+        if (delayedWrite != null) {
+            delayedWrite.write = null;
+        }
         closingNanos = server.getNanos();
         setPartialHeadBytes(0);
         for (Http1Exchange exchange; (exchange = exchanges.poll()) != null; ) {
@@ -310,7 +333,25 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
         }
 
         @Override
-        void writeResponse(Response newResponse) {
+        public int getMaxDelayMillis() {
+            long elapsedMillis = (server.getNanos() - getStartNanos()) / 1_000_000;
+            long maxAgeMillis = (long) server.getSettings().clientTimeoutMillis() * MAX_DELAY_PERCENT / 100;
+            // A first request has waited for its connection for an unknown time. Any request has waited for an
+            // iteration,
+            // and so will its response.
+            return exchanges.size() == 1 && hasResponded
+                    ? (int) Math.max(0, maxAgeMillis - elapsedMillis - 3 * server.getTickIntervalMillis())
+                    : 0;
+        }
+
+        @Override
+        void writeResponse(Response newResponse, int delayMillis) {
+            if (delayMillis > 0) {
+                delayedWrite = new DelayedWrite();
+                delayedWrite.write = () -> writeResponse(newResponse, 0);
+                server.getTimers().scheduleTask(delayMillis, delayedWrite);
+                return;
+            }
             if (equals(receiving)) {
                 stopReceiving(this);
             }

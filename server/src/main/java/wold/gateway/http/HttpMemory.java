@@ -7,6 +7,9 @@ public final class HttpMemory {
     /** A larger buffer may fill only three quarters of the budget, so that bulk transfers cannot starve small requests. */
     private static final int SMALL_BUFFER_BYTES = 64 << 10;
 
+    /** Requests without a body may exceed the budget by this much. */
+    private static final int PAGE_RESERVE_BYTES = 128 << 10;
+
     /** Requests from their first byte until their response, and responses until they are sent. */
     private final ByteBudget buffers;
     /** The part of {@link #buffers} whose release depends on a client: incomplete requests and unsent responses. */
@@ -38,6 +41,10 @@ public final class HttpMemory {
     boolean canBuffer(int byteCount) {
         long maxBytes = buffers.getMaxBytes();
         return buffers.getUsedBytes() + byteCount <= (byteCount <= SMALL_BUFFER_BYTES ? maxBytes : maxBytes / 4 * 3);
+    }
+
+    boolean canBufferPage() {
+        return buffers.getUsedBytes() <= buffers.getMaxBytes() + PAGE_RESERVE_BYTES;
     }
 
     void addBufferedBytes(long deltaBytes) {

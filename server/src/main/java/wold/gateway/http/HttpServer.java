@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.Clock;
+import wold.runtime.TimerWheel;
 
 /** The client connections of one event loop. Only that loop calls it. */
 public final class HttpServer {
@@ -27,6 +28,8 @@ public final class HttpServer {
     private final HttpSettings settings;
     private final HttpMemory memory;
     private final RequestHandler handler;
+    private final ConnectionAdmission connectionAdmission;
+    private final TimerWheel timers;
     private final ResponseHeaders responseHeaders;
     private final HeadCache http1Heads;
     private final HeadCache http2Heads;
@@ -38,6 +41,7 @@ public final class HttpServer {
     private final byte[] sharedBody = new byte[SHARED_BODY_BYTES];
 
     private long tickCount;
+    private long tickIntervalMillis;
     private long nextSweepNanos;
     private boolean isShutdownAnnounced;
 
@@ -47,6 +51,8 @@ public final class HttpServer {
         this.clock = clock;
         this.settings = settings;
         this.handler = handler;
+        connectionAdmission = new ConnectionAdmission(clock, settings);
+        timers = new TimerWheel(clock);
         responseHeaders = new ResponseHeaders(firstRequestId, clock.getWallMillis());
         http1Heads = new HeadCache(responseHeaders, responseHeaders::encodeHttp1Head);
         http2Heads = new HeadCache(responseHeaders, responseHeaders::encodeHttp2Head);
@@ -57,17 +63,21 @@ public final class HttpServer {
             @Override
             protected void initChannel(Channel channel) {
                 var connection = new Connection(HttpServer.this, channel);
-                if (connections.size() >= settings.maxConnections()
-                        || !connection.tryReserveState(Connection.STATE_BYTES)) {
+                boolean hasRoom = connections.size() < settings.maxConnections()
+                        && connection.tryReserveState(Connection.STATE_BYTES);
+                if (!hasRoom && !connectionAdmission.tryReserveConnection(connection)) {
                     connection.close();
                     return;
                 }
                 connections.add(connection);
                 channel.config().setRecvByteBufAllocator(receiveBuffer);
-                if (sslContext != null) {
-                    channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
-                }
-                channel.pipeline().addLast(new ProtocolDetector(connection), connection);
+                channel.pipeline().addLast(connection);
+                connectionAdmission.queueConnection(connection, sslContext != null, () -> {
+                    channel.pipeline().addFirst(new ProtocolDetector(connection));
+                    if (sslContext != null) {
+                        channel.pipeline().addFirst(sslContext.newHandler(channel.alloc()));
+                    }
+                });
             }
         };
     }
@@ -75,6 +85,10 @@ public final class HttpServer {
     /** Advances the {@code Date} header and enforces the timeouts. */
     public void tick() {
         tickCount++;
+        long previousTickMillis = timers.getNowMillis();
+        timers.tick();
+        tickIntervalMillis = timers.getNowMillis() - previousTickMillis;
+        connectionAdmission.closeExpiredConnections();
         evictConnectionsIfFull();
         responseHeaders.setTime(clock.getWallMillis());
         long nowNanos = clock.getNanos();
@@ -88,11 +102,12 @@ public final class HttpServer {
         }
     }
 
-    /** Sends the responses of this loop iteration, with one write for each connection. */
+    /** Sends the responses of this loop iteration, with one write for each connection, and admits new connections. */
     public void flush() {
         for (Connection connection; (connection = unflushedConnections.poll()) != null; ) {
             connection.flush();
         }
+        connectionAdmission.startConnections();
     }
 
     /** Sends GOAWAY on HTTP/2 connections, and closes each HTTP/1.1 connection with its next response. */
@@ -134,6 +149,14 @@ public final class HttpServer {
 
     HttpMemory getMemory() {
         return memory;
+    }
+
+    TimerWheel getTimers() {
+        return timers;
+    }
+
+    long getTickIntervalMillis() {
+        return tickIntervalMillis;
     }
 
     long getTickCount() {

@@ -62,18 +62,14 @@ final class Startup {
      */
     void admitClients(boolean isFounder) {
         long startNanos = System.nanoTime();
-        long laggingNanos = startNanos;
         long entryCount = countEntries();
         // A node that is joining has no replica from which to tell whether the cluster is busy.
         boolean isJoining = !isFounder && entryCount == 0;
-        while (System.nanoTime() - startNanos < CATCH_UP_TIMEOUT_NANOS
-                && System.nanoTime() - laggingNanos < SETTLE_NANOS) {
-            LockSupport.parkNanos(POLL_INTERVAL_NANOS);
-            if (isLagging()) {
-                laggingNanos = System.nanoTime();
-            }
-        }
-        while (isWarmingUp && !isInLastWarmUpPhase && System.nanoTime() - startNanos < WARM_UP_TIMEOUT_NANOS) {
+        waitForCatchUp(startNanos, entryCount);
+        while (isWarmingUp
+                && !isInLastWarmUpPhase
+                && !hasLeaders()
+                && System.nanoTime() - startNanos < WARM_UP_TIMEOUT_NANOS) {
             long previousEntryCount = entryCount;
             entryCount = countEntries();
             if (!isJoining && entryCount - previousEntryCount < BUSY_ENTRY_COUNT) {
@@ -84,6 +80,36 @@ final class Startup {
         loops.forEach(loop -> loop.thread.execute(() -> loop.gateway.setStarting(false)));
         isAdmittingClients = true;
         LOG.info("admitting clients");
+    }
+
+    /** Does not wait if no other node would serve the clients, as after a restart of all nodes. Their retries cause lag too. */
+    private void waitForCatchUp(long startNanos, long initialEntryCount) {
+        long laggingNanos = startNanos;
+        long sampleNanos = System.nanoTime();
+        long entryCount = initialEntryCount;
+        while (System.nanoTime() - startNanos < CATCH_UP_TIMEOUT_NANOS
+                && System.nanoTime() - laggingNanos < SETTLE_NANOS
+                && !hasLeaders()) {
+            LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+            if (isLagging()) {
+                laggingNanos = System.nanoTime();
+            }
+            if (System.nanoTime() - sampleNanos > 3 * SETTLE_NANOS) {
+                long previousEntryCount = entryCount;
+                entryCount = countEntries();
+                sampleNanos = System.nanoTime();
+                if (entryCount - previousEntryCount < BUSY_ENTRY_COUNT) {
+                    return;
+                }
+            }
+        }
+    }
+
+    private boolean hasLeaders() {
+        return loops.stream()
+                .anyMatch(loop -> loop.submitQuery(loop.components.getRaft()::getLeaderCount)
+                                .join()
+                        > 0);
     }
 
     private boolean isLagging() {

@@ -83,6 +83,19 @@ public record TransactionSettings(
                 maxRequestBytes);
     }
 
+    public TransactionSettings withClientTimeoutMillis(int millis) {
+        return new TransactionSettings(
+                tokenRetentionMillis,
+                millis,
+                requestTimeoutMillis,
+                resendMillis,
+                voteTimeoutMillis,
+                markWaitMillis,
+                maxAttempts,
+                maxLedgerBytes,
+                maxRequestBytes);
+    }
+
     public TransactionSettings withMemoryLimits(long newMaxLedgerBytes, long newMaxRequestBytes) {
         return new TransactionSettings(
                 tokenRetentionMillis,

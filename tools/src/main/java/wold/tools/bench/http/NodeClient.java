@@ -85,8 +85,12 @@ abstract sealed class NodeClient permits Http1NodeClient, Http2NodeClient {
         if (nowNanos - lastResponseNanos >= SILENCE_NANOS) {
             available = false;
             lastResponseNanos = nowNanos;
-            closeConnections();
+            handleSilence();
         }
+    }
+
+    void handleSilence() {
+        closeConnections();
     }
 
     final void failExchange(Exchange exchange, String cause) {
@@ -108,6 +112,8 @@ abstract sealed class NodeClient permits Http1NodeClient, Http2NodeClient {
                 .group(loop)
                 .channel(EpollSocketChannel.class)
                 .option(ChannelOption.TCP_NODELAY, true)
+                // A reset, as the AWS SDK sends it, leaves no port in TIME_WAIT.
+                .option(ChannelOption.SO_LINGER, 0)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(new ChannelInitializer<>() {
                     @Override

@@ -1,0 +1,43 @@
+package wold.gateway.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import wold.runtime.ManualClock;
+
+class ConnectionAdmissionTest {
+    private final ManualClock clock = new ManualClock();
+    private final HttpServer server = new HttpServer(clock, 0, HttpSettings.DEFAULT, new HttpMemory(1 << 20, 1), null);
+    private final ConnectionAdmission admission = new ConnectionAdmission(clock, HttpSettings.DEFAULT);
+    private final List<Connection> connections = Stream.generate(() -> new Connection(server, new EmbeddedChannel()))
+            .limit(100)
+            .toList();
+
+    @Test
+    void startsFewHandshakesNewestFirstAndClosesTheExpired() {
+        List<Integer> startedIndexes = new ArrayList<>();
+        connections.forEach(connection ->
+                admission.queueConnection(connection, true, () -> startedIndexes.add(connections.indexOf(connection))));
+        connections.get(98).close();
+        admission.startConnections();
+        assertThat(startedIndexes).containsExactly(99, 97, 96, 95);
+
+        clock.nowNanos += MILLISECONDS.toNanos(HttpSettings.DEFAULT.clientTimeoutMillis() + 1L);
+        admission.closeExpiredConnections();
+        assertThat(connections)
+                .filteredOn(connection -> connection.getChannel().isOpen())
+                .hasSize(startedIndexes.size());
+    }
+
+    @Test
+    void silentConnectionsCannotOccupyTheReserve() {
+        assertThat(connections).allMatch(admission::tryReserveConnection);
+        assertThat(connections.getFirst().getChannel().isOpen()).isFalse();
+        assertThat(connections.getLast().getChannel().isOpen()).isTrue();
+    }
+}
