@@ -38,6 +38,8 @@ public final class ContentionTracker {
     /** A writer is late only behind a longer backlog, and priority costs CPU (journal/priority-path.md). */
     private static final int MIN_BACKLOG_SLOT_COUNT = 3;
 
+    private static final double URGENT_TIMEOUT_SHARE = 0.6;
+
     private static final int PROBE_INTERVAL_MILLIS = 250;
 
     /** An item that had a conflict at a participant of this loop. */
@@ -111,6 +113,15 @@ public final class ContentionTracker {
     /** Returns whether so many rejected writers are due back that the item's next hold is worth the priority path. */
     public boolean hasBacklog(Contention hotItem) {
         return hotItem.schedule.countSlotsAfter(clock.getNanos() / 1e6) >= MIN_BACKLOG_SLOT_COUNT;
+    }
+
+    /**
+     * Returns whether a rejected writer is so near its timeout that it takes a free item without a deferral. Its hold is
+     * then longer, but no younger writer can take the item first (journal/retry-jitter.md).
+     */
+    public boolean isUrgent(Contention hotItem, int writerId) {
+        double nowMillis = clock.getNanos() / 1e6;
+        return hotItem.schedule.hasDeadlineBetween(writerId, nowMillis, nowMillis + URGENT_TIMEOUT_SHARE * clientTimeoutMillis);
     }
 
     public void recordDeferral(double deferralMillis) {

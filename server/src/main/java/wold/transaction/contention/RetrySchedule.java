@@ -60,6 +60,16 @@ final class RetrySchedule {
         return timeMillis;
     }
 
+    /** Returns whether the writer has a slot, and its deadline is between the two times. */
+    boolean hasDeadlineBetween(int writerId, double startMillis, double endMillis) {
+        for (Slot slot : slots) {
+            if (slot.writerId == writerId && slot.deadlineMillis >= startMillis && slot.deadlineMillis <= endMillis) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     int countSlotsAfter(double timeMillis) {
         int count = 0;
         while (count < slots.size() && slots.get(slots.size() - 1 - count).timeMillis > timeMillis) {

@@ -17,7 +17,7 @@ final class PrepareSender {
     /** Outside this range a wait lengthens the attempt by more than it shortens the hold (journal/retry-jitter.md). */
     private static final int MIN_JITTER_WAIT_MILLIS = 8;
 
-    private static final int MAX_JITTER_WAIT_MILLIS = 25;
+    private static final int MAX_JITTER_WAIT_MILLIS = 35;
 
     private final LoopServices services;
 
@@ -40,7 +40,7 @@ final class PrepareSender {
 
     /**
      * The hot mark lasts until this coordinator has the other durable votes, and its ConditionalCommit has arrived. The
-     * Deferral's round trip covers those two messages, and a further wait of the same length covers their jitter.
+     * Deferral's round trip covers those two messages, and a further wait of twice that length covers their jitter.
      */
     void handleDeferral(Attempt attempt, Message.Deferral deferral) {
         Part part = attempt.getPart(deferral.participantShard());
@@ -56,7 +56,7 @@ final class PrepareSender {
             if (ageMillis < MIN_JITTER_WAIT_MILLIS || attempt.isReleased() || attempt.hasDurableYesVotesExcept(part)) {
                 sendDeferredPrepare.run();
             } else {
-                services.timers.scheduleTask(Math.min(ageMillis, MAX_JITTER_WAIT_MILLIS), sendDeferredPrepare);
+                services.timers.scheduleTask(Math.min(2 * ageMillis, MAX_JITTER_WAIT_MILLIS), sendDeferredPrepare);
             }
             services.reachFaultPoint("coordinator.afterDeferral");
         }

@@ -64,6 +64,7 @@ final class HotItemPolicy {
         }
         boolean defers = exclusiveItem != null
                 && prepare.kind() == Message.Prepare.Kind.FIRST
+                && !(exclusiveItemMark == null && services.contention.isUrgent(exclusiveItem, prepare.writerId()))
                 && services.contention.shouldDefer(
                         exclusiveItem,
                         exclusiveItemMark == null

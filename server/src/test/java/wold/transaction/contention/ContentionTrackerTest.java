@@ -117,6 +117,23 @@ class ContentionTrackerTest {
     }
 
     @Test
+    void findsUrgentWritersAndBacklogFromTheSlots() {
+        recordHold(42);
+        IntStream.rangeClosed(1, 3).forEach(writerId -> assignSlot(writerId, 42));
+        var hotItem = tracker.findHotItem(KEY);
+        assertThat(tracker.hasBacklog(hotItem)).isTrue();
+        assertThat(tracker.isUrgent(hotItem, 1)).isFalse();
+
+        clock.nowNanos += 400 * MILLISECOND_NANOS;
+        assertThat(tracker.hasBacklog(hotItem)).isFalse();
+        assertThat(tracker.isUrgent(hotItem, 1)).isTrue();
+        assertThat(tracker.isUrgent(hotItem, 4)).isFalse();
+
+        clock.nowNanos += 600 * MILLISECOND_NANOS;
+        assertThat(tracker.isUrgent(hotItem, 1)).isFalse();
+    }
+
+    @Test
     void plansAHotItemByItsOwnHoldAndDeferral() {
         recordHold(60);
         assignSlots(3, 0);
