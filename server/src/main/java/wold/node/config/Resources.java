@@ -142,6 +142,9 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
                         + Math.max(
                                 loopCount,
                                 Math.min(2 * loopCount, Runtime.getRuntime().availableProcessors())),
+                // Less inlining halves the compiler's work after a start or a failover (journal/compiler-cost.md).
+                "-XX:InlineSmallCode=1000",
+                "-XX:FreqInlineSize=150",
                 "-XX:+AlwaysPreTouch",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+UseTransparentHugePages",

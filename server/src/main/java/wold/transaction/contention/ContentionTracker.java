@@ -121,7 +121,8 @@ public final class ContentionTracker {
      */
     public boolean isUrgent(Contention hotItem, int writerId) {
         double nowMillis = clock.getNanos() / 1e6;
-        return hotItem.schedule.hasDeadlineBetween(writerId, nowMillis, nowMillis + URGENT_TIMEOUT_SHARE * clientTimeoutMillis);
+        return hotItem.schedule.hasDeadlineBetween(
+                writerId, nowMillis, nowMillis + URGENT_TIMEOUT_SHARE * clientTimeoutMillis);
     }
 
     public void recordDeferral(double deferralMillis) {
