@@ -46,7 +46,7 @@ final class RowLoader {
     /** One call of {@link ShardStore#load}, in the generation that {@code prefix} names. */
     record Load(CachedShardStore store, byte[] prefix, List<LoadedRow> rows, Runnable onLoaded) {}
 
-    /** A key and its value at the time when its batch was submitted. */
+    /** A key and its value at the time when its batch was submitted; {@code NOT_CACHED} after the load's limit. */
     static final class LoadedRow {
         final byte[] key;
         byte @Nullable [] value;

@@ -25,14 +25,24 @@ class RowLoaderTest {
     }
 
     @Test
+    void cachesNothingForTheRowsAfterTheLimitOfALoad(@TempDir Path directory) {
+        try (var node = new TestNode(directory, 1)) {
+            ShardStore store = node.getStore(0);
+            List<byte[]> keys = storeLargeRows(node);
+            var loaded = new AtomicBoolean();
+
+            store.load(keys, () -> loaded.set(true));
+            node.runUntil(loaded::get);
+
+            assertThat(store.get(keys.getLast())).isSameAs(ShardStore.NOT_CACHED);
+        }
+    }
+
+    @Test
     void completesQueuedLoadsOfLargeRowsUpToTheLimitOfEach(@TempDir Path directory) {
         try (var node = new TestNode(directory, 1)) {
             ShardStore store = node.getStore(0);
-            List<byte[]> keys = IntStream.range(0, 13)
-                    .mapToObj(index -> new byte[] {0, 0, 0, 2, (byte) index})
-                    .toList();
-            keys.forEach(key -> store.put(key, new byte[400_000]));
-            node.completeCheckpoint();
+            List<byte[]> keys = storeLargeRows(node);
             List<Long> loadedCounts = new ArrayList<>();
             for (int index = 0; index < 8; index++) {
                 store.load(
@@ -45,5 +55,14 @@ class RowLoaderTest {
             assertThat(loadedCounts).containsOnly(11L);
             assertThat(node.getLoop(0).getLoadDelayNanos()).isZero();
         }
+    }
+
+    private static List<byte[]> storeLargeRows(TestNode node) {
+        List<byte[]> keys = IntStream.range(0, 13)
+                .mapToObj(index -> new byte[] {0, 0, 0, 2, (byte) index})
+                .toList();
+        keys.forEach(key -> node.getStore(0).put(key, new byte[400_000]));
+        node.completeCheckpoint();
+        return keys;
     }
 }
