@@ -6,6 +6,10 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import wold.raft.log.RaftLog;
+import wold.raft.log.SpillRing;
+import wold.raft.log.SpilledLog;
+import wold.runtime.ByteWriter;
 
 /** The load appends 650 bytes/s to a log that holds 600 bytes in memory and 9,600 on disk. */
 class SpilledLogTest {
@@ -59,6 +63,19 @@ class SpilledLogTest {
         assertThat(leaderFile.content).isEmpty();
 
         assertThat(countSnapshotsOfRestart()).isOne();
+    }
+
+    @Test
+    void keepsNoSpanBeforeEntriesThatASlowDiskRefused() {
+        var log = new RaftLog();
+        for (int count = 0; count < 20; count++) {
+            log.appendEntry(1, RaftLog.COMMAND, new ByteWriter(0).writeBytes(new byte[90]));
+        }
+        var spilledLog = new SpilledLog(new SpillRing(new FakeScratchFile(_ -> {}), 600), log);
+
+        spilledLog.spillThrough(20, 100);
+
+        assertThat(spilledLog.getBaseIndex()).isEqualTo(20);
     }
 
     private long countSnapshotsOfRestart() {

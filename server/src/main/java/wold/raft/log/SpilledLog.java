@@ -56,8 +56,8 @@ public final class SpilledLog {
             log.writeSpan(writer, previousIndex, endIndex);
             SpillRing.Extent extent = ring.appendBytes(writer.toByteArray());
             if (extent == null) {
-                discardSpans();
-                break;
+                discardThrough(index);
+                return;
             }
             spansByPreviousIndex.put(previousIndex, new Span(previousIndex, endIndex, extent));
             previousIndex = endIndex;
