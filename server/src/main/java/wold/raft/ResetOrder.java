@@ -1,6 +1,7 @@
 package wold.raft;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import wold.runtime.Generations;
 
 /**
@@ -13,9 +14,9 @@ import wold.runtime.Generations;
 public record ResetOrder(int shard, int generation, int sourceId, List<Integer> voters) {
     private static final int MAX_GENERATION = Short.MAX_VALUE;
 
-    /** Throws {@link IllegalArgumentException} for a component that is out of range. */
+    /** Throws {@link IllegalArgumentException} for a component that is out of range. No voter may be null. */
     public ResetOrder {
-        voters = voters.stream().distinct().toList();
+        voters = voters.stream().distinct().collect(Collectors.toUnmodifiableList());
         if (shard < 0 || generation < 1 || generation > MAX_GENERATION || voters.size() < 3) {
             throw new IllegalArgumentException(
                     "expected shard >= 0, generation in 1..%d and at least 3 voters, got shard=%d, generation=%d, voters=%s"

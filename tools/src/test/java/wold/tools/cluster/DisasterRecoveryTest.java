@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,14 @@ class DisasterRecoveryTest {
         cluster.waitUntilServing();
         assertThat(countItems("orders")).isEqualTo(2 * COMMIT_COUNT);
         assertThat(new DisasterRecovery(client).createPlan().orders()).isEmpty();
+    }
+
+    @Test
+    void refusesAnOrderWithANullVoter() {
+        var order = Map.of("Shard", 0, "Generation", 1, "SourceId", 1, "Voters", Arrays.asList(1, 2, null));
+
+        assertThatThrownBy(() -> client.callCluster("ResetShards", Map.of("Orders", List.of(order))))
+                .hasMessageStartingWith("ValidationException");
     }
 
     @Test
