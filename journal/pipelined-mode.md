@@ -36,6 +36,10 @@ an attempt whose last agent has no vote in either pass.
 | both | 1 | 0/3, 436/847 | 9/9, 803/803 | 150 ms |
 | both | 8 | 8/32, 423/837 | 106/106, 755/755 | 212 ms |
 
+On real processes, `--variant operations --rate 5000` ran 72 closed-loop readers over ten hot counters. No read was unsuccessful,
+`TransactGetItems` of all ten had a p99 of 139 ms, and hot purchases one of 156 ms. That is one exploratory run on six cores of a
+shared machine.
+
 ## Defects found afterwards
 
 - **A deadlock with the memory budgets.** A delegated attempt cannot time out, and holds the write budget for which its final
