@@ -59,6 +59,9 @@ public record ClusterConfig(
         if (table.hasKey("founders") && table.hasKey("founders_file")) {
             throw table.createError("founders_file", "cannot be combined with founders");
         }
+        if (!table.hasKey("founders") && !table.hasKey("founders_file")) {
+            throw table.createError("founders_file", "is missing");
+        }
         List<Member> founders = table.hasKey("founders_file")
                 ? FoundersFile.readFile(table.getPath("founders_file"))
                 : MemberConfig.readMembers(table, "founders");

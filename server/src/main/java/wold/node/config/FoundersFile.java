@@ -31,14 +31,17 @@ public final class FoundersFile {
 
     /** Throws {@link StartupException} if the file is wrong. */
     static List<Member> readFile(Path file) {
-        List<String> lines = ConfigTable.readText(file).lines().toList();
+        List<String> lines = ConfigTable.readText(file).lines().map(line -> line.replaceAll("\\h+", " ").strip()).toList();
         if (lines.isEmpty() || !lines.getFirst().equals(HEADER)) {
             throw new StartupException(file + ":1: expected \"" + HEADER + "\"");
         }
         List<Member> founders = new ArrayList<>();
         for (int index = 1; index < lines.size(); index++) {
             try {
-                founders.add(parseMember(lines.get(index).split(" ", -1)));
+                String line = lines.get(index);
+                if (!line.isEmpty() && !line.startsWith("#")) {
+                    founders.add(parseMember(line.split(" ", -1)));
+                }
             } catch (IllegalArgumentException exception) {
                 throw new StartupException(file + ":" + (index + 1) + ": " + exception.getMessage(), exception);
             }
@@ -50,7 +53,10 @@ public final class FoundersFile {
         boolean gatewayOnly =
                 fields.length == REQUIRED_FIELD_COUNT + 1 && fields[REQUIRED_FIELD_COUNT].equals(GATEWAY_ONLY);
         if (fields.length != REQUIRED_FIELD_COUNT && !gatewayOnly) {
-            throw new IllegalArgumentException("expected the fields that line 1 names, separated by single spaces");
+            throw new IllegalArgumentException("expected the fields that line 1 names, got " + List.of(fields));
+        }
+        if (!fields[0].matches("[0-9]+")) {
+            throw new IllegalArgumentException("ID is \"" + fields[0] + "\", expected a positive integer");
         }
         MemberConfig.parseEndpoint(fields[4]);
         return new Member(

@@ -1,5 +1,7 @@
 package wold.tools.cluster;
 
+import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,6 +32,7 @@ public record ClusterFile(
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .build();
 
     /** {@code pid} is that of the latest start, and null for a node that runs on another machine. */
@@ -78,16 +81,28 @@ public record ClusterFile(
 
     static ClusterFile readVerbatim(Path file) {
         try {
-            return MAPPER.readValue(file, ClusterFile.class);
+            ClusterFile stored = MAPPER.readValue(file, ClusterFile.class);
+            if (stored == null) {
+                throw new CommandException("cannot read cluster file " + file + ": expected a JSON object, got null");
+            }
+            return stored;
         } catch (JacksonException exception) {
             // Jackson's own message can quote the secret.
             String problem = switch (exception.getCause()) {
-                case null -> "invalid JSON at " + exception.getLocation().offsetDescription();
+                case null -> describeJsonError(exception);
                 case IllegalArgumentException missingKey -> missingKey.getMessage();
                 case Throwable cause -> cause.getClass().getSimpleName();
             };
             throw new CommandException("cannot read cluster file " + file + ": " + problem, exception);
         }
+    }
+
+    private static String describeJsonError(JacksonException exception) {
+        String location = "line " + Math.max(1, exception.getLocation().getLineNr()) + ": ";
+        if (exception instanceof StreamReadException) {
+            return location + "invalid JSON at column " + exception.getLocation().getColumnNr() + "; comments, trailing commas and duplicate keys are not allowed";
+        }
+        return location + (exception.getPath().isEmpty() ? "expected one JSON object" : "a value of \"" + exception.getPath().getFirst().getPropertyName() + "\" has the wrong type");
     }
 
     public Node getNode(String name) {

@@ -85,6 +85,31 @@ class DeploymentTest {
                 .hasMessageContaining("founders.txt:6: expected the fields");
     }
 
+    @Test
+    void readsSameFoundersWithOtherSpacingAndBlankLines() throws IOException {
+        generateFiles(HOSTS);
+        Path configFile = directory.resolve("out/hosts/127.0.0.2/b0.toml");
+        NodeConfig expected = NodeConfig.readFile(configFile);
+        Path foundersFile = directory.resolve("out/founders.txt");
+        Files.writeString(foundersFile, Files.readString(foundersFile).replace(" ", " \t").replace("\n", " \r\n \r\n") + "# comment");
+        assertThat(NodeConfig.readFile(configFile)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ''                             | line 1: expected one JSON object
+            null                           | expected a JSON object, got null
+            {"region": "a",}               | line 1: invalid JSON at column
+            {"region": "a", "region": "b"} | duplicate keys are not allowed
+            {"secret_access_key": hunter2} | line 1: invalid JSON at column
+            {"nodes": 3}                   | a value of "nodes" has the wrong type
+            {}                             | "access_key_id" is missing
+            """)
+    void namesCauseOfInvalidClusterFile(String json, String expectedMessage) throws IOException {
+        Path file = Files.writeString(directory.resolve("cluster.json"), json);
+        assertThatThrownBy(() -> ClusterFile.read(file)).hasMessageContaining(expectedMessage).hasMessageNotContaining("hunter2");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             127.0.0.4       | hosts.txt:6: expected HOST SITE
