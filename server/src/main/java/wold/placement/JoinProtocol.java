@@ -38,7 +38,12 @@ final class JoinProtocol {
         boolean wasMember = context.getTopology().hasMember(member);
         metadata.updateMap(map -> MembershipChanges.addNode(map, member), status -> {
             if (!wasMember) {
-                LOGGER.info("operation=JoinNode id={} name={} site={} status={}", member.id(), member.name(), member.site(), status);
+                LOGGER.info(
+                        "operation=JoinNode id={} name={} site={} status={}",
+                        member.id(),
+                        member.name(),
+                        member.site(),
+                        status);
             }
             switch (status) {
                 case OK -> context.sendMessage(member.id(), context.cache().getEncodedMap(List.of()));

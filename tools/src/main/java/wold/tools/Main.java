@@ -9,6 +9,7 @@ import wold.tools.backup.BackupCommand;
 import wold.tools.backup.RestoreCommand;
 import wold.tools.bench.BenchCommand;
 import wold.tools.cluster.CommandException;
+import wold.tools.command.CertificateCommand;
 import wold.tools.command.ClusterCommand;
 import wold.tools.command.DemoCommand;
 import wold.tools.command.DeployCommand;
@@ -42,7 +43,8 @@ import wold.tools.command.TransactionCommand;
             StatusPageCommand.class,
             TableCommand.class,
             TransactionCommand.class,
-            KeyCommand.class
+            KeyCommand.class,
+            CertificateCommand.class
         })
 public final class Main {
     private Main() {}

@@ -31,7 +31,10 @@ public final class FoundersFile {
 
     /** Throws {@link StartupException} if the file is wrong. */
     static List<Member> readFile(Path file) {
-        List<String> lines = ConfigTable.readText(file).lines().map(line -> line.replaceAll("\\h+", " ").strip()).toList();
+        List<String> lines = ConfigTable.readText(file)
+                .lines()
+                .map(line -> line.replaceAll("\\h+", " ").strip())
+                .toList();
         if (lines.isEmpty() || !lines.getFirst().equals(HEADER)) {
             throw new StartupException(file + ":1: expected \"" + HEADER + "\"");
         }

@@ -200,7 +200,7 @@ public final class AdminClient implements AutoCloseable {
         return selected;
     }
 
-    private static SSLContext createTlsContext(Path caFile) {
+    static SSLContext createTlsContext(Path caFile) {
         try (InputStream input = Files.newInputStream(caFile)) {
             KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
             authorities.load(null, null);

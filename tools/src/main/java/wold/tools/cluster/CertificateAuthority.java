@@ -42,7 +42,7 @@ final class CertificateAuthority {
     static final String PRIVATE_KEY_FILE = "private-key.pem";
     private static final String CA_KEY_FILE = "ca-key.pem";
     private static final Duration CA_VALIDITY = Duration.ofDays(3650);
-    private static final Duration HOST_VALIDITY = Duration.ofDays(825);
+    static final Duration HOST_VALIDITY = Duration.ofDays(825);
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private CertificateAuthority() {}
@@ -61,18 +61,72 @@ final class CertificateAuthority {
         }
     }
 
-    /** Writes a key, a certificate for {@code host} as server and client, and the authority's certificate. */
-    static void issueCertificate(Path clusterDirectory, String host, Path outputDirectory) {
+    /**
+     * Signs the authority's certificate again if it expires within {@code minValidity}, and returns whether it did.
+     * The key, name and serial number stay, so each version of {@code ca.pem} verifies old and new host certificates.
+     */
+    static boolean extendAuthority(Path clusterDirectory, Duration minValidity) {
         try {
-            var authority = (X509CertificateHolder) readPem(clusterDirectory.resolve(CA_FILE));
-            PrivateKey authorityKey = new JcaPEMKeyConverter()
-                    .getPrivateKey((PrivateKeyInfo) readPem(clusterDirectory.resolve(CA_KEY_FILE)));
+            var authority = readPem(clusterDirectory.resolve(CA_FILE), X509CertificateHolder.class);
+            Instant expiry = authority.getNotAfter().toInstant();
+            if (expiry.isAfter(Instant.now().plus(minValidity))) {
+                return false;
+            }
+            var builder = new X509v3CertificateBuilder(
+                    authority.getIssuer(),
+                    authority.getSerialNumber(),
+                    authority.getNotBefore(),
+                    Date.from(expiry.plus(CA_VALIDITY)),
+                    authority.getSubject(),
+                    authority.getSubjectPublicKeyInfo());
+            for (var identifier : authority.getExtensions().getExtensionOIDs()) {
+                builder.addExtension(authority.getExtension(identifier));
+            }
+            writePem(clusterDirectory.resolve(CA_FILE), signCertificate(builder, readAuthorityKey(clusterDirectory)));
+            return true;
+        } catch (IOException | OperatorCreationException exception) {
+            throw new CommandException("cannot extend the certificate authority: " + exception, exception);
+        }
+    }
+
+    /** Writes a key, a certificate for {@code host} as server and client, and the authority's certificate. */
+    static void issueNodeCertificate(Path clusterDirectory, String host, Duration validity, Path outputDirectory) {
+        issueCertificate(
+                clusterDirectory,
+                host,
+                validity,
+                outputDirectory,
+                PRIVATE_KEY_FILE,
+                KeyPurposeId.id_kp_serverAuth,
+                KeyPurposeId.id_kp_clientAuth);
+    }
+
+    /** Omits client authentication, so that nodes refuse the holder as a peer. The key has the name that HAProxy reads. */
+    static void issueProxyCertificate(Path clusterDirectory, String host, Path outputDirectory) {
+        issueCertificate(
+                clusterDirectory,
+                host,
+                HOST_VALIDITY,
+                outputDirectory,
+                CERTIFICATE_FILE + ".key",
+                KeyPurposeId.id_kp_serverAuth);
+    }
+
+    private static void issueCertificate(
+            Path clusterDirectory,
+            String host,
+            Duration validity,
+            Path outputDirectory,
+            String keyFileName,
+            KeyPurposeId... purposes) {
+        try {
+            var authority = readPem(clusterDirectory.resolve(CA_FILE), X509CertificateHolder.class);
+            PrivateKey authorityKey = readAuthorityKey(clusterDirectory);
             KeyPair keys = generateKeys();
             boolean isAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
             var hostName = new GeneralName(isAddress ? GeneralName.iPAddress : GeneralName.dNSName, host);
-            KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
             X509v3CertificateBuilder builder = createBuilder(
-                            authority.getSubject(), new X500Name("CN=Wold node"), keys, HOST_VALIDITY)
+                            authority.getSubject(), new X500Name("CN=Wold node"), keys, validity)
                     .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(hostName))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -80,7 +134,7 @@ final class CertificateAuthority {
                             Extension.authorityKeyIdentifier,
                             false,
                             new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(authority));
-            writePem(outputDirectory.resolve(PRIVATE_KEY_FILE), new JcaPKCS8Generator(keys.getPrivate(), null));
+            writePem(outputDirectory.resolve(keyFileName), new JcaPKCS8Generator(keys.getPrivate(), null));
             writePem(outputDirectory.resolve(CERTIFICATE_FILE), signCertificate(builder, authorityKey));
             writePem(outputDirectory.resolve(CA_FILE), authority);
         } catch (GeneralSecurityException | IOException | OperatorCreationException exception) {
@@ -116,9 +170,18 @@ final class CertificateAuthority {
         return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key));
     }
 
-    private static Object readPem(Path file) throws IOException {
+    private static PrivateKey readAuthorityKey(Path clusterDirectory) throws IOException {
+        return new JcaPEMKeyConverter()
+                .getPrivateKey(readPem(clusterDirectory.resolve(CA_KEY_FILE), PrivateKeyInfo.class));
+    }
+
+    private static <T> T readPem(Path file, Class<T> type) throws IOException {
         try (var parser = new PEMParser(new StringReader(PrivateFiles.readText(file)))) {
-            return parser.readObject();
+            Object object = parser.readObject();
+            if (!type.isInstance(object)) {
+                throw new IOException(file + " does not start with a PEM block of type " + type.getSimpleName());
+            }
+            return type.cast(object);
         }
     }
 

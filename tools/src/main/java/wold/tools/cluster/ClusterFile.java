@@ -1,7 +1,5 @@
 package wold.tools.cluster;
 
-import tools.jackson.core.exc.StreamReadException;
-import tools.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,6 +7,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -100,9 +100,14 @@ public record ClusterFile(
     private static String describeJsonError(JacksonException exception) {
         String location = "line " + Math.max(1, exception.getLocation().getLineNr()) + ": ";
         if (exception instanceof StreamReadException) {
-            return location + "invalid JSON at column " + exception.getLocation().getColumnNr() + "; comments, trailing commas and duplicate keys are not allowed";
+            return location + "invalid JSON at column "
+                    + exception.getLocation().getColumnNr()
+                    + "; comments, trailing commas and duplicate keys are not allowed";
         }
-        return location + (exception.getPath().isEmpty() ? "expected one JSON object" : "a value of \"" + exception.getPath().getFirst().getPropertyName() + "\" has the wrong type");
+        return location
+                + (exception.getPath().isEmpty()
+                        ? "expected one JSON object"
+                        : "a value of \"" + exception.getPath().getFirst().getPropertyName() + "\" has the wrong type");
     }
 
     public Node getNode(String name) {

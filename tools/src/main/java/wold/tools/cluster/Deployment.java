@@ -2,147 +2,202 @@ package wold.tools.cluster;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import wold.node.NodeIdentity;
+import wold.node.config.ClusterConfig;
 import wold.routing.Member;
-import wold.transport.netty.HostAndPort;
+import wold.tools.cluster.HostsFile.Host;
 
 /**
  * Generates the files of a cluster on real machines: one directory per host under {@code hosts}, to be copied to that
- * host. On an existing cluster directory it adds the hosts that are new.
+ * host. On an existing cluster it adds the hosts that {@code cluster.json} lacks, regenerates missing host files, and
+ * rejects every other change before it writes. A null option takes the value of the newest host, or the default.
  *
- * @param dataDirectory on each host, the parent of the nodes' data directories
+ * @param dataDirectory on each new host, the parent of the nodes' data directories
  */
 public record Deployment(
-        ClusterDirectory directory, int basePort, int shardCount, int replicaCount, String dataDirectory) {
-    private static final int MAX_NODES_PER_HOST = 64;
-
-    /** The last {@code gatewayCount} of the nodes hold no shards. */
-    private record Host(String name, String site, int nodeCount, int gatewayCount) {}
+        ClusterDirectory directory,
+        @Nullable Integer basePort,
+        @Nullable Integer shardCount,
+        @Nullable Integer replicaCount,
+        @Nullable Path dataDirectory) {
+    public static final int DEFAULT_BASE_PORT = 8000;
+    public static final String DEFAULT_DATA_DIRECTORY = "/var/lib/wold";
 
     /** Returns the nodes that were added. */
     public List<ClusterFile.Node> generateFiles(Path hostsFile) {
         if (LocalCluster.isLocal(directory)) {
             throw new CommandException(directory.getPath() + " holds a local cluster; choose another directory");
         }
-        List<Host> hosts = readHosts(hostsFile);
+        List<Host> hosts = HostsFile.readHosts(hostsFile);
         ClusterFile before = directory.exists()
                 ? ClusterFile.readVerbatim(directory.getClusterFilePath())
                 : ClusterDirectory.createClusterFile(CertificateAuthority.CA_FILE, null);
+        ClusterFile after = addHosts(before, selectNewHosts(before, hosts, hostsFile));
+        List<ClusterFile.Node> added =
+                after.nodes().subList(before.nodes().size(), after.nodes().size());
+        added.forEach(ClusterDirectory::createMember);
+        if (directory.exists()) {
+            ClusterConfig config = ClusterConfig.readFile(directory.getPath().resolve(ClusterDirectory.CONFIG_FILE));
+            checkUnchanged("--shards", shardCount, config.shardCount());
+            checkUnchanged("--replicas", replicaCount, config.replicaCount());
+        } else {
+            directory.createConfig(
+                    after,
+                    Objects.requireNonNullElse(shardCount, LocalClusterOptions.AUTOMATIC),
+                    Objects.requireNonNullElse(replicaCount, NodeIdentity.DEFAULT_REPLICA_COUNT),
+                    NetworkProfile.NONE,
+                    null);
+        }
+        // cluster.json is written first, so that a repeated command completes an interrupted one.
+        after.write(directory.getClusterFilePath());
+        List<Member> seeds = ClusterDirectory.selectSeeds(before);
+        List<String> sites = after.listSites();
+        groupByHost(after).values().parallelStream().forEach(nodes -> writeMissingFiles(nodes, sites, seeds));
+        return added;
+    }
+
+    static Path getHostDirectory(ClusterDirectory directory, String hostName) {
+        return directory.getPath().resolve("hosts").resolve(hostName);
+    }
+
+    /** Throws {@link CommandException} unless {@code hosts} lists every deployed host unchanged. */
+    private static List<Host> selectNewHosts(ClusterFile file, List<Host> hosts, Path hostsFile) {
+        Map<String, Host> hostByName = new LinkedHashMap<>();
+        hosts.forEach(host -> hostByName.put(HostsFile.normalizeHostName(host.name()), host));
+        groupByHost(file).forEach((name, nodes) -> {
+            Host listed = hostByName.remove(name);
+            Host deployed = new Host(
+                    listed == null ? name : listed.name(), nodes.getFirst().site(), nodes.size(), (int)
+                            nodes.stream().filter(ClusterFile.Node::gatewayOnly).count());
+            if (!deployed.equals(listed)) {
+                throw new CommandException(
+                        hostsFile + ": expected the deployed host \"" + deployed.formatLine() + "\", got "
+                                + (listed == null ? "no line for it" : "\"" + listed.formatLine() + "\"")
+                                + "; to change or drop the host, first run `wold cluster remove-node` for "
+                                + nodes.stream().map(ClusterFile.Node::name).collect(Collectors.joining(", ")));
+            }
+        });
+        return List.copyOf(hostByName.values());
+    }
+
+    private ClusterFile addHosts(ClusterFile before, List<Host> newHosts) {
+        Collection<List<ClusterFile.Node>> deployedHosts = groupByHost(before).values();
+        int firstPort = resolveOption(
+                "--base-port",
+                basePort,
+                DEFAULT_BASE_PORT,
+                deployedHosts.stream().map(Deployment::getBasePort).toList(),
+                newHosts);
+        Path dataParent = resolveOption(
+                "--data-directory",
+                dataDirectory,
+                Path.of(DEFAULT_DATA_DIRECTORY),
+                before.nodes().stream()
+                        .map(node -> getDataDirectory(node).resolveSibling(""))
+                        .toList(),
+                newHosts);
+        List<String> sites = before.listSites();
         ClusterFile after = before;
-        List<Host> newHosts = hosts.stream()
-                .filter(host -> !directory.exists() || !Files.exists(getHostDirectory(host)))
-                .toList();
         for (Host host : newHosts) {
-            if (!before.nodes().isEmpty() && !before.listSites().contains(host.site())) {
-                throw new CommandException("host " + host.name() + " has site \"" + host.site() + "\", expected one of "
-                        + before.listSites());
+            if (!sites.isEmpty() && !sites.contains(host.site())) {
+                throw new CommandException(
+                        "host " + host.name() + " has site \"" + host.site() + "\", expected one of " + sites);
+            }
+            Path hostDirectory = getHostDirectory(directory, host.name());
+            if (Files.exists(hostDirectory)) {
+                throw new CommandException(
+                        "the nodes of host " + host.name() + " were removed; delete its line or, to reuse"
+                                + " the host, stop those nodes and delete " + hostDirectory);
             }
             for (int i = 0; i < host.nodeCount(); i++) {
                 String name = after.computeNextNodeName(host.site());
-                String endpoint = ClusterDirectory.formatEndpoint(after, host.name(), basePort + 2 * i);
                 after = after.withNode(new ClusterFile.Node(
                         after.computeNextNodeId(),
                         name,
                         host.site(),
-                        endpoint,
+                        ClusterDirectory.formatEndpoint(after, host.name(), firstPort + 2 * i),
                         null,
-                        dataDirectory + "/" + name,
+                        dataParent.resolve(name).toString(),
                         i >= host.nodeCount() - host.gatewayCount()));
             }
         }
-        List<ClusterFile.Node> added =
-                after.nodes().subList(before.nodes().size(), after.nodes().size());
-        added.forEach(ClusterDirectory::createMember);
-        if (!directory.exists()) {
-            directory.createConfig(after, shardCount, replicaCount, NetworkProfile.NONE, null);
-        }
-        Map<Host, List<ClusterFile.Node>> nodesByHost = new HashMap<>();
-        int nodeIndex = 0;
-        for (Host host : newHosts) {
-            nodesByHost.put(host, added.subList(nodeIndex, nodeIndex + host.nodeCount()));
-            nodeIndex += host.nodeCount();
-        }
-        List<Member> seeds = ClusterDirectory.selectSeeds(before);
-        nodesByHost.entrySet().parallelStream()
-                .forEach(entry -> writeHostFiles(entry.getKey(), entry.getValue(), seeds));
-        after.write(directory.getClusterFilePath());
-        return added;
+        return after;
     }
 
-    private void writeHostFiles(Host host, List<ClusterFile.Node> nodes, List<Member> seeds) {
-        Path hostDirectory = getHostDirectory(host);
-        CertificateAuthority.issueCertificate(directory.getPath(), host.name(), hostDirectory);
+    /** Returns the value for {@code newHosts}. Throws {@link CommandException} if {@code requested} would be ignored. */
+    private static <T> T resolveOption(
+            String option, @Nullable T requested, T defaultValue, List<T> deployedValues, List<Host> newHosts) {
+        if (requested == null) {
+            return deployedValues.isEmpty() ? defaultValue : deployedValues.getLast();
+        }
+        if (newHosts.isEmpty() && !deployedValues.isEmpty() && !deployedValues.contains(requested)) {
+            throw new CommandException(option + "=" + requested + " applies only to new hosts, and there are none; the"
+                    + " deployed value is " + deployedValues.getLast());
+        }
+        return requested;
+    }
+
+    private static void checkUnchanged(String option, @Nullable Integer requested, int deployed) {
+        if (requested != null && requested != deployed) {
+            throw new CommandException(option + "=" + requested + " differs from the cluster's " + deployed
+                    + ", which cannot change; deploy a new cluster and restore a backup into it");
+        }
+    }
+
+    private void writeMissingFiles(List<ClusterFile.Node> nodes, List<String> sites, List<Member> seeds) {
+        Path hostDirectory = getHostDirectory(
+                directory, ClusterDirectory.getClientAddress(nodes.getFirst()).host());
+        // The authority's certificate is the last of the three files to be written.
+        if (!Files.exists(hostDirectory.resolve(CertificateAuthority.CA_FILE))) {
+            new ClusterCertificates(directory).issueNodeCertificate(nodes.getFirst(), sites, hostDirectory);
+        }
         for (String name : List.of(ClusterDirectory.CONFIG_FILE, ClusterDirectory.FOUNDERS_FILE)) {
-            // Copies of the founders would make the output grow with the square of the cluster.
-            PrivateFiles.createLink(
-                    hostDirectory.resolve(name), directory.getPath().resolve(name));
-        }
-        for (ClusterFile.Node node : nodes) {
-            Map<String, Object> settings = Map.of(
-                    "cluster_file",
-                    ClusterDirectory.CONFIG_FILE,
-                    "data_directory",
-                    dataDirectory + "/" + node.name(),
-                    "nodes_per_machine",
-                    host.nodeCount());
-            PrivateFiles.writeText(
-                    hostDirectory.resolve(node.name() + ".toml"),
-                    ConfigFiles.formatNode(ClusterDirectory.createMember(node), settings, seeds, true));
-        }
-    }
-
-    private Path getHostDirectory(Host host) {
-        return directory.getPath().resolve("hosts").resolve(host.name());
-    }
-
-    private static List<Host> readHosts(Path file) {
-        List<String> lines =
-                PrivateFiles.readText(file).replaceFirst("^\uFEFF", "").lines().toList();
-        List<Host> hosts = new ArrayList<>();
-        Set<String> names = new HashSet<>();
-        for (int i = 0; i < lines.size(); i++) {
-            String line = lines.get(i).replaceFirst("#.*", "").strip();
-            try {
-                if (!line.isEmpty()) {
-                    hosts.add(parseHost(line));
-                    if (!names.add(hosts.getLast().name())) {
-                        throw new IllegalArgumentException(
-                                "host " + hosts.getLast().name() + " is listed twice");
-                    }
-                }
-            } catch (IllegalArgumentException exception) {
-                throw new CommandException(file + ":" + (i + 1) + ": " + exception.getMessage(), exception);
+            if (!Files.exists(hostDirectory.resolve(name))) {
+                // Copies of the founders would make the output grow with the square of the cluster.
+                PrivateFiles.createLink(
+                        hostDirectory.resolve(name), directory.getPath().resolve(name));
             }
         }
-        return hosts;
+        for (ClusterFile.Node node : nodes) {
+            Path configFile = hostDirectory.resolve(node.name() + ".toml");
+            if (!Files.exists(configFile)) {
+                Map<String, Object> settings = Map.of(
+                        "cluster_file", ClusterDirectory.CONFIG_FILE,
+                        "data_directory", getDataDirectory(node).toString(),
+                        "nodes_per_machine", nodes.size());
+                List<Member> otherSeeds =
+                        seeds.stream().filter(seed -> seed.id() != node.id()).toList();
+                PrivateFiles.writeText(
+                        configFile,
+                        ConfigFiles.formatNode(ClusterDirectory.createMember(node), settings, otherSeeds, true));
+            }
+        }
     }
 
-    private static Host parseHost(String line) {
-        String[] fields = line.split("\\h+", -1);
-        if (!line.matches("\\H+\\h+\\H+(\\h+[0-9]{1,4}){0,2}")) {
-            throw new IllegalArgumentException("expected HOST SITE [NODES [GATEWAYS]], got \"" + line + "\"");
-        }
-        int nodeCount = fields.length >= 3 ? Integer.parseInt(fields[2]) : 1;
-        if (nodeCount < 1 || nodeCount > MAX_NODES_PER_HOST) {
-            throw new IllegalArgumentException("node count is " + nodeCount + ", expected 1 to " + MAX_NODES_PER_HOST);
-        }
-        int gatewayCount = fields.length == 4 ? Integer.parseInt(fields[3]) : 0;
-        if (gatewayCount > nodeCount) {
-            throw new IllegalArgumentException("gateway count is " + gatewayCount + ", expected 0 to " + nodeCount);
-        }
-        try {
-            return new Host(
-                    HostAndPort.parse(new HostAndPort(fields[0], 1).toString()).host(),
-                    fields[1],
-                    nodeCount,
-                    gatewayCount);
-        } catch (IllegalArgumentException exception) {
-            throw new IllegalArgumentException("\"" + fields[0] + "\" is not a host name or IP address", exception);
-        }
+    /** The keys are normalized host names, in order of deployment. */
+    private static Map<String, List<ClusterFile.Node>> groupByHost(ClusterFile file) {
+        return file.nodes().stream()
+                .collect(Collectors.groupingBy(
+                        node -> HostsFile.normalizeHostName(
+                                ClusterDirectory.getClientAddress(node).host()),
+                        LinkedHashMap::new,
+                        Collectors.toList()));
+    }
+
+    private static int getBasePort(List<ClusterFile.Node> hostNodes) {
+        return ClusterDirectory.getClientAddress(hostNodes.getFirst()).port();
+    }
+
+    private static Path getDataDirectory(ClusterFile.Node node) {
+        return node.dataDirectory() == null
+                ? Path.of(DEFAULT_DATA_DIRECTORY, node.name())
+                : Path.of(node.dataDirectory());
     }
 }

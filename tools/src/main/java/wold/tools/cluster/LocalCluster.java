@@ -300,8 +300,8 @@ public final class LocalCluster implements AutoCloseable {
                 getConfigFile(node.name()),
                 ConfigFiles.formatNode(ClusterDirectory.createMember(node), settings, seeds, tls));
         if (tls) {
-            CertificateAuthority.issueCertificate(
-                    directory.getPath(), HOST, directory.getPath().resolve(node.name()));
+            new ClusterCertificates(directory)
+                    .issueNodeCertificate(node, SITES, directory.getPath().resolve(node.name()));
         }
     }
 

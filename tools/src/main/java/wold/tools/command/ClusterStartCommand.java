@@ -1,5 +1,6 @@
 package wold.tools.command;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -64,8 +65,8 @@ final class ClusterStartCommand implements Runnable {
                 basePort,
                 checkRange("--loops", loopCount, 1, Transport.MAX_LOOP_COUNT),
                 checkRange("--memory", memoryMib, Resources.MIN_MEMORY_MIB, Resources.MAX_MEMORY_MIB),
-                shards.shardCount,
-                shards.replicaCount,
+                Objects.requireNonNullElse(shards.shardCount, LocalClusterOptions.AUTOMATIC),
+                Objects.requireNonNullElse(shards.replicaCount, LocalClusterOptions.DEFAULT.replicaCount()),
                 tls);
         LocalCluster cluster;
         if (new ClusterDirectory(directory.path).exists()) {

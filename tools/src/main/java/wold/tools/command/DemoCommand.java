@@ -26,7 +26,9 @@ public final class DemoCommand implements Callable<Integer> {
                 directory,
                 LocalClusterOptions.DEFAULT
                         .withBasePort(FreePorts.findRange(PORT_COUNT))
-                        .withNodesPerSite(1).withLoopCount(1).withShardCount(LocalClusterOptions.AUTOMATIC)
+                        .withNodesPerSite(1)
+                        .withLoopCount(1)
+                        .withShardCount(LocalClusterOptions.AUTOMATIC)
                         .withMemoryMib(NODE_MEMORY_MIB));
         // A hook also covers Ctrl-C, which does not reach the nodes.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {

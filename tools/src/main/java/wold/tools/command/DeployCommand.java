@@ -1,6 +1,7 @@
 package wold.tools.command;
 
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,14 +26,19 @@ public final class DeployCommand implements Runnable {
     @Option(
             names = "--base-port",
             paramLabel = "PORT",
-            description = "On each host, each node takes two ports from here on. Default: ${DEFAULT-VALUE}.")
-    int basePort = 8000;
+            description =
+                    "On each new host, each node takes two ports from here on. Default: as on the newest host, or "
+                            + Deployment.DEFAULT_BASE_PORT + ".")
+    @Nullable
+    Integer basePort;
 
     @Option(
             names = "--data-directory",
             paramLabel = "PATH",
-            description = "Where each host keeps its nodes' data. Default: ${DEFAULT-VALUE}.")
-    String dataDirectory = "/var/lib/wold";
+            description = "Where each new host keeps its nodes' data. Default: as on the newest host, or "
+                    + Deployment.DEFAULT_DATA_DIRECTORY + ".")
+    @Nullable
+    Path dataDirectory;
 
     @Mixin
     ShardOptions shards = new ShardOptions();

@@ -5,6 +5,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import wold.node.config.NodeConfig;
 import wold.node.process.Server;
+import wold.node.tls.TlsReloader;
 
 @Command(name = "server", description = "Run one node until SIGTERM.")
 public final class ServerCommand implements Runnable {
@@ -17,13 +18,18 @@ public final class ServerCommand implements Runnable {
     @Option(names = "--trust-disk", description = TRUST_DISK_DESCRIPTION)
     boolean trustDisk;
 
-    @Option(names = "--print-jvm-options", description = "Check the file, print the node's JVM options and exit.")
+    @Option(
+            names = "--print-jvm-options",
+            description = "Check the configuration and TLS files, print the node's JVM options and exit.")
     boolean printJvmOptions;
 
     @Override
     public void run() {
         NodeConfig config = NodeConfig.readFile(configFile);
         if (printJvmOptions) {
+            if (config.tls() != null) {
+                TlsReloader.checkFiles(config.tls(), config.identity().self());
+            }
             System.out.println(String.join(" ", config.createJvmOptions()));
         } else {
             Server.runNode(config, trustDisk);

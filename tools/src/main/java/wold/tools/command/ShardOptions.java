@@ -1,8 +1,8 @@
 package wold.tools.command;
 
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import wold.node.NodeIdentity;
-import wold.tools.cluster.LocalClusterOptions;
 
 /** The settings that are fixed when a cluster is created. */
 final class ShardOptions {
@@ -11,11 +11,13 @@ final class ShardOptions {
             paramLabel = "N",
             description =
                     "Cannot be changed later. Default: 120 for every four nodes of the largest site, at most 1024.")
-    int shardCount = LocalClusterOptions.AUTOMATIC;
+    @Nullable
+    Integer shardCount;
 
     @Option(
             names = "--replicas",
             paramLabel = "N",
-            description = "3 or 5. Cannot be changed later. Default: ${DEFAULT-VALUE}.")
-    int replicaCount = NodeIdentity.DEFAULT_REPLICA_COUNT;
+            description = "3 or 5. Cannot be changed later. Default: " + NodeIdentity.DEFAULT_REPLICA_COUNT + ".")
+    @Nullable
+    Integer replicaCount;
 }

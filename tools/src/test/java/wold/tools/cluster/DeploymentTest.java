@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import wold.node.config.NodeConfig;
 import wold.routing.Topology;
+import wold.tools.Main;
 
 class DeploymentTest {
     private static final String HOSTS =
@@ -91,7 +94,9 @@ class DeploymentTest {
         Path configFile = directory.resolve("out/hosts/127.0.0.2/b0.toml");
         NodeConfig expected = NodeConfig.readFile(configFile);
         Path foundersFile = directory.resolve("out/founders.txt");
-        Files.writeString(foundersFile, Files.readString(foundersFile).replace(" ", " \t").replace("\n", " \r\n \r\n") + "# comment");
+        Files.writeString(
+                foundersFile,
+                Files.readString(foundersFile).replace(" ", " \t").replace("\n", " \r\n \r\n") + "# comment");
         assertThat(NodeConfig.readFile(configFile)).isEqualTo(expected);
     }
 
@@ -107,7 +112,9 @@ class DeploymentTest {
             """)
     void namesCauseOfInvalidClusterFile(String json, String expectedMessage) throws IOException {
         Path file = Files.writeString(directory.resolve("cluster.json"), json);
-        assertThatThrownBy(() -> ClusterFile.read(file)).hasMessageContaining(expectedMessage).hasMessageNotContaining("hunter2");
+        assertThatThrownBy(() -> ClusterFile.read(file))
+                .hasMessageContaining(expectedMessage)
+                .hasMessageNotContaining("hunter2");
     }
 
     @ParameterizedTest
@@ -124,8 +131,70 @@ class DeploymentTest {
         assertThat(directory.resolve("out")).doesNotExist();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            127.0.0.4 b     | --replicas=5          | --replicas=5 differs from the cluster's 3
+            127.0.0.4 b     | --shards=32           | --shards=32 differs from the cluster's 16
+            127.0.0.4 b     | --base-port=9000      | --base-port=9000 applies only to new hosts
+            127.0.0.4 b     | --data-directory=/srv | the deployed value is /mnt/wold
+            127.0.0.4 c     | --shards=16           | expected the deployed host "127.0.0.4 b 1 0", got "127.0.0.4 c 1 0"
+            127.0.0.4 b 2   | --shards=16           | got "127.0.0.4 b 2 0"
+            127.0.0.4 b 1 1 | --shards=16           | got "127.0.0.4 b 1 1"
+            127.0.0.5 b     | --shards=16           | got no line for it
+            """)
+    void refusesChangeOfDeployedSetting(String line, String option, String expectedMessage) throws IOException {
+        generateFiles(HOSTS + "127.0.0.4 b");
+        String expectedJson = Files.readString(directory.resolve("out/cluster.json"));
+        assertThat(runDeploy(HOSTS + line, option)).contains(expectedMessage);
+        assertThat(directory.resolve("out/cluster.json")).hasContent(expectedJson);
+    }
+
+    @Test
+    void inheritsOmittedOptionsFromNewestHost() throws IOException {
+        generateFiles(HOSTS);
+        assertThat(runDeploy(HOSTS + "127.0.0.4 b", "--base-port=9000")).isEmpty();
+        assertThat(runDeploy(HOSTS + "127.0.0.4 b\n127.0.0.5 c", "--replicas=3"))
+                .isEmpty();
+        NodeConfig config = NodeConfig.readFile(directory.resolve("out/hosts/127.0.0.5/c1.toml"));
+        assertThat(config.dataDirectory()).hasToString("/mnt/wold/c1");
+        assertThat(config.identity().self().endpoint()).isEqualTo("https://127.0.0.5:9000");
+    }
+
+    @Test
+    void regeneratesMissingHostDirectoryWithSameNodes() throws IOException {
+        generateFiles(HOSTS);
+        Path configFile = directory.resolve("out/hosts/127.0.0.1/a1.toml");
+        NodeConfig expected = NodeConfig.readFile(configFile);
+        Files.move(configFile.getParent(), directory.resolve("moved"));
+        assertThat(generateFiles(HOSTS)).isEmpty();
+        NodeConfig actual = NodeConfig.readFile(configFile);
+        assertThat(actual.identity().self()).isEqualTo(expected.identity().self());
+        assertThat(actual.dataDirectory()).isEqualTo(expected.dataDirectory());
+        assertThat(actual.tls().privateKeyFile()).exists();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"db.example, DB.Example", "db.example, db.example.", "::1, 0:0:0:0:0:0:0:1"})
+    void recognizesOtherSpellingOfHost(String name, String otherSpelling) throws IOException {
+        generateFiles(HOSTS + name + " a");
+        assertThat(generateFiles(HOSTS + otherSpelling + " a")).isEmpty();
+        assertThatThrownBy(() -> generateFiles(HOSTS + name + " a\n" + otherSpelling + " a"))
+                .hasMessageContaining("is listed twice");
+    }
+
+    /** Returns the error output. */
+    private String runDeploy(String hosts, String option) throws IOException {
+        Path hostsFile = Files.writeString(directory.resolve("hosts.txt"), hosts);
+        var errors = new StringWriter();
+        int exitCode = Main.createCommandLine()
+                .setErr(new PrintWriter(errors))
+                .execute("deploy", "--hosts=" + hostsFile, "--dir=" + directory.resolve("out"), option);
+        assertThat(exitCode).isEqualTo(errors.toString().isEmpty() ? 0 : 1);
+        return errors.toString();
+    }
+
     private List<ClusterFile.Node> generateFiles(String hosts) throws IOException {
-        return new Deployment(new ClusterDirectory(directory.resolve("out")), 8000, 16, 3, "/var/lib/wold")
+        return new Deployment(new ClusterDirectory(directory.resolve("out")), 8000, 16, 3, Path.of("/mnt/wold"))
                 .generateFiles(Files.writeString(directory.resolve("hosts.txt"), hosts));
     }
 }

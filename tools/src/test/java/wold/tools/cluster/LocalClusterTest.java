@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -87,12 +88,18 @@ class LocalClusterTest {
     void refusesPeerWithCertificateOfAnotherAuthority(@TempDir Path otherDirectory) throws IOException {
         try (LocalCluster cluster = LocalCluster.create(directory, OPTIONS.withBasePort(FreePorts.findRange(6)))) {
             CertificateAuthority.createAuthority(otherDirectory, "other");
-            CertificateAuthority.issueCertificate(otherDirectory, "127.0.0.1", otherDirectory.resolve("host"));
+            CertificateAuthority.issueNodeCertificate(
+                    otherDirectory, "127.0.0.1", Duration.ofDays(1), otherDirectory.resolve("host"));
             for (String name : List.of(CertificateAuthority.CERTIFICATE_FILE, CertificateAuthority.PRIVATE_KEY_FILE)) {
                 Files.writeString(
                         directory.resolve("b0").resolve(name),
                         Files.readString(otherDirectory.resolve("host").resolve(name)));
             }
+            // b0 trusts both authorities, so it passes its own check and only a0 can refuse the connection.
+            Files.writeString(
+                    directory.resolve("b0/ca.pem"),
+                    Files.readString(otherDirectory.resolve("ca.pem")),
+                    StandardOpenOption.APPEND);
             cluster.startNode("a0");
             cluster.launchNode("b0", false);
             assertThat(Polling.waitUntil(

@@ -16,8 +16,7 @@ class ShardCountsTest {
         Path hosts = Files.writeString(
                 directory.resolve("hosts.txt"), "127.0.0.1 a\n127.0.0.2 b " + nodeCounts + "\n127.0.0.3 c\n");
         Path output = directory.resolve("cluster");
-        new Deployment(new ClusterDirectory(output), 8000, LocalClusterOptions.AUTOMATIC, 3, "/var/lib/wold")
-                .generateFiles(hosts);
+        new Deployment(new ClusterDirectory(output), null, null, null, null).generateFiles(hosts);
         assertThat(Files.readAllLines(output.resolve("cluster.toml"))).contains("shards = " + expected);
     }
 }

@@ -1,0 +1,90 @@
+# Alert rules for one cluster whose nodes are scraped as job "wold". See docs/monitoring.md.
+groups:
+  - name: wold
+    rules:
+      - alert: WoldNoNodeScraped
+        expr: absent(up{job="wold"} == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No node answers a scrape.
+      - alert: WoldShardsWithoutLeader
+        expr: sum by (job) (wold_leaders) < max by (job) (wold_shards)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Some shards have no serving leader. Run `wold cluster status`.
+      - alert: WoldNodeDown
+        expr: up{job="wold"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The node does not answer scrapes. Start or replace it.
+      - alert: WoldNodeNotReady
+        expr: wold_ready == 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: The node is not ready. Its /ready page states the reason.
+      - alert: WoldNodeRestarting
+        expr: changes(process_start_time_seconds{job="wold"}[15m]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: The node restarted more than twice in 15 minutes. Read its log.
+      - alert: WoldStorageRefusesWrites
+        expr: wold_storage_refuses_writes == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The disk is full, or checkpoints lag. Free space or add nodes.
+      - alert: WoldDiskFilling
+        expr: predict_linear(wold_disk_free_bytes[6h], 24 * 3600) < 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: At the current rate the disk is full within 24 hours.
+      - alert: WoldServerErrors
+        expr: sum by (job) (rate(wold_requests_total{result="server_error"}[5m])) / sum by (job) (rate(wold_requests_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Over 1% of requests fail with a server error.
+      - alert: WoldThrottling
+        expr: sum by (job) (rate(wold_requests_total{result="throttled"}[5m])) / sum by (job) (rate(wold_requests_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of requests are throttled. Add capacity.
+      - alert: WoldSlowRequests
+        expr: sum by (job) (rate(wold_request_duration_seconds_bucket{le="0.5"}[5m])) / sum by (job) (rate(wold_request_duration_seconds_count[5m])) < 0.99
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of requests take more than 500 ms.
+      - alert: WoldItemBlocked
+        expr: wold_oldest_mark_seconds > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A pending transaction has blocked an item for more than 10 s.
+      - alert: WoldMalformedPeerMessages
+        expr: increase(wold_peer_malformed_messages_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The node cannot decode messages of a peer. Read its log.
+      - alert: WoldCertificateExpiresSoon
+        expr: wold_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate expires within 30 days. Run `wold certificate renew`.
+      - alert: WoldCertificateExpiryImminent
+        expr: wold_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: The certificate expires within 7 days. Run `wold certificate renew`.
+      - alert: WoldCertificateReloadFailed
+        expr: wold_certificate_reload_failed == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The TLS files on disk are invalid, so the node cannot restart. Read its log.

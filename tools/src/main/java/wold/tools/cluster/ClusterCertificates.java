@@ -1,0 +1,91 @@
+package wold.tools.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Issues and renews the certificates in the directory of a local or deployed cluster. */
+public record ClusterCertificates(ClusterDirectory directory) {
+    /** A missed renewal disconnects one site this long before the cluster loses its majority. */
+    private static final Duration EXPIRY_OFFSET_PER_SITE = Duration.ofDays(30);
+
+    /** If {@code authorityExtended}, clients need the new {@code ca.pem} before their copy expires. */
+    public record Renewal(int certificateCount, boolean authorityExtended) {}
+
+    /** Replaces the key and the certificate of every host and proxy. */
+    public Renewal renewCertificates() {
+        ClusterFile file = readTlsClusterFile();
+        boolean authorityExtended =
+                CertificateAuthority.extendAuthority(directory.getPath(), CertificateAuthority.HOST_VALIDITY);
+        boolean isLocal = LocalCluster.isLocal(directory);
+        Map<Path, ClusterFile.Node> nodeByDirectory = new HashMap<>();
+        for (ClusterFile.Node node : file.nodes()) {
+            nodeByDirectory.put(
+                    isLocal
+                            ? directory.getPath().resolve(node.name())
+                            : Deployment.getHostDirectory(
+                                    directory,
+                                    ClusterDirectory.getClientAddress(node).host()),
+                    node);
+        }
+        List<String> sites = file.listSites();
+        nodeByDirectory.entrySet().parallelStream()
+                .forEach(entry -> issueNodeCertificate(entry.getValue(), sites, entry.getKey()));
+        List<String> proxyHosts = listProxyHosts();
+        proxyHosts.forEach(this::issueProxyCertificate);
+        return new Renewal(nodeByDirectory.size() + proxyHosts.size(), authorityExtended);
+    }
+
+    /** Returns the directory with the files for a load balancer that clients reach as {@code host}. */
+    public Path issueProxyCertificate(String host) {
+        var _ = readTlsClusterFile();
+        try {
+            HostsFile.checkHostName(host);
+        } catch (IllegalArgumentException exception) {
+            throw new CommandException("cannot issue a certificate: " + exception.getMessage(), exception);
+        }
+        Path outputDirectory = getProxiesDirectory().resolve(host);
+        CertificateAuthority.issueProxyCertificate(directory.getPath(), host, outputDirectory);
+        return outputDirectory;
+    }
+
+    void issueNodeCertificate(ClusterFile.Node node, List<String> sites, Path outputDirectory) {
+        CertificateAuthority.issueNodeCertificate(
+                directory.getPath(),
+                ClusterDirectory.getClientAddress(node).host(),
+                CertificateAuthority.HOST_VALIDITY.minus(
+                        EXPIRY_OFFSET_PER_SITE.multipliedBy(sites.indexOf(node.site()))),
+                outputDirectory);
+    }
+
+    private ClusterFile readTlsClusterFile() {
+        ClusterFile file = directory.readClusterFile();
+        if (file.caFile() == null) {
+            throw new CommandException("the cluster in " + directory.getPath() + " does not use TLS");
+        }
+        return file;
+    }
+
+    private Path getProxiesDirectory() {
+        return directory.getPath().resolve("proxies");
+    }
+
+    private List<String> listProxyHosts() {
+        if (!Files.exists(getProxiesDirectory())) {
+            return List.of();
+        }
+        try (Stream<Path> paths = Files.list(getProxiesDirectory())) {
+            return paths.filter(Files::isDirectory)
+                    .map(path -> path.getFileName().toString())
+                    .toList();
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot list " + getProxiesDirectory(), exception);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package wold.tools.cluster;
+
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import wold.transport.netty.HostAndPort;
+
+/** Parses the input of {@code wold deploy}: one {@code HOST SITE [NODES [GATEWAYS]]} per line. */
+final class HostsFile {
+    private static final int MAX_NODES_PER_HOST = 64;
+
+    /** The last {@code gatewayCount} of the nodes hold no shards. */
+    record Host(String name, String site, int nodeCount, int gatewayCount) {
+        String formatLine() {
+            return name + " " + site + " " + nodeCount + " " + gatewayCount;
+        }
+    }
+
+    private HostsFile() {}
+
+    /** Maps every spelling of a DNS name or IP address to one string, without a DNS lookup. */
+    static String normalizeHostName(String name) {
+        InetAddress address = NetUtil.createInetAddressFromIpAddressString(name);
+        return address == null ? name.toLowerCase(Locale.ROOT).replaceFirst("\\.$", "") : address.getHostAddress();
+    }
+
+    static void checkHostName(String name) {
+        try {
+            HostAndPort.parse(new HostAndPort(name, 1).toString());
+        } catch (IllegalArgumentException exception) {
+            throw new IllegalArgumentException("\"" + name + "\" is not a host name or IP address", exception);
+        }
+    }
+
+    static List<Host> readHosts(Path file) {
+        List<String> lines =
+                PrivateFiles.readText(file).replaceFirst("^\uFEFF", "").lines().toList();
+        List<Host> hosts = new ArrayList<>();
+        Set<String> names = new HashSet<>();
+        for (int i = 0; i < lines.size(); i++) {
+            String line = lines.get(i).replaceFirst("#.*", "").strip();
+            try {
+                if (!line.isEmpty()) {
+                    hosts.add(parseHost(line));
+                    if (!names.add(normalizeHostName(hosts.getLast().name()))) {
+                        throw new IllegalArgumentException(
+                                "host " + hosts.getLast().name() + " is listed twice");
+                    }
+                }
+            } catch (IllegalArgumentException exception) {
+                throw new CommandException(file + ":" + (i + 1) + ": " + exception.getMessage(), exception);
+            }
+        }
+        return hosts;
+    }
+
+    private static Host parseHost(String line) {
+        String[] fields = line.split("\\h+", -1);
+        if (!line.matches("\\H+\\h+\\H+(\\h+[0-9]{1,4}){0,2}")) {
+            throw new IllegalArgumentException("expected HOST SITE [NODES [GATEWAYS]], got \"" + line + "\"");
+        }
+        int nodeCount = fields.length >= 3 ? Integer.parseInt(fields[2]) : 1;
+        if (nodeCount < 1 || nodeCount > MAX_NODES_PER_HOST) {
+            throw new IllegalArgumentException("node count is " + nodeCount + ", expected 1 to " + MAX_NODES_PER_HOST);
+        }
+        int gatewayCount = fields.length == 4 ? Integer.parseInt(fields[3]) : 0;
+        if (gatewayCount > nodeCount) {
+            throw new IllegalArgumentException("gateway count is " + gatewayCount + ", expected 0 to " + nodeCount);
+        }
+        checkHostName(fields[0]);
+        return new Host(fields[0], fields[1], nodeCount, gatewayCount);
+    }
+}
