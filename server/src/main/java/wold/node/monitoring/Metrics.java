@@ -19,6 +19,7 @@ import org.HdrHistogram.Histogram;
 import wold.gateway.GatewayStatistics;
 import wold.gateway.http.Response;
 import wold.node.NodeStatus;
+import wold.node.tls.CertificateStatus;
 import wold.raft.RaftStatistics;
 import wold.runtime.LoopStorage;
 import wold.storage.StorageStatistics;
@@ -49,6 +50,9 @@ final class Metrics {
         scrape.addReplicationMetrics(snapshot);
         scrape.addStorageMetrics(snapshot);
         scrape.addProcessMetrics(snapshot);
+        if (snapshot.certificate() != null) {
+            scrape.addCertificateMetrics(snapshot.certificate());
+        }
         var output = new ByteArrayOutputStream();
         try {
             PrometheusTextFormatWriter.create().write(output, scrape.metrics.build());
@@ -137,6 +141,10 @@ final class Metrics {
 
     private void addReplicationMetrics(ProcessSnapshot snapshot) {
         NodeStatus status = snapshot.status();
+        addGauge(
+                "shards",
+                "Shards of the cluster, the metadata group included",
+                status.map().topology().getShardCount() + 1);
         addGauge("replicas", "Shard replicas on this node", status.replicas().size());
         addGauge(
                 "leaders",
@@ -231,6 +239,17 @@ final class Metrics {
                 "peer_malformed_messages",
                 "Peer messages that could not be decoded",
                 transport.malformedMessages().sum());
+    }
+
+    private void addCertificateMetrics(CertificateStatus certificate) {
+        addGauge(
+                "certificate_expiry_timestamp_seconds",
+                "Unix time at which the certificate in use or its authority expires",
+                certificate.expiryMillis() / 1000);
+        addGauge(
+                "certificate_reload_failed",
+                "1 if the TLS files on disk are invalid and the previous ones are in use",
+                certificate.reloadError() == null ? 0 : 1);
     }
 
     private void addGauge(String name, String help, Number value) {

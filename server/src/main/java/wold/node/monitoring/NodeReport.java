@@ -12,6 +12,7 @@ import wold.item.Items;
 import wold.item.KeyLayout;
 import wold.item.KeySchema;
 import wold.node.NodeStatus;
+import wold.node.tls.CertificateStatus;
 import wold.raft.ReplicaStatus;
 import wold.runtime.LoopStorage;
 import wold.transaction.support.TransactionStatistics;
@@ -22,6 +23,7 @@ import wold.transaction.support.TransactionStatistics;
  * @param unreadyReason null if the node is ready
  * @param ledShards the shards that this node serves as leader
  * @param latencyMicros a compressed HdrHistogram of all requests
+ * @param certificate null without TLS
  */
 public record NodeReport(
         int id,
@@ -41,7 +43,8 @@ public record NodeReport(
         long declinedCount,
         long conflictCount,
         byte[] latencyMicros,
-        List<ContendedKey> contendedKeys) {
+        List<ContendedKey> contendedKeys,
+        @Nullable CertificateStatus certificate) {
 
     public static final String LOST_DISKS_ADVICE =
             "cannot prove that every commit survives, because most replicas have empty or old disks"
@@ -78,7 +81,8 @@ public record NodeReport(
                 snapshot.sumTransactions(TransactionStatistics::declinedCount),
                 snapshot.sumTransactions(TransactionStatistics::conflictCount),
                 encodeHistogram(snapshot.mergeLatencyMicros()),
-                listContendedKeys(status));
+                listContendedKeys(status),
+                snapshot.certificate());
     }
 
     private static List<ContendedKey> listContendedKeys(NodeStatus status) {

@@ -6,6 +6,7 @@ import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.GatewayStatistics;
 import wold.node.NodeStatus;
+import wold.node.tls.CertificateStatus;
 import wold.raft.RaftStatistics;
 import wold.raft.ReplicaStatus;
 import wold.routing.NodeEntry;
@@ -13,7 +14,7 @@ import wold.runtime.LoopStorage;
 import wold.transaction.support.TransactionStatistics;
 import wold.transport.TransportCounters;
 
-/** The state of a node's process at one moment. */
+/** The state of a node's process at one moment. {@code certificate} is null without TLS. */
 public record ProcessSnapshot(
         NodeStatus status,
         List<GatewayStatistics> gateways,
@@ -24,7 +25,8 @@ public record ProcessSnapshot(
         long loopLagNanos,
         int peerConnectionCount,
         long unsentFrameCount,
-        TransportCounters transport) {
+        TransportCounters transport,
+        @Nullable CertificateStatus certificate) {
 
     /** Returns why clients should not be sent to this node, or null if it is ready. */
     @Nullable

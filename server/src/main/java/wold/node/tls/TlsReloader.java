@@ -10,12 +10,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.node.config.TlsFiles;
 import wold.routing.Member;
+import wold.transport.netty.TcpSettings;
 
 /**
  * Supplies new connections with the contexts of the latest valid TLS files. Established connections are unaffected by
  * a reload. Any thread may call the getters.
  */
-public final class TlsReloader {
+public final class TlsReloader implements TcpSettings.Tls {
     private static final Logger LOG = LoggerFactory.getLogger(TlsReloader.class);
     private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -51,10 +52,12 @@ public final class TlsReloader {
         return contexts.api();
     }
 
+    @Override
     public SslContext getClientContext() {
         return contexts.peerClient();
     }
 
+    @Override
     public SslContext getServerContext() {
         return contexts.peerServer();
     }

@@ -62,7 +62,7 @@ final class Lane {
     void acceptConnection(Channel channel, ByteBuf firstBytes) {
         TcpSettings.Tls tls = network.settings.tls();
         if (tls != null) {
-            channel.pipeline().addLast(tls.server().newHandler(channel.alloc(), network.handshakeExecutor));
+            channel.pipeline().addLast(tls.getServerContext().newHandler(channel.alloc(), network.handshakeExecutor));
         }
         Connection.attachAccepted(this, channel);
         channel.pipeline().fireChannelRead(firstBytes).fireChannelReadComplete();
@@ -119,7 +119,7 @@ final class Lane {
         TcpSettings.Tls tls = network.settings.tls();
         if (tls != null) {
             channel.pipeline()
-                    .addLast(tls.client()
+                    .addLast(tls.getClientContext()
                             .newHandler(channel.alloc(), address.host(), address.port(), network.handshakeExecutor));
         }
         Connection connection = Connection.attachDialed(this, channel, nodeId);

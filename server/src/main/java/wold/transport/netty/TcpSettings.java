@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record TcpSettings(
         String clusterId, PeerIdentity self, @Nullable Tls tls, InjectedConditions conditions) {
-    /** Both contexts present the node's certificate and require one from the peer. */
-    public record Tls(SslContext client, SslContext server) {}
+    /** Both contexts present the node's certificate and require one from the peer. Each connection fetches its own. */
+    public interface Tls {
+        SslContext getClientContext();
+
+        SslContext getServerContext();
+    }
 }

@@ -1,6 +1,8 @@
 package wold.tools.cluster;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -16,6 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wold.node.monitoring.ClusterReport;
 import wold.node.monitoring.NodeReport;
+import wold.node.tls.CertificateStatus;
 import wold.raft.ReplicaStatus;
 import wold.routing.NodeEntry;
 import wold.runtime.LoopStorage;
@@ -28,11 +31,31 @@ import wold.runtime.LoopStorage;
 public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placement) {
     private static final int MAX_CONCURRENT_REQUESTS = 128;
     private static final int MAX_LISTED_SHARDS = 8;
+    private static final Duration MIN_CERTIFICATE_VALIDITY = Duration.ofDays(30);
 
     /** {@code report} is null if the node did not answer, and then {@code failure} says why. */
     public record NodeView(ClusterFile.Node node, @Nullable NodeReport report, String failure) {
         public boolean isReady() {
             return report != null && report.unreadyReason() == null;
+        }
+
+        /** Returns the conditions that need an operator although the node may be ready. */
+        List<String> listWarnings() {
+            List<String> warnings = new ArrayList<>();
+            if (report != null && report.pressure() != LoopStorage.Pressure.NONE) {
+                warnings.add("refuses writes: " + report.pressure());
+            }
+            CertificateStatus certificate = report == null ? null : report.certificate();
+            if (certificate != null) {
+                Instant expiry = Instant.ofEpochMilli(certificate.expiryMillis());
+                if (expiry.isBefore(Instant.now().plus(MIN_CERTIFICATE_VALIDITY))) {
+                    warnings.add("certificate expires at " + expiry);
+                }
+                if (certificate.reloadError() != null) {
+                    warnings.add("cannot reload TLS files: " + certificate.reloadError());
+                }
+            }
+            return warnings;
         }
     }
 
@@ -73,6 +96,19 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
         return placement != null && listLeaderlessShards(placement).isEmpty();
     }
 
+    /** Returns the names of the nodes that are unreachable, not ready, dead in the cluster map, or have a warning. */
+    public List<String> listDegradedNodes() {
+        Stream<String> deadNames = placement == null
+                ? Stream.empty()
+                : placement.nodes().stream()
+                        .filter(node -> node.state() == NodeEntry.State.DEAD)
+                        .map(ClusterReport.Node::name);
+        Stream<String> unhealthyNames = nodes.stream()
+                .filter(view -> !view.isReady() || !view.listWarnings().isEmpty())
+                .map(view -> view.node().name());
+        return Stream.concat(unhealthyNames, deadNames).distinct().toList();
+    }
+
     /** Returns whether every node is ready and every shard serves at its preferred leader. */
     public boolean isSettled() {
         return placement != null
@@ -107,9 +143,7 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
             if (report.warmingUp()) {
                 parts.add("warming up");
             }
-            if (report.pressure() != LoopStorage.Pressure.NONE) {
-                parts.add("refuses writes: " + report.pressure());
-            }
+            parts.addAll(view.listWarnings());
         }
         NodeEntry.State state = findState(view.node().name());
         if (state != null && state != NodeEntry.State.ACTIVE) {

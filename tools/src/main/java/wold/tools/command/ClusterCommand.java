@@ -20,6 +20,9 @@ import wold.tools.cluster.MembershipCommands;
                 "Run a three-site cluster on this machine; status, remove-node and recover also serve a deployed one.",
         subcommands = ClusterStartCommand.class)
 public final class ClusterCommand {
+    /** Exit code 2 denotes a usage error. */
+    private static final int DEGRADED_EXIT_CODE = 3;
+
     static final class DirectoryOption {
         @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The cluster's directory.")
         Path path = Path.of("");
@@ -35,7 +38,10 @@ public final class ClusterCommand {
         System.out.println("Stopped.");
     }
 
-    @Command(name = "status", description = "Show nodes, leaders and waiting shards. Exits with 1 unless all serve.")
+    @Command(
+            name = "status",
+            description =
+                    "Show nodes, leaders and waiting shards. Exits with 0 if all is healthy, 1 if a shard does not serve, and 3 if all shards serve but a node is degraded.")
     int printStatus(@Mixin DirectoryOption directory) {
         ClusterDirectory cluster = new ClusterDirectory(directory.path);
         try (AdminClient client = new AdminClient(cluster.readClusterFile())) {
@@ -46,7 +52,14 @@ public final class ClusterCommand {
             if (!isolatedNames.isEmpty()) {
                 System.out.println("Isolated: " + String.join(", ", isolatedNames));
             }
-            return status.isServing() ? 0 : 1;
+            List<String> degradedNames = status.listDegradedNodes();
+            if (!degradedNames.isEmpty()) {
+                System.out.println("Degraded: " + String.join(", ", degradedNames));
+            }
+            if (!status.isServing()) {
+                return 1;
+            }
+            return degradedNames.isEmpty() ? 0 : DEGRADED_EXIT_CODE;
         }
     }
 

@@ -22,13 +22,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Runs examples/haproxy/haproxy.cfg in front of real node processes. */
 class HaproxyClusterTest {
-    private static final int WRITER_COUNT = 16;
-    private static final int WRITES_PER_PHASE = 200;
-
-    /** Sent without an invocation id, so that the cluster cannot deduplicate a replay. */
-    private static final String INCREMENT = """
-            {"TableName": "counters", "Key": {"id": {"N": "%d"}},
-             "UpdateExpression": "ADD write_count :one", "ExpressionAttributeValues": {":one": {"N": "1"}}}""";
+    private static final int WRITER_COUNT = 32;
+    private static final int WRITES_PER_PHASE = 500;
 
     private final AtomicInteger nextId = new AtomicInteger();
     private final AtomicInteger failureCount = new AtomicInteger();
@@ -40,8 +35,9 @@ class HaproxyClusterTest {
 
     /** a0 leads the shards. c0 only forwards requests, so those in flight commit after it is killed. */
     @ParameterizedTest
-    @CsvSource({"a0, c0", "c0, a0"})
-    void failsOverWithoutReplayingPlainWrites(String primaryName, String backupName) throws IOException {
+    @CsvSource({"a0, c0, false", "c0, a0, true"})
+    void failsOverWithoutReplayingPlainWrites(String primaryName, String backupName, boolean hasTwoActiveServers)
+            throws IOException {
         int basePort = FreePorts.findRange(7);
         String proxyAddress = "127.0.0.1:" + (basePort + 6);
         var proxy = new ClusterFile.Node(0, "proxy", "a", "https://" + proxyAddress, null, null, false);
@@ -58,7 +54,8 @@ class HaproxyClusterTest {
                             "TableName", "counters",
                             "KeySchema", List.of(Map.of("AttributeName", "id", "KeyType", "HASH")),
                             "AttributeDefinitions", List.of(Map.of("AttributeName", "id", "AttributeType", "N"))));
-            Process haproxy = startHaproxy(cluster, proxyAddress, List.of(primaryName, "b0", backupName));
+            Process haproxy =
+                    startHaproxy(cluster, proxyAddress, List.of(primaryName, "b0", backupName), hasTwoActiveServers);
             try (var writers = Executors.newVirtualThreadPerTaskExecutor()) {
                 try {
                     for (int i = 0; i < WRITER_COUNT; i++) {
@@ -85,12 +82,17 @@ class HaproxyClusterTest {
         }
     }
 
-    private Process startHaproxy(LocalCluster cluster, String proxyAddress, List<String> nodeNames) throws IOException {
+    private Process startHaproxy(
+            LocalCluster cluster, String proxyAddress, List<String> nodeNames, boolean hasTwoActiveServers)
+            throws IOException {
         Path certificateDirectory =
                 new ClusterCertificates(new ClusterDirectory(directory)).issueProxyCertificate("127.0.0.1");
         String config = Files.readString(Path.of("../examples/haproxy/haproxy.cfg"))
                 .replace("/etc/haproxy/wold", certificateDirectory.toString())
                 .replace(":8443", proxyAddress);
+        if (hasTwoActiveServers) {
+            config = config.replace("10.0.2.1:8000 backup", "10.0.2.1:8000");
+        }
         for (int i = 0; i < nodeNames.size(); i++) {
             ClusterFile.Node node = cluster.getClusterFile().getNode(nodeNames.get(i));
             config = config.replace(
@@ -110,12 +112,11 @@ class HaproxyClusterTest {
     private void sendWrites(AdminClient client, ClusterFile.Node proxy) {
         while (!stopped) {
             int id = nextId.getAndIncrement();
+            // Unequal delays spread the writers over all phases of a request.
+            LockSupport.parkNanos(Duration.ofMillis(id * 7L % 40).toNanos());
             try {
                 client.sendRequest(
-                                proxy,
-                                "UpdateItem",
-                                INCREMENT.formatted(id).getBytes(UTF_8),
-                                AdminClient.OPERATION_TIMEOUT)
+                                proxy, "UpdateItem", formatIncrement(id).getBytes(UTF_8), AdminClient.OPERATION_TIMEOUT)
                         .requireSuccess();
                 acknowledgedIds.add(id);
             } catch (IOException | CommandException exception) {
@@ -123,6 +124,13 @@ class HaproxyClusterTest {
                 LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
             }
         }
+    }
+
+    /** The request is sent without an invocation id, so the cluster cannot deduplicate a replay. */
+    private static String formatIncrement(int id) {
+        return """
+                {"TableName": "counters", "Key": {"id": {"N": "%d"}},
+                 "UpdateExpression": "ADD write_count :one", "ExpressionAttributeValues": {":one": {"N": "1"}}}""".formatted(id);
     }
 
     private void waitForAcknowledgements() {
