@@ -103,7 +103,6 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         long maintenanceNanos = RETRIES_PER_MAINTENANCE * loop.settings.retryNanos();
         long elapsedNanos = Math.min(clockNanos - tickClockNanos, maintenanceNanos);
         loop.nowNanos += elapsedNanos;
-        loop.tickMeter.recordInterval(clockNanos - tickClockNanos);
         tickClockNanos = clockNanos;
         loop.isDiskFull = loop.storage.getPressure() == LoopStorage.Pressure.DISK_FULL;
         loop.isDiskStalled = loop.syncQueue.measureStallNanos(elapsedNanos) > 2 * loop.settings.heartbeatNanos();
@@ -122,6 +121,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
 
     /** Reports how late the loop's recent ticks ran on average. While that is long, leaders are slow to move here. */
     public void recordMeanLoopLag(long nanos) {
+        loop.updateStarvation(nanos);
         if (nanos > MAX_MEAN_LAG_NANOS) {
             loop.recordLag();
         }

@@ -20,13 +20,14 @@ import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
-import wold.runtime.TickMeter;
 
 /** The services, work queues and counters that the groups of one loop share. */
 public final class RaftLoop {
     private static final int INITIAL_ENTRY_BYTES = 1024;
     /** Admission control keeps the iterations of a merely overloaded loop far shorter. */
-    private static final long STARVED_TICK_NANOS = 50_000_000;
+    private static final long STARVED_LAG_NANOS = 45_000_000;
+    /** After a single pause, the mean lag is below {@link #STARVED_LAG_NANOS} again within 200 ms. */
+    private static final long MIN_STARVED_DURATION_NANOS = 500_000_000;
 
     public final LoopContext context;
     public final int nodeId;
@@ -46,7 +47,6 @@ public final class RaftLoop {
     final SpillRing spillRing;
     public final SyncQueue syncQueue = new SyncQueue();
     public final UnsyncedPositions unsyncedPositions = new UnsyncedPositions(this);
-    final TickMeter tickMeter = new TickMeter();
     public final SyncReports syncReports = new SyncReports(this);
 
     public final List<Peer> peers = new ArrayList<>();
@@ -67,6 +67,8 @@ public final class RaftLoop {
     RaftHost.LeaderListener leaderListener = (_, _) -> {};
     public ByteWriter entryWriter = new ByteWriter(INITIAL_ENTRY_BYTES);
     long laggingUntilNanos;
+    private long highLagStartNanos = Long.MAX_VALUE;
+    private boolean isStarved;
     public int groupCount;
     long remainingApplyCount;
     DiskTrust diskTrust = DiskTrust.BY_IDENTITY;
@@ -128,7 +130,13 @@ public final class RaftLoop {
 
     /** Returns whether the loop is so slow that it should get no leaders that another voter can take. */
     public boolean isStarved() {
-        return tickMeter.getMeanNanos() > STARVED_TICK_NANOS;
+        return isStarved;
+    }
+
+    void updateStarvation(long meanLagNanos) {
+        long clockNanos = context.clock().getNanos();
+        highLagStartNanos = meanLagNanos > STARVED_LAG_NANOS ? Math.min(highLagStartNanos, clockNanos) : Long.MAX_VALUE;
+        isStarved = clockNanos - highLagStartNanos > MIN_STARVED_DURATION_NANOS;
     }
 
     void recordLag() {
