@@ -24,9 +24,13 @@ public final class AdmissionLevel {
     /** An empty queue says nothing about the spare capacity, so the rise accelerates by this much per second squared. */
     private static final double RECOVERY_ACCELERATION = 4;
 
+    private static final double TREND_SECONDS = 0.3;
+    private static final double FALLING_DELAY_FRACTION = 0.9;
+
     private final long[] delayNanosByLoop;
     private double integral = MAX_LOG_LEVEL;
     private double secondsBelowTarget;
+    private double meanDelayNanos;
 
     public AdmissionLevel(int loopCount) {
         delayNanosByLoop = new long[loopCount];
@@ -38,6 +42,11 @@ public final class AdmissionLevel {
         long maxDelayNanos = Arrays.stream(delayNanosByLoop).max().orElseThrow();
         double elapsedSeconds = elapsedNanos / 1e9 / delayNanosByLoop.length;
         double errorNanos = (double) (TARGET_DELAY_NANOS - maxDelayNanos);
+        meanDelayNanos += (maxDelayNanos - meanDelayNanos) * Math.min(1, elapsedSeconds / TREND_SECONDS);
+        if (errorNanos < 0 && maxDelayNanos < FALLING_DELAY_FRACTION * meanDelayNanos) {
+            // Anti-windup: the queue is draining, so the level is low enough already.
+            errorNanos = 0;
+        }
         secondsBelowTarget = errorNanos > 0 ? secondsBelowTarget + elapsedSeconds : 0;
         double changePerSecond = INTEGRAL_GAIN * errorNanos / 1e9
                 + RECOVERY_ACCELERATION * secondsBelowTarget * errorNanos / TARGET_DELAY_NANOS;

@@ -15,6 +15,9 @@ public final class LoadControl {
     /** Bounds the effect of a single pause on the level. */
     private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
+    /** Spans the gaps that refusals cause in a saturation. A longer hold would move leaders after the overload has ended. */
+    private static final long SATURATION_HOLD_NANOS = MILLISECONDS.toNanos(150);
+
     private final LoopContext context;
     private final AdmissionLevel level;
     private final long maxWaitNanos;
@@ -26,6 +29,7 @@ public final class LoadControl {
     private final LongHashSet informedGateways = new LongHashSet();
 
     private long intervalStartNanos;
+    private long undelayedNanos;
     private boolean isSaturated;
 
     /** A write that has been queued for {@code maxWaitNanos} is refused. */
@@ -52,7 +56,7 @@ public final class LoadControl {
     }
 
     /**
-     * Returns whether this loop's own CPU or disk delays new work, or has done so and the node still refuses requests. It
+     * Returns whether this loop's own CPU or disk delays new work, or has just done so and the node still refuses requests. It
      * is also true for a moment after a pause, but not while the loop only waits for other nodes.
      */
     public boolean isSaturated() {
@@ -91,6 +95,8 @@ public final class LoadControl {
         shedder.finishInterval(level.updateLevel(context.loopIndex(), delayNanos, elapsedNanos), nowNanos);
         informedGateways.clear();
         long ownDelayNanos = queue.hasRunnableWrites() ? delayNanos : inputDelayNanos;
-        isSaturated = ownDelayNanos > AdmissionLevel.TARGET_DELAY_NANOS / 2 || (isSaturated && getLevel() < 1);
+        boolean isDelayed = ownDelayNanos > AdmissionLevel.TARGET_DELAY_NANOS / 2;
+        undelayedNanos = isDelayed ? 0 : undelayedNanos + elapsedNanos;
+        isSaturated = isDelayed || (isSaturated && getLevel() < 1 && undelayedNanos < SATURATION_HOLD_NANOS);
     }
 }

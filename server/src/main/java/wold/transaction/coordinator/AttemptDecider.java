@@ -33,7 +33,8 @@ final class AttemptDecider {
             return;
         }
         attempt.recordVote(part, report);
-        for (int index = 0; index < part.reasons.size(); index++) {
+        // Under overload, thousands of items have a conflict by chance, and hot parts are prepared one after another.
+        for (int index = 0; report.hasHotItem() && index < part.reasons.size(); index++) {
             if (part.reasons.get(index).code() == Reason.Code.CONFLICT) {
                 services.contention.recordReportedConflict(
                         attempt.getOperations(part).get(index).key());

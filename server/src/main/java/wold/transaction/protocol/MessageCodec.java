@@ -154,7 +154,7 @@ public final class MessageCodec {
                 ByteWriter writer = beginMessage(nodeId, address, Type.VOTE_REPORT, report.attempt());
                 writePosition(writer, report.voteId());
                 writeReasons(writer.writeBoolean(report.durable()), report.reasons());
-                writer.writeVarint(report.slotDelayMillis()).writeVarint(report.epoch());
+                writer.writeVarint(report.slotDelayMillis() << 1 | (report.hasHotItem() ? 1 : 0)).writeVarint(report.epoch());
             }
             case Message.FinalizeAcknowledgement acknowledgement ->
                 beginMessage(nodeId, address, Type.FINALIZE_ACKNOWLEDGEMENT, acknowledgement.attempt())
@@ -226,14 +226,7 @@ public final class MessageCodec {
                         reader.readBoolean(),
                         reader.readVarint());
             case QUERY -> new Message.Query(readPosition(reader), reader.readVarlong());
-            case VOTE_REPORT ->
-                new Message.VoteReport(
-                        readPosition(reader),
-                        readPosition(reader),
-                        reader.readBoolean(),
-                        readReasons(reader),
-                        reader.readVarint(),
-                        reader.readVarint());
+            case VOTE_REPORT -> readVoteReport(reader);
             case FINALIZE_ACKNOWLEDGEMENT ->
                 new Message.FinalizeAcknowledgement(readPosition(reader), reader.readVarint());
             case QUERY_ANSWER ->
@@ -257,6 +250,15 @@ public final class MessageCodec {
                         answerLoopIndex < 0 ? null : answerLoopIndex);
             }
         };
+    }
+
+    private static Message readVoteReport(ByteReader reader) {
+        Position attempt = readPosition(reader);
+        Position voteId = readPosition(reader);
+        boolean durable = reader.readBoolean();
+        var reasons = readReasons(reader);
+        int delayAndFlag = reader.readVarint();
+        return new Message.VoteReport(attempt, voteId, durable, reasons, delayAndFlag >>> 1, (delayAndFlag & 1) != 0, reader.readVarint());
     }
 
     private ByteWriter beginMessage(int nodeId, int address, Type type) {

@@ -89,7 +89,7 @@ class CodecTest {
             new Message.ConditionalCommit(ATTEMPT, VOTE, 3),
             new Message.Resolve(ATTEMPT, 6, null, true, 4),
             new Message.Query(ATTEMPT, 6),
-            new Message.VoteReport(ATTEMPT, VOTE, true, REASONS, 44, 5),
+            new Message.VoteReport(ATTEMPT, VOTE, true, REASONS, 44, true, 5),
             new Message.FinalizeAcknowledgement(ATTEMPT, 7),
             new Message.QueryAnswer(ATTEMPT, 7, 6, VOTE, REASONS, true, 300),
             new Message.OrphanQuery(ATTEMPT, VOTE),
