@@ -1,5 +1,7 @@
 # Overload control and retry slots
 
+[load-control.md](load-control.md) has the design that replaced the concurrency limits of this entry.
+
 ## Problem
 
 The first cluster did not degrade at saturation; it stopped. With 50,000/s offered to three 4-loop nodes that could

@@ -58,6 +58,7 @@ public final class LeaderShedder {
 
         long shedCount;
         long nextStepNanos = Long.MIN_VALUE;
+        long earliestShedNanos = Long.MIN_VALUE;
         long earliestReturnNanos = Long.MIN_VALUE;
         long backoffUntilNanos = Long.MIN_VALUE;
         long returnDelayNanos = MIN_RETURN_DELAY_NANOS;
@@ -139,10 +140,18 @@ public final class LeaderShedder {
             boolean othersHaveHeadroom =
                     isSupermajority(headroomCount - (isLeading && hasHeadroom(health) ? 1 : 0), otherCount)
                             && otherCount > 0;
+            if (!othersHaveHeadroom) {
+                // When a general overload ends, the others' headroom can be reported before this node's own recovery.
+                home.earliestShedNanos = nowNanos
+                        + 2
+                                * settings.getHeartbeatIntervalNanos(
+                                        topology.getNodes().size());
+            }
             boolean isStarved = isStarved(health, getAlternateHealth(topology, home.shards.getFirst()));
             if (health.isSaturated()
                     && isLeading
-                    && (othersHaveHeadroom || (isStarved && isSupermajority(responsiveCount, otherCount)))) {
+                    && (nowNanos >= home.earliestShedNanos
+                            || (isStarved && isSupermajority(responsiveCount, otherCount)))) {
                 home.shards.stream()
                         .filter(shard -> !current.get(shard) && canAcceptLeader(getAlternateHealth(topology, shard)))
                         .limit(Math.ceilDiv(home.shards.size(), isStarved ? 1 : SHED_STEP_COUNT))

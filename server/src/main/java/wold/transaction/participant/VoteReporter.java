@@ -28,7 +28,7 @@ public final class VoteReporter {
                         durable,
                         vote.reasons,
                         vote.slotDelayMillis,
-vote.hotItem != null,
+                        vote.hotItem != null,
                         vote.leader.getEpoch(vote.index)));
     }
 

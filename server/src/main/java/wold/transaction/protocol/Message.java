@@ -128,7 +128,13 @@ public sealed interface Message {
 
     /** A vote; after a conflict, {@code slotDelayMillis} is the time from its evaluation to the caller's retry slot. */
     record VoteReport(
-            Position attempt, Position voteId, boolean durable, List<Reason> reasons, int slotDelayMillis, boolean hasHotItem, int epoch)
+            Position attempt,
+            Position voteId,
+            boolean durable,
+            List<Reason> reasons,
+            int slotDelayMillis,
+            boolean hasHotItem,
+            int epoch)
             implements ParticipantMessage {
         @Override
         public int participantShard() {

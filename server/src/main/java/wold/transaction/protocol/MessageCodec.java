@@ -154,7 +154,8 @@ public final class MessageCodec {
                 ByteWriter writer = beginMessage(nodeId, address, Type.VOTE_REPORT, report.attempt());
                 writePosition(writer, report.voteId());
                 writeReasons(writer.writeBoolean(report.durable()), report.reasons());
-                writer.writeVarint(report.slotDelayMillis() << 1 | (report.hasHotItem() ? 1 : 0)).writeVarint(report.epoch());
+                writer.writeVarint(report.slotDelayMillis() << 1 | (report.hasHotItem() ? 1 : 0))
+                        .writeVarint(report.epoch());
             }
             case Message.FinalizeAcknowledgement acknowledgement ->
                 beginMessage(nodeId, address, Type.FINALIZE_ACKNOWLEDGEMENT, acknowledgement.attempt())
@@ -258,7 +259,8 @@ public final class MessageCodec {
         boolean durable = reader.readBoolean();
         var reasons = readReasons(reader);
         int delayAndFlag = reader.readVarint();
-        return new Message.VoteReport(attempt, voteId, durable, reasons, delayAndFlag >>> 1, (delayAndFlag & 1) != 0, reader.readVarint());
+        return new Message.VoteReport(
+                attempt, voteId, durable, reasons, delayAndFlag >>> 1, (delayAndFlag & 1) != 0, reader.readVarint());
     }
 
     private ByteWriter beginMessage(int nodeId, int address, Type type) {

@@ -1,0 +1,68 @@
+# One load control
+
+## Problem
+
+At 7f39cdd, gateways and leaders each had a limit on requests in flight that fell after 200 ms of loop lag
+([overload](overload.md)). It had four faults:
+
+- It counted requests, so 256 transactions of 100 items were its minimum.
+- It acted after the lag, so a new leader started a failover's whole backlog in one iteration.
+- It could only refuse. On two-core machines whose loops pause for 20 to 100 ms, it refused 1.5% at half of the capacity.
+- It settled at 10 ms of lag. With 25 items, marks then lasted long enough for retries to sustain the overload.
+
+The benchmark's client followed retry hints, which hid a fifth fault; see [Stock clients](#stock-clients).
+
+## Design
+
+[docs/overload.md](../docs/overload.md) describes the result (5721c18). It replaces both limits, their warm-up, the lower limit
+after a takeover, and three lag averages. `OverloadTest` runs it in the simulator, where each protocol step costs CPU time.
+
+| option | result |
+| --- | --- |
+| A budget in estimated time alone | In the simulator, on machines far slower than the estimate, the lag was 60 ms and goodput swung between 30% and 110% of the capacity. The budget now also shrinks with lag that lasts for two ticks |
+| A budget of 2 ms | 14,500, 18,100, 16,300, 14,600, and later 14,100 and 16,000/s |
+| **8 ms, shrinking with the conflict share** | 19,600, 18,200, 18,300 and 18,400/s between those. The profile showed larger batches: `send` fell from 7.5% to 4.5% |
+| Always newest first | Not built. After a pause of 100 ms at two thirds of the capacity, the oldest write would wait for 300 ms instead of 100 |
+| Gains of 5 and 10, and a fixed rise of 2 per second | In the simulator, goodput per 250 ms swung from 7,000 to 18,000/s around 12,500 |
+| **Gains of 3 and 5, an accelerating rise, anti-windup** | 7,300 to 16,000/s in the first 2 s at three times the capacity, then 11,400 to 14,000. Anti-windup alone shortened the time until no first attempt was refused from 1.0 to 0.75 s |
+
+The two budget rows are exploratory: periods of 4 s in one run, 45,000/s offered to three one-loop nodes on three cores of a busy machine.
+
+The simulated recovery after 25-item overloads then failed twice, for reasons outside the queue:
+
+- A coordinator took every item with one conflict for hot, and prepares hot parts one after another. It now follows the
+  participant, which needs three conflicts.
+- Leaders were shed a second after the overload had ended, because the other node's headroom was reported before the saturated
+  node's recovery. The headroom must now last for two heartbeats.
+
+## Stock clients
+
+The AWS SDK for Java 2.59.7 closes its connection after an attempt timeout, resends within 20 ms, and keeps the token. We expected it to
+ignore `x-amz-retry-after`. It follows the hint, waited 0.9 s after a refusal without one, and stops after four requests.
+`--client stock` does none of these three, so it is the harder load.
+
+5721c18 held 80,000/s of stock clients on 12 cores, and **collapsed at 100,000/s**: 29,200/s of goodput, and 350,000 refusals/s. Two
+seconds after the load had fallen to 80,000/s, 23% were on time. We had assumed that a refusal before parsing costs almost nothing.
+On HTTP/1.1 it costs a `recv` and a `send`, about 25 µs on this virtual machine, and each refused transaction came back about six times.
+
+So the gateway now waits out most of the retry hint before it sends the refusal (65f0e31). That costs a timer, and a client cannot resend on a
+connection that waits. The extra cost of HTTP/1.1 in general is the same kernel time: of the 10.5% of a leader's loop that
+responses took, about a tenth was outside Netty's write and its system call. We found nothing worth cutting.
+
+## Connections
+
+The listener accepted one connection per iteration, and now accepts 256. A loop starts 64 of them per iteration, or 4 with TLS.
+
+At first, three times 10,000/s over TLS gave no goodput at all on three cores. The generator was saturated: it began a handshake
+for each waiting request, and closed all of a silent node's connections at once, which no SDK does. With at most 64 handshakes at
+a time from each of its threads, goodput was 7,900/s. We did not measure the server's pacing by itself.
+
+## Restart of all nodes
+
+A started node refused clients until its loop had no lag for 700 ms, and the refused clients' retries were that lag. With one core
+per node and 8,000/s of stock clients, the first commit came 37.6 s after the kill. A node now admits clients as soon as it leads
+a shard, or sees that no other node serves: 20.8 s.
+
+**Goodput on such nodes was still under 10% at 17 s after that commit.** They skip the warm-up. In a profile, the compilers took 56% of
+the leader's core, and about half of the loop's remaining time went to connections whose clients had timed out. Compiling ahead of
+time would be the next design.
