@@ -25,7 +25,7 @@ delete_cluster() {
 
 run_bench() {
   "${client[@]}" bench --cluster "$cluster/cluster.json" --members "$member_count" --merchants $((member_count / 6)) "${@:2}" |
-    tee -a "$directory/reports" | sed -nE "s/^(ordinary|hot|server|audit|result)/$1 &/p"
+    tee -a "$directory/reports" | sed -nE "s/^(ordinary|hot|outcomes|server|audit|result)/$1 &/p"
 }
 
 # Runs a backup or a restore, and adds its peak resident memory and its CPU time to the summary.
@@ -39,9 +39,9 @@ print(f"{summary} peak_mib={usage.ru_maxrss // 1024} cpu_s={usage.ru_utime + usa
 
 # Starts the backup with the measured period. A second argument names the node to kill 1 s after the snapshot.
 run_beside_backup() {
-  run_bench "$1" --rate "$rate" --seconds "$seconds" --warmup-seconds 5 &
+  run_bench "$1" --rate "$rate" --seconds "$seconds" 2>"$directory/$1.progress" &
   local bench_pid=$!
-  sleep 7
+  until grep -qsE "^(warm-up 20|run [0-9]+) s" "$directory/$1.progress" || ! kill -0 $bench_pid; do sleep 0.1; done
   run_measured backup --output "$directory/$1" 2>"$directory/$1.log" &
   local backup_pid=$!
   if (($# > 1)); then
@@ -51,7 +51,7 @@ run_beside_backup() {
 print(next(node["pid"] for node in json.load(sys.stdin)["nodes"] if node["name"] == sys.argv[1]))' "$2" <"$cluster/cluster.json")"
   fi
   wait $backup_pid || { cat "$directory/$1.log" >&2; exit 1; }
-  wait $bench_pid
+  wait $bench_pid || { cat "$directory/$1.progress" >&2; exit 1; }
 }
 
 "$wold" build

@@ -237,7 +237,10 @@ class BackupRestoreTest {
         assertThat(runImport(export, "").requireFailure()).contains("abc.json.gz is damaged");
         Files.delete(dataFile);
         assertThat(runImport(export, "").requireFailure()).contains("cannot read data file");
-        Files.writeString(export.resolve("AWSDynamoDB/01/manifest-files.json"), "");
+        Path fileList = export.resolve("AWSDynamoDB/01/manifest-files.json");
+        Files.writeString(fileList, Files.readString(fileList).replaceFirst("\"prefix.*\"", "null"));
+        assertThat(runImport(export, "").requireFailure()).contains("null", "dataFileS3Key");
+        Files.writeString(fileList, "");
         assertThat(runImport(export, "").requireFailure()).contains("lists 0 items, expected itemCount=10");
         assertThat(listTables()).noneMatch(name -> name.startsWith("damaged"));
     }

@@ -24,12 +24,12 @@ record FileLoader(ClusterClient cluster, Semaphore requestPermits, Throttle thro
         try (var reader = new DataFileReader(path);
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             while (failure.get() == null) {
-                List<String> items = reader.readBatch();
+                List<String> items = readWithPermit(reader);
                 if (items.isEmpty()) {
                     break;
                 }
                 throttle.acquireBytes(items.stream().mapToLong(String::length).sum());
-                requestPermits.acquireUninterruptibly();
+
                 executor.execute(() -> {
                     try {
                         inserter.insertItems(items)
@@ -53,6 +53,20 @@ record FileLoader(ClusterClient cluster, Semaphore requestPermits, Throttle thro
         if (itemCount.sum() != file.itemCount()) {
             throw new CommandException(
                     "%s has %d items, expected itemCount=%d".formatted(path, itemCount.sum(), file.itemCount()));
+        }
+    }
+
+    /** Takes the permit first, so that the permits also bound the batches in memory. Keeps it only for a batch with items. */
+    private List<String> readWithPermit(DataFileReader reader) {
+        requestPermits.acquireUninterruptibly();
+        List<String> items = List.of();
+        try {
+            items = reader.readBatch();
+            return items;
+        } finally {
+            if (items.isEmpty()) {
+                requestPermits.release();
+            }
         }
     }
 

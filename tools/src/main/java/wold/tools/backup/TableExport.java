@@ -102,7 +102,7 @@ record TableExport(TableSchema schema, Path directory, List<DataFile> files, Ins
         String tableName = summary.tableArn().substring(summary.tableArn().lastIndexOf('/') + 1);
         return new TableExport(
                 TableSchema.createWithKeys(tableName, keys),
-                summaryFile.resolveSibling("."),
+                summaryFile.resolveSibling(".").normalize(),
                 files,
                 summary.exportTime());
     }

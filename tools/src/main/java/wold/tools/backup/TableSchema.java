@@ -1,5 +1,7 @@
 package wold.tools.backup;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +22,8 @@ record TableSchema(
         String name,
         List<KeyAttribute> keys,
         String creationTime,
-        @Nullable String conflictMode,
-        @Nullable String timeToLiveAttribute,
+        @JsonSetter(nulls = Nulls.SET) @Nullable String conflictMode,
+        @JsonSetter(nulls = Nulls.SET) @Nullable String timeToLiveAttribute,
         boolean deletionProtected) {
     private static final String NOT_FOUND = "ResourceNotFoundException";
 
