@@ -37,6 +37,7 @@ public record NodeStatus(
             boolean hasClusterTime,
             @Nullable String joinRefusal,
             LoopStorage.Pressure pressure,
+            double admissionLevel,
             long expiredItemCount,
             RaftStatistics raft,
             TransactionStatistics transactions) {}

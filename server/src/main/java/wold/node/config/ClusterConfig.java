@@ -11,6 +11,7 @@ import wold.placement.map.AccessKey;
 import wold.placement.map.PlacementSettings;
 import wold.routing.Member;
 import wold.routing.Topology;
+import wold.transaction.support.TransactionSettings;
 
 /**
  * The file that is the same on every node of a cluster.
@@ -26,12 +27,15 @@ public record ClusterConfig(
         List<Member> founders,
         int replacementDelaySeconds,
         int leaderSiteCount,
+        int clientTimeoutMillis,
         List<InjectedDelay> injectedDelays,
         @Nullable Path isolationFile) {
     public static final int DEFAULT_REPLACEMENT_DELAY_SECONDS =
             (int) TimeUnit.NANOSECONDS.toSeconds(PlacementSettings.DEFAULT.replacementDelayNanos());
 
     public static final int DEFAULT_LEADER_SITE_COUNT = PlacementSettings.DEFAULT.leaderSiteCount();
+
+    public static final int DEFAULT_CLIENT_TIMEOUT_MILLIS = TransactionSettings.DEFAULT.clientTimeoutMillis();
 
     private static final List<String> KEYS = List.of(
             "cluster_id",
@@ -46,6 +50,7 @@ public record ClusterConfig(
             "leader_sites",
             // Ignored. Version 0.1.0 wrote it into every file.
             "avoid_slow_nodes",
+            "client_timeout_millis",
             "injected_delays",
             "isolation_file");
     private static final int MAX_ROUND_TRIP_MILLIS = 1000;
@@ -82,6 +87,7 @@ public record ClusterConfig(
                 founders,
                 table.getInt("replacement_delay_seconds", 5, 86_400, DEFAULT_REPLACEMENT_DELAY_SECONDS),
                 table.getInt("leader_sites", 1, 2, DEFAULT_LEADER_SITE_COUNT),
+                table.getInt("client_timeout_millis", 200, 60_000, DEFAULT_CLIENT_TIMEOUT_MILLIS),
                 table.getTables("injected_delays", List.of("from_site", "to_site", "round_trip_millis")).stream()
                         .map(delay -> new InjectedDelay(
                                 readSite(delay, "from_site", sites),

@@ -213,6 +213,12 @@ final class Metrics {
         addGauge("ready", "1 if /ready answers 200", snapshot.findUnreadyReason() == null ? 1 : 0);
         addGauge("warming_up", "1 until the JVM has compiled the code of a failover", snapshot.warmingUp() ? 1 : 0);
         addGauge(
+                "admission_level",
+                "Share of the first attempts that need this node and are admitted",
+                snapshot.status().loops().stream()
+                        .mapToDouble(loop -> loop.admissionLevel())
+                        .reduce(1, Math::min));
+        addGauge(
                 "loop_lag_seconds",
                 "Recent mean lateness of the busiest loop",
                 (double) snapshot.loopLagNanos() / NANOS_PER_SECOND);

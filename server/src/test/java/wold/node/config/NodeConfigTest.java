@@ -90,6 +90,17 @@ class NodeConfigTest {
     }
 
     @Test
+    void readsClientTimeoutWithinItsRange() throws IOException {
+        assertThat(readConfig(NODE, CLUSTER).cluster().clientTimeoutMillis()).isEqualTo(1_000);
+        assertThat(readConfig(NODE, CLUSTER + "client_timeout_millis = 500")
+                        .cluster()
+                        .clientTimeoutMillis())
+                .isEqualTo(500);
+        assertThatThrownBy(() -> readConfig(NODE, CLUSTER + "client_timeout_millis = 1"))
+                .hasMessageContaining("client_timeout_millis is 1, expected 200 to");
+    }
+
+    @Test
     void namesLineOfWrongFounder() {
         assertThatThrownBy(() -> readConfig(NODE, CLUSTER.replace("\"b0\"", "\"b 0\"")))
                 .hasMessageContaining("cluster.toml:8: node name='b 0'");

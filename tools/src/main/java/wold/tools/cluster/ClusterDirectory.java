@@ -91,6 +91,7 @@ public final class ClusterDirectory {
                         founders,
                         ClusterConfig.DEFAULT_REPLACEMENT_DELAY_SECONDS,
                         ClusterConfig.DEFAULT_LEADER_SITE_COUNT,
+                        ClusterConfig.DEFAULT_CLIENT_TIMEOUT_MILLIS,
                         profile.listDelays(),
                         isolationFile)));
         if (file.caFile() != null) {

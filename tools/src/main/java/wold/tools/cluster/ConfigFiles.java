@@ -22,6 +22,7 @@ final class ConfigFiles {
         appendEntry(text, "founders_file", ClusterDirectory.FOUNDERS_FILE);
         appendEntry(text, "replacement_delay_seconds", config.replacementDelaySeconds());
         appendEntry(text, "leader_sites", config.leaderSiteCount());
+        appendEntry(text, "client_timeout_millis", config.clientTimeoutMillis());
         appendEntry(text, "access_key_id", config.initialKey().id());
         appendEntry(text, "secret_access_key", config.initialKey().secret());
         if (config.isolationFile() != null) {
