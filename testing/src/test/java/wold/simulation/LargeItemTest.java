@@ -174,6 +174,21 @@ class LargeItemTest {
                 .isEqualTo(Collections.frequency(burst.resultTypes(), Result.Written.class));
     }
 
+    /** A load ends at 4 MB, so one that included the dropped items would never reach the last item. */
+    @Test
+    void cancelsTransactionWhoseLargeItemsBelongToADroppedTable() {
+        List<Operation> updates =
+                new ArrayList<>(putItems(11, 1).stream().map(this::createIncrement).toList());
+        schema = createSchema(1001);
+        updates.add(createIncrement(putItems(1, 1).getFirst()));
+        callDatabase((database, answer) -> database.dropTable(1000, 0, answer));
+
+        Burst burst = runBurst(
+                1, (database, answer) -> database.writeTransaction(createToken(), createToken(), updates, answer));
+
+        assertThat(burst.resultTypes()).containsExactly(Result.Cancelled.class);
+    }
+
     /** {@code peakBytes} is the highest charge of one node. */
     private record Burst(List<Class<?>> resultTypes, long peakBytes) {}
 
