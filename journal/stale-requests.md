@@ -27,13 +27,15 @@ comparison. The CPU cost was not measured.
   are in the future. So shards log their offset, and the metadata group logs its clock even when idle.
 - **Socket buffers.** A resumed gateway can learn the time from a ping before it reads an old request, and would stamp it as
   new. So the stamp stays old for 2 s after a gap. TCP retransmits for minutes, so the connections are closed too.
-- **Starts look like suspensions.** A node's first synchronization is exempt, or each restart would cost 2 s.
+- **Starts look like suspensions.** The first time that a node receives is exempt, or each restart would cost 2 s. At first the
+  exemption lasted until the metadata group's time arrived, and a node that was suspended before that applied a token twice. Now a
+  restart of the whole cluster costs the 2 s.
 
 ## What remains
 
 A request that waits outside the cluster, in a client or a proxy, has not arrived. Only its signature's five minutes bound it,
-on the gateway's wall clock. The same holds for an unread request of a node that is suspended before its first
-synchronization, when it is not ready yet.
+on the gateway's wall clock. The same holds for an unread request of a node that is suspended before it has heard
+from any peer, when it is not ready yet.
 
 ## Evidence
 

@@ -13,6 +13,7 @@ public final class ArrivalClock {
     private long lastOffsetMillis;
     private long drainEndMillis;
     private boolean wasSynchronized;
+    private boolean hadReference;
     private int suspensionCount;
 
     /**
@@ -42,9 +43,10 @@ public final class ArrivalClock {
     /** {@code nowMillis} is monotonic time. */
     public void advanceTime(long nowMillis) {
         boolean isSynchronized = clusterClock.isSynchronized();
+        boolean hasReference = clusterClock.hasReference();
         long offsetMillis = clusterClock.getOffsetMillis();
         long omittedMillis = offsetMillis - lastOffsetMillis;
-        if (wasSynchronized && nowMillis - lastTickMillis + omittedMillis > maxGapMillis) {
+        if (hadReference && nowMillis - lastTickMillis + omittedMillis > maxGapMillis) {
             drainEndMillis = nowMillis + drainMillis;
             suspensionCount += omittedMillis > maxGapMillis ? 1 : 0;
         }
@@ -52,6 +54,7 @@ public final class ArrivalClock {
             arrivalMillis = nowMillis + offsetMillis;
         }
         wasSynchronized = isSynchronized;
+        hadReference = hasReference;
         lastTickMillis = nowMillis;
         lastOffsetMillis = offsetMillis;
     }

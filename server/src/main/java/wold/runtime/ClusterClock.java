@@ -10,6 +10,7 @@ public final class ClusterClock {
     private final Clock clock;
     private final AtomicLong offsetMillis;
     private volatile boolean isSynchronized;
+    private volatile boolean hasPeerTime;
 
     public ClusterClock(Clock clock) {
         this.clock = clock;
@@ -30,6 +31,11 @@ public final class ClusterClock {
         return isSynchronized;
     }
 
+    /** Returns whether the time has been compared with another clock. Until then it is the age of this process. */
+    public boolean hasReference() {
+        return isSynchronized || hasPeerTime;
+    }
+
     /** Raises the time to {@code millis} less 1 ms, without which rounding errors would accumulate between peers. */
     public void advanceTo(long millis, boolean isSourceSynchronized) {
         offsetMillis.accumulateAndGet(millis - clock.getNanos() / 1_000_000 - 1, Math::max);
@@ -47,5 +53,6 @@ public final class ClusterClock {
     public void mergeTime(ByteReader reader) {
         boolean isPeerSynchronized = reader.readBoolean();
         advanceTo(reader.readVarlong(), isPeerSynchronized);
+        hasPeerTime = true;
     }
 }
