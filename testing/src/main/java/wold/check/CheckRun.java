@@ -123,7 +123,7 @@ final class CheckRun implements AutoCloseable {
     String checkHistory() {
         workload.close();
         long windowNanos = TimeUnit.SECONDS.toNanos(TrackedWrite.TOKEN_WINDOW_SECONDS);
-        var limits = new HistoryChecker.Limits(windowNanos, MARK_RETENTION_NANOS, firstFaultNanos);
+        var limits = new HistoryChecker.Limits(windowNanos, _ -> MARK_RETENTION_NANOS, firstFaultNanos);
         for (var violation : HistoryChecker.findViolations(recorder.listEvents(), limits)) {
             // A run that ended early has already failed, and has not read back its last writes.
             if (hasFinalState || violation.rule() != Violation.Rule.NO_LOST_WRITE) {

@@ -2,6 +2,7 @@ package wold.history;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
  * Checks a recorded history against the store's promises, in time close to linear in its size.
@@ -14,10 +15,10 @@ public final class HistoryChecker {
     /**
      * What the checker assumes about time.
      *
-     * @param markRetentionNanos how long a request's marks can outlive its answer while nothing fails
+     * @param markRetentionNanosByKey how long a request's mark on a key can outlive its answer while nothing fails
      * @param firstFaultNanos the time of the first fault, or {@link Long#MAX_VALUE}
      */
-    public record Limits(long tokenWindowNanos, long markRetentionNanos, long firstFaultNanos) {}
+    public record Limits(long tokenWindowNanos, ToLongFunction<String> markRetentionNanosByKey, long firstFaultNanos) {}
 
     private HistoryChecker() {}
 

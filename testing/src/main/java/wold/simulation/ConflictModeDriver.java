@@ -15,16 +15,17 @@ final class ConflictModeDriver {
         scheduler = cluster.scheduler;
     }
 
-    /** Returns whether any table will be pipelined. */
-    boolean startChanges(List<TableDefinition> tables) {
+    /** Returns the tables that will be pipelined. */
+    List<TableDefinition> startChanges(List<TableDefinition> tables) {
         if (scheduler.random.nextBoolean()) {
-            return false;
+            return List.of();
         }
         changing = scheduler.drawChance(0.3);
-        for (TableDefinition table : tables.subList(0, 1 + scheduler.random.nextInt(tables.size()))) {
+        List<TableDefinition> pipelinedTables = tables.subList(0, 1 + scheduler.random.nextInt(tables.size()));
+        for (TableDefinition table : pipelinedTables) {
             changeMode(table, ConflictMode.PIPELINED);
         }
-        return true;
+        return pipelinedTables;
     }
 
     void stopChanges() {

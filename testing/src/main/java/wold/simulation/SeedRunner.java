@@ -65,7 +65,7 @@ final class SeedRunner {
             tables.add(simulation.createTable("second"));
         }
         var conflictModes = new ConflictModeDriver(cluster);
-        simulation.hasPipelinedTable = conflictModes.startChanges(tables);
+        simulation.pipelinedTables.addAll(conflictModes.startChanges(tables));
         var workload = new RandomWorkload(cluster, simulation.client, tables);
         var operator = new SimulatedOperator(cluster, simulation.inspector);
         var faults = new FaultDriver(cluster, plan, simulation.inspector, operator);

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import wold.history.HistoryChecker;
 import wold.history.Violation;
 import wold.item.ConflictMode;
+import wold.item.KeyLayout;
 import wold.item.TableDefinition;
 import wold.runtime.Row;
 import wold.transaction.contention.ContentionTracker;
@@ -33,7 +34,9 @@ final class Simulation {
     /** Conflicts before this time must have an overlapping writer. */
     long firstFaultNanos;
 
-    boolean hasPipelinedTable;
+    /** The tables that are pipelined at any time of the run. */
+    final List<TableDefinition> pipelinedTables = new ArrayList<>();
+
     private final List<TableDefinition> tables = new ArrayList<>();
 
     Simulation(Scheduler scheduler, SimulationSettings settings) {
@@ -61,7 +64,9 @@ final class Simulation {
 
     /** Returns when every running node has adopted {@code mode}. */
     void setConflictMode(TableDefinition table, ConflictMode mode) {
-        hasPipelinedTable |= mode == ConflictMode.PIPELINED;
+        if (mode == ConflictMode.PIPELINED) {
+            pipelinedTables.add(table);
+        }
         cluster.setConflictMode(table, mode, () -> {});
         scheduler.runUntil(
                 LIVENESS_TIMEOUT_NANOS,
@@ -87,6 +92,13 @@ final class Simulation {
                 () -> inspector.findUnfinishedWork().orElse(""));
     }
 
+    /** A reservation for a writer causes conflicts like a mark, but only in a pipelined table. */
+    private long getMarkRetentionNanos(String key) {
+        int tableId = KeyLayout.getTableId(client.model.getEncodedKey(key));
+        boolean isPipelined = pipelinedTables.stream().anyMatch(table -> table.id() == tableId);
+        return MARK_RETENTION_NANOS + (isPipelined ? ContentionTracker.MAX_RESERVATION_MILLIS * Scheduler.MILLISECOND : 0);
+    }
+
     /** Waits for all work to end, compares the replicas, reads every key, and checks the whole history. */
     void auditCluster() {
         waitUntilQuiescent();
@@ -100,10 +112,7 @@ final class Simulation {
                 client.events,
                 new HistoryChecker.Limits(
                         cluster.settings.getTokenWindowNanos(),
-                        MARK_RETENTION_NANOS
-                                + (hasPipelinedTable
-                                        ? ContentionTracker.MAX_RESERVATION_MILLIS * Scheduler.MILLISECOND
-                                        : 0),
+                        this::getMarkRetentionNanos,
                         firstFaultNanos));
         if (!violations.isEmpty()) {
             throw new SimulationFailure(violations.stream()

@@ -273,7 +273,7 @@ class HistoryCheckerTest {
 
     private List<Rule> findRules() {
         return HistoryChecker.findViolations(
-                        events, new HistoryChecker.Limits(WINDOW_NANOS, MARK_RETENTION_NANOS, firstFaultNanos))
+                        events, new HistoryChecker.Limits(WINDOW_NANOS, _ -> MARK_RETENTION_NANOS, firstFaultNanos))
                 .stream()
                 .map(Violation::rule)
                 .toList();
