@@ -7,7 +7,7 @@ import wold.runtime.StorageException;
 
 /** An open, immutable file of at least one row, in the {@link FileFormat}. Any thread may read it. */
 public final class SortedFile {
-    static final String NAME_PREFIX = "rows-";
+    public static final String NAME_PREFIX = "rows-";
 
     /** What the manifest records of a file. */
     record Descriptor(long number, long footerOffset, int footerBytes, int footerChecksum) {}

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import wold.runtime.Disk;
 import wold.runtime.Row;
 import wold.runtime.StorageException;
+import wold.storage.engine.SortedFile;
 
 /** A data directory: {@code lock}, the files under {@code state}, and the last quarantined state. */
 public final class FileDisk implements Disk {
@@ -136,13 +137,20 @@ public final class FileDisk implements Disk {
 
     @Override
     public void quarantineContents() {
-        if (listFiles().isEmpty() && !Files.exists(stateDirectory.resolve("store"))) {
+        boolean hasRows = Files.exists(stateDirectory.resolve("store"))
+                || listFiles().stream().anyMatch(name -> name.startsWith(SortedFile.NAME_PREFIX));
+        if (listFiles().isEmpty() && !hasRows) {
             return;
         }
         Path quarantineDirectory = dataDirectory.resolve("damaged");
         performOperation("quarantine", stateDirectory, () -> {
-            deleteTree(quarantineDirectory);
-            Files.move(stateDirectory, quarantineDirectory);
+            if (hasRows || !Files.exists(quarantineDirectory)) {
+                deleteTree(quarantineDirectory);
+                Files.move(stateDirectory, quarantineDirectory);
+            } else {
+                // This state was formatted after the earlier quarantine, which may hold the last copy of a commit.
+                deleteTree(stateDirectory);
+            }
             Files.createDirectory(stateDirectory, OWNER_ONLY);
             return syncDirectory(dataDirectory);
         });
