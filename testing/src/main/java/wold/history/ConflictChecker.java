@@ -40,7 +40,10 @@ final class ConflictChecker {
                 String key = mutations.get(index).key();
                 if (reasons.get(index).code() == ReasonCode.CONFLICT
                         && mutations.get(index).action() != Mutation.Action.UNTRACKED
-                        && !hasOverlap(loser, writersByKey.getOrDefault(key, List.of()), limits.markRetentionNanosByKey().applyAsLong(key))) {
+                        && !hasOverlap(
+                                loser,
+                                writersByKey.getOrDefault(key, List.of()),
+                                limits.markRetentionNanosByKey().applyAsLong(key))) {
                     violations.add(Violation.create(Rule.REASONS, "no other writer of key=%s overlaps %s", key, loser));
                 }
             }

@@ -96,7 +96,8 @@ final class Simulation {
     private long getMarkRetentionNanos(String key) {
         int tableId = KeyLayout.getTableId(client.model.getEncodedKey(key));
         boolean isPipelined = pipelinedTables.stream().anyMatch(table -> table.id() == tableId);
-        return MARK_RETENTION_NANOS + (isPipelined ? ContentionTracker.MAX_RESERVATION_MILLIS * Scheduler.MILLISECOND : 0);
+        return MARK_RETENTION_NANOS
+                + (isPipelined ? ContentionTracker.MAX_RESERVATION_MILLIS * Scheduler.MILLISECOND : 0);
     }
 
     /** Waits for all work to end, compares the replicas, reads every key, and checks the whole history. */
@@ -111,9 +112,7 @@ final class Simulation {
         List<Violation> violations = HistoryChecker.findViolations(
                 client.events,
                 new HistoryChecker.Limits(
-                        cluster.settings.getTokenWindowNanos(),
-                        this::getMarkRetentionNanos,
-                        firstFaultNanos));
+                        cluster.settings.getTokenWindowNanos(), this::getMarkRetentionNanos, firstFaultNanos));
         if (!violations.isEmpty()) {
             throw new SimulationFailure(violations.stream()
                     .limit(MAX_REPORTED_VIOLATIONS)

@@ -177,8 +177,8 @@ class LargeItemTest {
     /** A load ends at 4 MB, so one that included the dropped items would never reach the last item. */
     @Test
     void cancelsTransactionWhoseLargeItemsBelongToADroppedTable() {
-        List<Operation> updates =
-                new ArrayList<>(putItems(11, 1).stream().map(this::createIncrement).toList());
+        List<Operation> updates = new ArrayList<>(
+                putItems(11, 1).stream().map(this::createIncrement).toList());
         schema = createSchema(1001);
         updates.add(createIncrement(putItems(1, 1).getFirst()));
         callDatabase((database, answer) -> database.dropTable(1000, 0, answer));

@@ -223,7 +223,9 @@ final class Voter {
     }
 
     private boolean needsItem(ShardLeader leader, Operation operation) {
-        return TailItems.readsItem(leader, operation) && !leader.isTableDropped(operation.key()) && items.findConflictingMark(leader, operation) == null;
+        return TailItems.readsItem(leader, operation)
+                && !leader.isTableDropped(operation.key())
+                && items.findConflictingMark(leader, operation) == null;
     }
 
     /** Loads only the items that the evaluation reads, since a load has a size limit. */
