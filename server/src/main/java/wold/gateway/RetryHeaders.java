@@ -21,11 +21,8 @@ final class RetryHeaders {
         return getAttemptNumber(exchange) > 1;
     }
 
-    /** A proxy or HTTP library that replays a first attempt keeps its signature, and so its hash. */
-    static int getFirstAttemptHash(Exchange exchange) {
-        return getAttemptNumber(exchange) == 1
-                ? String.valueOf(exchange.getHeader(HeaderName.AUTHORIZATION)).hashCode() | 1
-                : 0;
+    static boolean isFirstAttempt(Exchange exchange) {
+        return getAttemptNumber(exchange) == 1;
     }
 
     /** Returns 1 for a first attempt, and at most 0 if the request has no number. */

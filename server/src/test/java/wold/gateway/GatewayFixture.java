@@ -142,8 +142,8 @@ final class GatewayFixture implements Clock {
             }
 
             @Override
-            public int getFirstAttemptHash() {
-                return 0;
+            public boolean isFirstAttempt() {
+                return false;
             }
 
             @Override

@@ -78,8 +78,8 @@ final class AuditedRequest implements ApiRequest {
     }
 
     @Override
-    public int getFirstAttemptHash() {
-        return request.getFirstAttemptHash();
+    public boolean isFirstAttempt() {
+        return request.isFirstAttempt();
     }
 
     @Override

@@ -107,8 +107,8 @@ final class ShadowClient {
         }
 
         @Override
-        public int getFirstAttemptHash() {
-            return 1;
+        public boolean isFirstAttempt() {
+            return true;
         }
 
         @Override
