@@ -63,6 +63,22 @@ b01e4cc, each on a new cluster with the rows in this order. Every audit passed.
 
 The counter was limited by its 8,000 closed-loop clients; the servers used 7.9 to 8.5 cores. The exclusive mode commits 23/s.
 
+### Long round trips and outages
+
+These are exploratory: nodes and generator shared six cores of a busy machine. One loop per node, 256 shards, 300,000 members, 15 s
+per run; every audit passed. An outage is an isolation, and its first run starts about 10 s after it, so the failover is not included.
+
+| condition | rate | hot within 1 s, % | hot p99, ms |
+| --- | --- | --- | --- |
+| `--profile far` | 10,000/s | 100; 100; 100 | 284; 311; 288 |
+| A node of the leader site down; successive runs | 5,000/s | **98.5**; 100; 100 | 5,001; 242; 160 |
+| The leader site down; successive runs | 10,000/s | **96.5**; 100; 100 | 5,001; 409; 414 |
+| The same; first runs of two more clusters | 10,000/s | 100; 100 | 408; 382 |
+| The same, exclusive | 10,000/s | 70.2; 68.4 | 5,001; 5,009 |
+
+In the two runs that missed 99.9%, all transactions together fared as badly (98.3% and 96.0%), and hot ones needed at most 1.03
+attempts, so contention was not the cause. New leaders short of CPU are the guess; that was not profiled.
+
 **The default mode pays nothing measurable.** `CompareBuilds` gave the leader's commit path 0.98 of its time before the mode and
 the split of `Coordinator` and `Participant`; a second copy of the old build gave 0.99. That was one run on a shared machine.
 
