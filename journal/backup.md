@@ -75,3 +75,5 @@ Nodes that are too small for the warm-up still have the fault.
 **Memory.** A restore of 7 million items grew to 8.2 GB, which looked like a leak. A histogram of a smaller run showed about 50 MB live:
 batches outlive young collections, and the collector enlarged the heap instead of collecting them. With a heap limit of
 768 MiB, 8.5 million items take 931 MiB at the same speed.
+With that limit, 128 concurrent items of 400 KB ran out of memory, so the requests in flight are also limited to 16 MiB.
+2,000 such items then restored and backed up at about 85 items/s each, on a busy machine.

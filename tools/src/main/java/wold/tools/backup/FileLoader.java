@@ -13,8 +13,24 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import wold.tools.cluster.CommandException;
 
-/** Loads data files into tables. {@code requestPermits} bounds the transactions of all files together. */
-record FileLoader(ClusterClient cluster, Semaphore requestPermits, Throttle throttle, ProgressReporter progress) {
+/** Loads data files into tables. It bounds the count and the size of the transactions of all files together. */
+final class FileLoader {
+    /** A request in flight is in memory several times, here and on the nodes. */
+    private static final int MAX_CHARS_IN_FLIGHT = 16 << 20;
+
+    private final ClusterClient cluster;
+    private final Semaphore requestPermits;
+    private final Semaphore charPermits = new Semaphore(MAX_CHARS_IN_FLIGHT, true);
+    private final Throttle throttle;
+    private final ProgressReporter progress;
+
+    FileLoader(ClusterClient cluster, int concurrency, Throttle throttle, ProgressReporter progress) {
+        this.cluster = cluster;
+        this.throttle = throttle;
+        this.progress = progress;
+        requestPermits = new Semaphore(concurrency);
+    }
+
     void loadFile(TableExport export, DataFile file, String targetName) {
         Path path = file.resolvePath(export.directory());
         var inserter = new ItemInserter(
@@ -28,7 +44,10 @@ record FileLoader(ClusterClient cluster, Semaphore requestPermits, Throttle thro
                 if (items.isEmpty()) {
                     break;
                 }
-                throttle.acquireBytes(items.stream().mapToLong(String::length).sum());
+                int charCount = items.stream().mapToInt(String::length).sum();
+                int permitCount = Math.min(charCount, MAX_CHARS_IN_FLIGHT);
+                throttle.acquireBytes(charCount);
+                charPermits.acquireUninterruptibly(permitCount);
 
                 executor.execute(() -> {
                     try {
@@ -40,6 +59,7 @@ record FileLoader(ClusterClient cluster, Semaphore requestPermits, Throttle thro
                         failure.set(exception);
                     } finally {
                         requestPermits.release();
+                        charPermits.release(permitCount);
                     }
                 });
             }

@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -110,7 +109,7 @@ final class Restore {
 
     private String loadFiles(List<FileTask> tasks, Throttle throttle) {
         try (var progress = new ProgressReporter(log, "files", tasks.size())) {
-            var loader = new FileLoader(cluster, new Semaphore(options.concurrency), throttle, progress);
+            var loader = new FileLoader(cluster, options.concurrency, throttle, progress);
             runInParallel(tasks, task -> {
                 loader.loadFile(
                         task.target().export(), task.getFile(), task.target().name());
