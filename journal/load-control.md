@@ -35,6 +35,16 @@ The simulated recovery after 25-item overloads then failed twice, for reasons ou
 - Leaders were shed a second after the overload had ended, because the other node's headroom was reported before the saturated
   node's recovery. The headroom must now last for two heartbeats.
 
+## Against 7f39cdd
+
+Exploratory: one run each of `scripts/benchmark-overload`, in this order on one cluster of three one-loop nodes on three cores, with 300,000 members.
+
+| offered | goodput/s: old, new | on time from 2 s after (%) | slowest status page (s) |
+| --- | --- | --- | --- |
+| 9,000/s of 25 items, stock client | 2,853, 3,129 | 91.5, 100 | over 5, 0.14 |
+| 1,500/s of 100 items, stock client | 90, 651 | 11.9, 100 | over 5, 0.13 |
+| 3,000/s of 100 items | 45, 648 | 22.2, 100 | 2.6, 0.12 |
+
 ## Stock clients
 
 The AWS SDK for Java 2.59.7 closes its connection after an attempt timeout, resends within 20 ms, and keeps the token. We expected it to
