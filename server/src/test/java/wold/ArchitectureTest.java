@@ -10,9 +10,9 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaMethodCall;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -26,6 +26,9 @@ class ArchitectureTest {
             List.of("expression", "load", "routing", "raft", "storage", "transport"),
             List.of("item"),
             List.of("runtime"));
+
+    /** Denotes the parent package in a list of sub-packages. */
+    private static final String ROOT = "";
 
     /** The classes that the simulator runs: these packages, and these classes of {@code wold.node}. */
     private static final String SANS_IO_NAMES =
@@ -76,17 +79,7 @@ class ArchitectureTest {
     /** The roles reach those above them only through the transitions of {@code RaftGroup}. */
     @Test
     void raftPackagesImportOnlyFromThoseBelow() {
-        List<String> packages =
-                List.of("wold.raft.election", "wold.raft.membership", "wold.raft.replication", "wold.raft.log");
-        for (int index = 1; index < packages.size(); index++) {
-            noClasses()
-                    .that()
-                    .resideInAPackage(packages.get(index))
-                    .should()
-                    .dependOnClassesThat()
-                    .resideInAnyPackage(packages.subList(0, index).toArray(String[]::new))
-                    .check(CLASSES);
-        }
+        checkPackageOrder("wold.raft", List.of("election", "membership", "replication", "log"), Set.of());
         noClasses()
                 .that()
                 .resideInAPackage("wold.raft.log")
@@ -128,37 +121,34 @@ class ArchitectureTest {
     /** The one exception is {@code ShardLeader}, which holds each role's state of a shard to save cache misses. */
     @Test
     void transactionPackagesImportOnlyFromThoseBelow() {
-        List<String> packages = Stream.of(
-                        "",
-                        ".snapshot",
-                        ".read",
-                        ".coordinator",
-                        ".participant",
-                        ".replica",
-                        ".client",
-                        ".loop",
-                        ".contention",
-                        ".protocol",
-                        ".support")
-                .map(suffix -> "wold.transaction" + suffix)
-                .toList();
-        classes()
-                .that()
-                .resideInAPackage("wold.transaction..")
-                .should()
-                .resideInAnyPackage(packages.toArray(String[]::new))
-                .check(CLASSES);
-        for (int index = 1; index < packages.size(); index++) {
-            noClasses()
-                    .that()
-                    .resideInAPackage(packages.get(index))
-                    .and()
-                    .doNotHaveSimpleName("ShardLeader")
-                    .should()
-                    .dependOnClassesThat()
-                    .resideInAnyPackage(packages.subList(0, index).toArray(String[]::new))
-                    .check(CLASSES);
-        }
+        checkPackageOrder(
+                "wold.transaction",
+                List.of(
+                        ROOT,
+                        "snapshot",
+                        "read",
+                        "coordinator",
+                        "participant",
+                        "replica",
+                        "client",
+                        "loop",
+                        "contention",
+                        "protocol",
+                        "support"),
+                Set.of("ShardLeader"));
+    }
+
+    @Test
+    void storagePackagesImportOnlyFromThoseBelow() {
+        checkPackageOrder(
+                "wold.storage",
+                List.of(ROOT, "file", "checkpoint", "cache", "buffer", "wal", "engine", "environment", "format"),
+                Set.of());
+    }
+
+    @Test
+    void placementPackagesImportOnlyFromThoseBelow() {
+        checkPackageOrder("wold.placement", List.of(ROOT, "controller", "catalog", "health", "map"), Set.of());
     }
 
     @Test
@@ -171,6 +161,35 @@ class ArchitectureTest {
                         "the target appends a vote",
                         (JavaMethodCall call) -> call.getName().equals("appendYesVote")))
                 .check(CLASSES);
+    }
+
+    /**
+     * Checks that {@code subPackages} lists every sub-package of {@code parent}, and that no class outside {@code
+     * exemptClassNames} depends on a package that precedes its own in the list.
+     */
+    private static void checkPackageOrder(String parent, List<String> subPackages, Set<String> exemptClassNames) {
+        String[] packages = subPackages.stream()
+                .map(name -> name.equals(ROOT) ? parent : parent + "." + name)
+                .toArray(String[]::new);
+        classes()
+                .that()
+                .resideInAPackage(parent + "..")
+                .and()
+                .resideOutsideOfPackage(parent)
+                .should()
+                .resideInAnyPackage(packages)
+                .check(CLASSES);
+        for (int index = 1; index < packages.length; index++) {
+            noClasses()
+                    .that()
+                    .resideInAPackage(packages[index])
+                    .and(DescribedPredicate.describe(
+                            "are not exempt", (JavaClass type) -> !exemptClassNames.contains(type.getSimpleName())))
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAnyPackage(Arrays.copyOf(packages, index))
+                    .check(CLASSES);
+        }
     }
 
     private static String[] listPackages(List<List<String>> rows) {

@@ -12,9 +12,9 @@ import static wold.item.ValueType.SS;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import wold.expression.Node.Call;
-import wold.expression.Node.Constant;
-import wold.expression.Node.Path;
+import wold.expression.SyntaxNode.Call;
+import wold.expression.SyntaxNode.Constant;
+import wold.expression.SyntaxNode.Path;
 import wold.item.ValueType;
 
 /** Checks the arguments of operators and functions, and records the checks that have to wait for the values. */
@@ -30,8 +30,8 @@ final class CallValidator {
     }
 
     /** Returns a call with {@code arguments} that are operands, not conditions. */
-    Call createCall(Opcode opcode, List<Node> arguments) {
-        for (Node argument : arguments) {
+    Call createCall(Opcode opcode, List<SyntaxNode> arguments) {
+        for (SyntaxNode argument : arguments) {
             if (argument instanceof Call call && call.opcode().isCondition()) {
                 throw kind.createError(formatMisuse(call));
             }
@@ -78,7 +78,7 @@ final class CallValidator {
         if (call.arguments().getFirst() instanceof Call) {
             requirePath(call);
         }
-        Node typeName = call.arguments().getLast();
+        SyntaxNode typeName = call.arguments().getLast();
         requireTypes(new Call(call.opcode(), List.of(typeName)), EnumSet.of(S));
         if (!(typeName instanceof Constant(int valueIndex))) {
             throw kind.createError(ValueCheck.formatTypeError(call.opcode(), "document path"));
@@ -87,7 +87,7 @@ final class CallValidator {
     }
 
     private void checkListAppend(Call call) {
-        for (Node argument : call.arguments()) {
+        for (SyntaxNode argument : call.arguments()) {
             if (argument instanceof Call inner && inner.opcode() == Opcode.LIST_APPEND) {
                 throw kind.createError(formatMisuse(inner));
             }
@@ -103,7 +103,7 @@ final class CallValidator {
     }
 
     private void requireTypes(Call call, Set<ValueType> allowedTypes) {
-        for (Node argument : call.arguments()) {
+        for (SyntaxNode argument : call.arguments()) {
             if (argument instanceof Constant(int valueIndex)) {
                 placeholders.addCheck(new ValueCheck.OperandType(kind, call.opcode(), valueIndex, allowedTypes));
             } else if (argument instanceof Call inner && inner.opcode() == Opcode.SIZE && !allowedTypes.contains(N)) {

@@ -3,7 +3,7 @@ package wold.expression;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import wold.expression.Node.Call;
+import wold.expression.SyntaxNode.Call;
 import wold.item.Value;
 import wold.runtime.ByteWriter;
 
@@ -12,20 +12,21 @@ final class CodeGenerator {
     private final ByteWriter code = new ByteWriter(64);
     private final Map<Value, Integer> indexByName = new LinkedHashMap<>();
 
-    void writeNode(Node node) {
+    void writeNode(SyntaxNode node) {
         switch (node) {
-            case Node.Constant(int valueIndex) -> writeOpcode(Opcode.CONSTANT).writeVarint(valueIndex);
-            case Node.Path(List<Node.Step> steps) -> {
+            case SyntaxNode.Constant(int valueIndex) ->
+                writeOpcode(Opcode.CONSTANT).writeVarint(valueIndex);
+            case SyntaxNode.Path(List<SyntaxNode.Step> steps) -> {
                 writeOpcode(Opcode.PATH).writeVarint(steps.size());
-                for (Node.Step step : steps) {
+                for (SyntaxNode.Step step : steps) {
                     code.writeVarint(
                             switch (step) {
-                                case Node.Member(Value name) -> 2L * getNameIndex(name);
-                                case Node.Element(int index) -> 2L * index + 1;
+                                case SyntaxNode.Member(Value name) -> 2L * getNameIndex(name);
+                                case SyntaxNode.Element(int index) -> 2L * index + 1;
                             });
                 }
             }
-            case Call(Opcode opcode, List<Node> arguments) -> {
+            case Call(Opcode opcode, List<SyntaxNode> arguments) -> {
                 writeOpcode(opcode);
                 if (opcode == Opcode.IN) {
                     code.writeVarint(arguments.size());

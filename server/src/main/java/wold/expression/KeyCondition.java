@@ -3,7 +3,7 @@ package wold.expression;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import wold.expression.Node.Call;
+import wold.expression.SyntaxNode.Call;
 import wold.item.KeySchema;
 import wold.item.ValidationException;
 import wold.item.Value;
@@ -24,7 +24,7 @@ final class KeyCondition {
         switch (call.opcode()) {
             case AND -> call.arguments().forEach(argument -> addTerms((Call) argument));
             case EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> {
-                boolean reversed = call.arguments().getFirst() instanceof Node.Constant;
+                boolean reversed = call.arguments().getFirst() instanceof SyntaxNode.Constant;
                 addTerm(
                         reversed
                                 ? new Call(
@@ -40,9 +40,9 @@ final class KeyCondition {
     }
 
     private void addTerm(Call call) {
-        if (!(call.arguments().getFirst() instanceof Node.Path path
-                && call.arguments().get(1) instanceof Node.Constant(int firstValueIndex)
-                && call.arguments().getLast() instanceof Node.Constant(int lastValueIndex))) {
+        if (!(call.arguments().getFirst() instanceof SyntaxNode.Path path
+                && call.arguments().get(1) instanceof SyntaxNode.Constant(int firstValueIndex)
+                && call.arguments().getLast() instanceof SyntaxNode.Constant(int lastValueIndex))) {
             throw new ValidationException("Invalid condition in KeyConditionExpression: operator "
                     + call.opcode().getSymbol() + " must compare one key attribute with expression attribute values");
         }

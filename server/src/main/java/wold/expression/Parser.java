@@ -15,8 +15,8 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import wold.expression.Node.Call;
-import wold.expression.Node.Path;
+import wold.expression.SyntaxNode.Call;
+import wold.expression.SyntaxNode.Path;
 import wold.item.Items;
 import wold.item.Value;
 
@@ -94,7 +94,7 @@ final class Parser {
         return tree;
     }
 
-    private List<Node> parseActionArguments(Opcode clause) {
+    private List<SyntaxNode> parseActionArguments(Opcode clause) {
         if (clause == Opcode.SET) {
             lexer.expectToken("=");
             return List.of(parseSum());
@@ -102,54 +102,54 @@ final class Parser {
         return clause == Opcode.REMOVE ? List.of() : List.of(parseConstant());
     }
 
-    private Node parseSum() {
-        Node left = parsePrimary();
+    private SyntaxNode parseSum() {
+        SyntaxNode left = parsePrimary();
         Opcode operator = findOpcode(ARITHMETIC_OPERATORS);
         return operator != null && acceptOperator(operator)
                 ? validator.createCall(operator, List.of(left, parsePrimary()))
                 : left;
     }
 
-    private Node parseDisjunction() {
-        Node left = parseConjunction();
+    private SyntaxNode parseDisjunction() {
+        SyntaxNode left = parseConjunction();
         while (acceptOperator(OR)) {
             left = new Call(OR, List.of(requireCondition(left), requireCondition(parseConjunction())));
         }
         return left;
     }
 
-    private Node parseConjunction() {
-        Node left = parseNegation();
+    private SyntaxNode parseConjunction() {
+        SyntaxNode left = parseNegation();
         while (acceptOperator(AND)) {
             left = new Call(AND, List.of(requireCondition(left), requireCondition(parseNegation())));
         }
         return left;
     }
 
-    private Node parseNegation() {
+    private SyntaxNode parseNegation() {
         return acceptOperator(NOT) ? new Call(NOT, List.of(requireCondition(parseNegation()))) : parseComparison();
     }
 
-    private Node parseComparison() {
-        Node left = parsePrimary();
+    private SyntaxNode parseComparison() {
+        SyntaxNode left = parsePrimary();
         Opcode comparator = findOpcode(COMPARATORS);
         if (comparator != null && acceptOperator(comparator)) {
             return validator.createCall(comparator, List.of(left, parsePrimary()));
         }
         if (acceptOperator(BETWEEN)) {
-            Node lower = parsePrimary();
+            SyntaxNode lower = parsePrimary();
             lexer.expectToken("AND");
             return validator.createCall(BETWEEN, List.of(left, lower, parsePrimary()));
         }
         if (acceptOperator(IN)) {
-            List<Node> operands = parseArguments();
+            List<SyntaxNode> operands = parseArguments();
             operands.addFirst(left);
             return validator.createCall(IN, operands);
         }
         return left;
     }
 
-    private Node parsePrimary() {
+    private SyntaxNode parsePrimary() {
         if (lexer.getToken().equals("(")) {
             return parseParenthesized();
         }
@@ -159,13 +159,13 @@ final class Parser {
         return lexer.isAtFunctionName() ? parseFunction() : parsePath();
     }
 
-    private Node parseParenthesized() {
+    private SyntaxNode parseParenthesized() {
         if (++parenthesisDepth > MAX_OPERATORS) {
             throw kind.createError("The expression has too many nested parentheses; limit: " + MAX_OPERATORS);
         }
         int openIndex = lexer.getTokenIndex();
         lexer.advanceToken();
-        Node inner = kind == ExpressionKind.UPDATE ? parseSum() : parseDisjunction();
+        SyntaxNode inner = kind == ExpressionKind.UPDATE ? parseSum() : parseDisjunction();
         int closeIndex = lexer.getTokenIndex();
         lexer.expectToken(")");
         if (lastOpenIndex == openIndex + 1 && lastCloseIndex == closeIndex - 1) {
@@ -177,7 +177,7 @@ final class Parser {
         return inner;
     }
 
-    private Node parseFunction() {
+    private SyntaxNode parseFunction() {
         boolean isUpdate = kind == ExpressionKind.UPDATE;
         String name = lexer.getToken();
         Opcode function = findOpcode(isUpdate ? UPDATE_FUNCTIONS : CONDITION_FUNCTIONS);
@@ -188,7 +188,7 @@ final class Parser {
         if (function == null || !function.getSymbol().equals(name) || !acceptOperator(function)) {
             throw kind.createError("Invalid function name; function: " + name);
         }
-        List<Node> arguments = parseArguments();
+        List<SyntaxNode> arguments = parseArguments();
         boolean isUnary = function == SIZE || function == ATTRIBUTE_EXISTS || function == ATTRIBUTE_NOT_EXISTS;
         if (arguments.size() != (isUnary ? 1 : 2)) {
             throw kind.createError("Incorrect number of operands for operator or function; operator or function: "
@@ -197,8 +197,8 @@ final class Parser {
         return validator.createCall(function, arguments);
     }
 
-    private List<Node> parseArguments() {
-        List<Node> arguments = new ArrayList<>();
+    private List<SyntaxNode> parseArguments() {
+        List<SyntaxNode> arguments = new ArrayList<>();
         lexer.expectToken("(");
         do {
             arguments.add(parsePrimary());
@@ -207,19 +207,19 @@ final class Parser {
         return arguments;
     }
 
-    private Node parseConstant() {
+    private SyntaxNode parseConstant() {
         if (!lexer.isAtPlaceholder(':')) {
             throw lexer.createSyntaxError();
         }
-        return new Node.Constant(placeholders.resolveValueIndex(kind, lexer.advanceToken()));
+        return new SyntaxNode.Constant(placeholders.resolveValueIndex(kind, lexer.advanceToken()));
     }
 
     private Path parsePath() {
-        List<Node.Step> steps = new ArrayList<>();
+        List<SyntaxNode.Step> steps = new ArrayList<>();
         do {
-            steps.add(new Node.Member(parseName()));
+            steps.add(new SyntaxNode.Member(parseName()));
             while (lexer.acceptToken("[")) {
-                steps.add(new Node.Element(parseListIndex()));
+                steps.add(new SyntaxNode.Element(parseListIndex()));
                 lexer.expectToken("]");
             }
         } while (lexer.acceptToken("."));
@@ -257,7 +257,7 @@ final class Parser {
         }
     }
 
-    private Call requireCondition(Node node) {
+    private Call requireCondition(SyntaxNode node) {
         if (!(node instanceof Call call)) {
             throw lexer.createSyntaxError();
         }

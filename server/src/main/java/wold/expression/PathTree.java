@@ -4,8 +4,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import wold.expression.Node.Call;
-import wold.expression.Node.Path;
+import wold.expression.SyntaxNode.Call;
+import wold.expression.SyntaxNode.Path;
 import wold.item.ItemWriter;
 import wold.item.ValidationException;
 import wold.item.Value;
@@ -62,17 +62,17 @@ final class PathTree {
 
     void addPath(ExpressionKind kind, Path path, @Nullable Call pathAction) {
         PathTree node = this;
-        for (Node.Step step : path.steps()) {
+        for (SyntaxNode.Step step : path.steps()) {
             if (node.firstPath == null) {
                 node.firstPath = path;
             } else if (node.leaf) {
                 throw createError(kind, "overlap", node.firstPath, path);
-            } else if ((step instanceof Node.Member) != node.elements.isEmpty()) {
+            } else if ((step instanceof SyntaxNode.Member) != node.elements.isEmpty()) {
                 throw createError(kind, "conflict", node.firstPath, path);
             }
             node = switch (step) {
-                case Node.Member(Value name) -> node.members.computeIfAbsent(name, _ -> new PathTree());
-                case Node.Element(int index) -> node.elements.computeIfAbsent(index, _ -> new PathTree());
+                case SyntaxNode.Member(Value name) -> node.members.computeIfAbsent(name, _ -> new PathTree());
+                case SyntaxNode.Element(int index) -> node.elements.computeIfAbsent(index, _ -> new PathTree());
             };
         }
         if (node.firstPath != null) {

@@ -57,7 +57,7 @@ final class Template {
             generator.writeNode(parser.parseCondition());
             if (keyCondition != null) {
                 attributes = parser.getPaths().stream()
-                        .map(Node.Path::getAttributeName)
+                        .map(SyntaxNode.Path::getAttributeName)
                         .toList();
             }
         }

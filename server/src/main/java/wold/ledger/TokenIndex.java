@@ -9,9 +9,9 @@ import wold.runtime.Invariants;
  */
 final class TokenIndex {
     static final long NOT_FOUND = -1;
-    private static final int PAGE_SLOTS = PagePool.PAGE_BYTES / Integer.BYTES;
+    private static final int PAGE_SLOTS = LedgerPagePool.PAGE_BYTES / Integer.BYTES;
 
-    private final PagePool pool;
+    private final LedgerPagePool pool;
     private final WordQueue records;
     private final long[] pageAddresses;
     private final int slotCount;
@@ -22,7 +22,7 @@ final class TokenIndex {
     private int usedSlotCount;
 
     /** Creates an empty index with room for the queue's {@code recordCount} records and about as many more. */
-    TokenIndex(PagePool pool, WordQueue records, long recordCount) {
+    TokenIndex(LedgerPagePool pool, WordQueue records, long recordCount) {
         long wordCount = records.getTail() - records.getHead();
         if (wordCount >= Integer.MAX_VALUE / 2) {
             throw Invariants.createViolation("one shard's ledger has wordCount=%d, above the index limit", wordCount);
@@ -32,7 +32,7 @@ final class TokenIndex {
         pageAddresses = new long[(int) (recordCount * 3 / PAGE_SLOTS) + 1];
         for (int page = 0; page < pageAddresses.length; page++) {
             pageAddresses[page] = pool.allocatePage();
-            UnsafeApi.setMemory(pageAddresses[page], PagePool.PAGE_BYTES, (byte) 0);
+            UnsafeApi.setMemory(pageAddresses[page], LedgerPagePool.PAGE_BYTES, (byte) 0);
         }
         slotCount = pageAddresses.length * PAGE_SLOTS;
         baseOffset = records.getHead() - 1;

@@ -4,10 +4,10 @@ import org.agrona.UnsafeApi;
 
 /** An off-heap first-in, first-out sequence of 64-bit words, addressed by offsets that only increase. */
 final class WordQueue {
-    private static final int PAGE_WORDS = PagePool.PAGE_BYTES / Long.BYTES;
+    private static final int PAGE_WORDS = LedgerPagePool.PAGE_BYTES / Long.BYTES;
     private static final int PAGE_SHIFT = Integer.numberOfTrailingZeros(PAGE_WORDS);
 
-    private final PagePool pool;
+    private final LedgerPagePool pool;
     /** A ring, indexed by page number, of the pages from {@code firstPage} up to {@code endPage}. */
     private long[] pageAddresses = new long[2];
 
@@ -16,7 +16,7 @@ final class WordQueue {
     private long head;
     private long tail;
 
-    WordQueue(PagePool pool, long firstOffset) {
+    WordQueue(LedgerPagePool pool, long firstOffset) {
         this.pool = pool;
         head = firstOffset;
         tail = firstOffset;

@@ -1,8 +1,8 @@
 package wold.placement;
 
 import java.util.function.Consumer;
-import wold.placement.catalog.Catalog;
 import wold.placement.map.ClusterMap;
+import wold.placement.map.MapStatus;
 
 /** The nodes of the cluster as one loop sees them. A node adds itself by starting. Callbacks run later on the loop. */
 public interface Membership {
@@ -13,5 +13,5 @@ public interface Membership {
      * Starts to move all replicas away from the node, which may be dead. The move is complete when {@link #getMap}
      * lists the node as REMOVED. Idempotent. Answers PROTECTED if its site has no other active node to take them.
      */
-    void removeNode(String name, Consumer<Catalog.Status> callback);
+    void removeNode(String name, Consumer<MapStatus> callback);
 }

@@ -3,9 +3,9 @@ package wold.placement;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import wold.placement.catalog.Catalog.Status;
 import wold.placement.map.ClusterMap;
 import wold.placement.map.MapChange.Outcome;
+import wold.placement.map.MapStatus;
 import wold.routing.Member;
 import wold.routing.NodeEntry;
 import wold.routing.NodeEntry.State;
@@ -41,7 +41,7 @@ final class MembershipChanges {
     static Outcome addNode(ClusterMap map, Member member) {
         Topology topology = map.topology();
         if (findJoinConflict(topology, member) != null) {
-            return new Outcome(map, Status.ALREADY_EXISTS);
+            return new Outcome(map, MapStatus.ALREADY_EXISTS);
         }
         NodeEntry known = topology.getNode(member.id());
         NodeEntry entry = new NodeEntry(member, known == null ? State.ACTIVE : known.state());
@@ -52,7 +52,7 @@ final class MembershipChanges {
 
     static Outcome drainNode(ClusterMap map, String name) {
         Topology topology = map.topology();
-        Status status = Status.NOT_FOUND;
+        MapStatus status = MapStatus.NOT_FOUND;
         for (NodeEntry node : topology.getNodes()) {
             if (!node.member().name().equals(name)) {
                 continue;
@@ -60,9 +60,9 @@ final class MembershipChanges {
             if (node.state() == State.ACTIVE || node.state() == State.DEAD) {
                 return canSpare(topology, node)
                         ? Outcome.accept(map.withTopology(topology.withNode(node.withState(State.DRAINING))))
-                        : new Outcome(map, Status.PROTECTED);
+                        : new Outcome(map, MapStatus.PROTECTED);
             }
-            status = Status.OK;
+            status = MapStatus.OK;
         }
         return new Outcome(map, status);
     }

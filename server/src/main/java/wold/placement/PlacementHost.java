@@ -21,6 +21,7 @@ import wold.placement.map.ControlContext;
 import wold.placement.map.ControlMessage;
 import wold.placement.map.MapCache;
 import wold.placement.map.MapGossip;
+import wold.placement.map.MapStatus;
 import wold.placement.map.MetadataClient;
 import wold.placement.map.PlacementSettings;
 import wold.placement.map.Seed;
@@ -131,7 +132,7 @@ public final class PlacementHost implements MessageHandler, Membership {
     }
 
     @Override
-    public void removeNode(String name, Consumer<Catalog.Status> callback) {
+    public void removeNode(String name, Consumer<MapStatus> callback) {
         metadata.updateMap(map -> MembershipChanges.drainNode(map, name), callback);
     }
 

@@ -59,7 +59,7 @@ public final class Lifecycle {
         }
     }
 
-    void handleRemoval(Message.Removal removal) {
+    void handleRemoval(RaftMessage.Removal removal) {
         // A later configuration in the log means that this node was added again.
         if (group.getConfiguration().isAfter(removal.term(), removal.commitIndex())) {
             return;

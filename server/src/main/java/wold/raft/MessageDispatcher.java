@@ -11,37 +11,37 @@ final class MessageDispatcher {
     private MessageDispatcher() {}
 
     static void dispatchMessage(RaftGroup group, int senderId, int type, ByteReader body) {
-        if (type == Message.APPEND) {
+        if (type == RaftMessage.APPEND) {
             group.follower.handleAppend(senderId, body);
-        } else if (type != Message.ACKNOWLEDGEMENT) {
-            dispatchControlMessage(group, senderId, Message.readFrom(type, body));
+        } else if (type != RaftMessage.ACKNOWLEDGEMENT) {
+            dispatchControlMessage(group, senderId, RaftMessage.readFrom(type, body));
         } else if (body.readVarlong() == group.getTerm() && group.getLeader() != null) {
             group.getLeader().handleAcknowledgement(senderId, body);
         }
     }
 
-    private static void dispatchControlMessage(RaftGroup group, int senderId, Message message) {
+    private static void dispatchControlMessage(RaftGroup group, int senderId, RaftMessage message) {
         switch (message) {
-            case Message.VoteRequest(var ballot) -> group.election.handleVoteRequest(senderId, ballot);
-            case Message.VoteReply(var ballot) -> group.election.handleVoteReply(senderId, ballot);
-            case Message.LogTail tail -> group.election.handleLogTail(senderId, tail);
-            case Message.TimeoutNow order -> group.election.handleTimeoutNow(order);
-            case Message.TermNotice(long term) -> group.observeTerm(term);
-            case Message.TermQuery(long nonce) -> answerTermQuery(group, senderId, nonce);
-            case Message.Removal removal -> group.lifecycle.handleRemoval(removal);
-            case Message.SnapshotChunk chunk -> group.follower.handleSnapshotChunk(senderId, chunk);
-            case Message.TermReply reply -> {
+            case RaftMessage.VoteRequest(var ballot) -> group.election.handleVoteRequest(senderId, ballot);
+            case RaftMessage.VoteReply(var ballot) -> group.election.handleVoteReply(senderId, ballot);
+            case RaftMessage.LogTail tail -> group.election.handleLogTail(senderId, tail);
+            case RaftMessage.TimeoutNow order -> group.election.handleTimeoutNow(order);
+            case RaftMessage.TermNotice(long term) -> group.observeTerm(term);
+            case RaftMessage.TermQuery(long nonce) -> answerTermQuery(group, senderId, nonce);
+            case RaftMessage.Removal removal -> group.lifecycle.handleRemoval(removal);
+            case RaftMessage.SnapshotChunk chunk -> group.follower.handleSnapshotChunk(senderId, chunk);
+            case RaftMessage.TermReply reply -> {
                 if (group.getRecovery() != null) {
                     group.getRecovery().handleReply(senderId, reply);
                 }
             }
-            case Message.Rejection rejection -> {
+            case RaftMessage.Rejection rejection -> {
                 Progress member = findMember(group, senderId, rejection.term());
                 if (member != null) {
                     member.handleRejection(rejection);
                 }
             }
-            case Message.SnapshotReply reply -> {
+            case RaftMessage.SnapshotReply reply -> {
                 Progress member = findMember(group, senderId, reply.term());
                 if (member != null) {
                     member.handleSnapshotReply(reply);
@@ -57,7 +57,7 @@ final class MessageDispatcher {
         Configuration newest = removal.isNewerThan(group.getConfiguration()) ? removal : group.getConfiguration();
         group.sendMessage(
                 senderId,
-                new Message.TermReply(
+                new RaftMessage.TermReply(
                         nonce,
                         group.getTerm(),
                         newest,

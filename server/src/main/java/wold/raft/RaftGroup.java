@@ -213,7 +213,7 @@ public final class RaftGroup implements Replica {
                 + (leader != null ? leader.prefetchFields() : follower.prefetchFields());
     }
 
-    public void sendMessage(int targetId, Message message) {
+    public void sendMessage(int targetId, RaftMessage message) {
         loop.sendMessage(targetId, shard, message);
     }
 
@@ -295,7 +295,7 @@ public final class RaftGroup implements Replica {
         configuration = removalConfiguration;
     }
 
-    public void transitionToLeader(Map<Integer, Message.Ballot> ballots) {
+    public void transitionToLeader(Map<Integer, RaftMessage.Ballot> ballots) {
         int votedFor = storage.getHardState().votedFor();
         checkTransition(
                 isReady() && leaderId == NO_NODE && votedFor == loop.nodeId && log.getLastTerm() < term,
@@ -425,7 +425,7 @@ public final class RaftGroup implements Replica {
     /** Tells {@code nodeId} to drop its replica, if this replica knows for certain that it is no member. */
     public void notifyIfRemoved(int nodeId) {
         if (leader != null && leader.isServing() && isConfigurationCommitted() && !configuration.isMember(nodeId)) {
-            sendMessage(nodeId, new Message.Removal(term, commitIndex, configuration));
+            sendMessage(nodeId, new RaftMessage.Removal(term, commitIndex, configuration));
         }
     }
 

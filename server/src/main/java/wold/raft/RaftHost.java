@@ -210,11 +210,11 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     public void handleMessage(int senderId, int address, int type, ByteReader body) {
         loop.prefetcher.prefetchQueued();
         pollRollback();
-        if (type == Message.SYNC_REPORT) {
+        if (type == RaftMessage.SYNC_REPORT) {
             loop.syncReports.handleReport(body);
             return;
         }
-        if (type == Message.CLOCK_STAMP) {
+        if (type == RaftMessage.CLOCK_STAMP) {
             loop.rollbackDetector.handleStamp(senderId, body);
             pollRollback();
             return;
@@ -229,7 +229,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
 
     @Override
     public void announceMessage(int address, int type) {
-        loop.prefetcher.queuePrefetch(address, type == Message.APPEND);
+        loop.prefetcher.queuePrefetch(address, type == RaftMessage.APPEND);
     }
 
     @Override
@@ -255,15 +255,16 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     /** An append or a vote request creates the replica. The message is dropped, and its sender repeats it. */
     private void handleMessageWithoutReplica(
             @Nullable RaftGroup removedGroup, int senderId, int shard, int type, ByteReader body) {
-        if (type == Message.TERM_QUERY && Message.readFrom(type, body) instanceof Message.TermQuery(long nonce)) {
+        if (type == RaftMessage.TERM_QUERY
+                && RaftMessage.readFrom(type, body) instanceof RaftMessage.TermQuery(long nonce)) {
             MessageDispatcher.answerTermQuery(
                     removedGroup != null ? removedGroup : new RaftGroup(loop, shard), senderId, nonce);
-        } else if (removedGroup == null && (type == Message.APPEND || type == Message.VOTE_REQUEST)) {
+        } else if (removedGroup == null && (type == RaftMessage.APPEND || type == RaftMessage.VOTE_REQUEST)) {
             getOrCreateGroup(shard).lifecycle.start();
-        } else if (removedGroup != null && type == Message.APPEND) {
+        } else if (removedGroup != null && type == RaftMessage.APPEND) {
             removedGroup.lifecycle.recreateReplica();
-        } else if (removedGroup != null && type == Message.VOTE_REQUEST) {
-            Message.Ballot request = Message.Ballot.readFrom(body);
+        } else if (removedGroup != null && type == RaftMessage.VOTE_REQUEST) {
+            RaftMessage.Ballot request = RaftMessage.Ballot.readFrom(body);
             if (!removedGroup.storage.getHardState().isBeforeRemoval(request.lastTerm(), request.lastIndex())) {
                 removedGroup.lifecycle.recreateReplica();
             }

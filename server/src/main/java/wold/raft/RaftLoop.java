@@ -143,8 +143,8 @@ public final class RaftLoop {
         laggingUntilNanos = nowNanos + settings.heartbeatNanos() / 4;
     }
 
-    void sendMessage(int targetId, int shard, Message message) {
-        if (message instanceof Message.VoteRequest || message instanceof Message.VoteReply) {
+    void sendMessage(int targetId, int shard, RaftMessage message) {
+        if (message instanceof RaftMessage.VoteRequest || message instanceof RaftMessage.VoteReply) {
             sendClockStamp(targetId, shard);
         }
         message.writeTo(outbox.beginMessage(targetId, shard, message.getType()));
@@ -156,7 +156,7 @@ public final class RaftLoop {
      * its rollback first.
      */
     public void sendClockStamp(int targetId, int address) {
-        rollbackDetector.writeStamp(targetId, outbox.beginMessage(targetId, address, Message.CLOCK_STAMP));
+        rollbackDetector.writeStamp(targetId, outbox.beginMessage(targetId, address, RaftMessage.CLOCK_STAMP));
         outbox.endMessage();
     }
 

@@ -35,8 +35,8 @@ public final class RollbackDetector {
     private static final class PeerClock {
         final long processId;
         long latestNanos;
-        /** The stamp before the peer's last silence. A restored peer would otherwise overwrite the evidence. */
-        long beforeSilenceNanos;
+        /** The stamp before the last gap in the peer's stamps. A restored peer would otherwise overwrite the evidence. */
+        long beforeGapNanos;
         /** Whether the peer's clock is known to have been at most {@code boundNanos} at {@code boundLocalNanos}. */
         boolean hasBound;
 
@@ -45,7 +45,7 @@ public final class RollbackDetector {
 
         PeerClock(long processId, long firstNanos) {
             latestNanos = firstNanos;
-            beforeSilenceNanos = firstNanos;
+            beforeGapNanos = firstNanos;
             this.processId = processId;
         }
 
@@ -80,7 +80,7 @@ public final class RollbackDetector {
         writer.writeLong(processId).writeLong(readClock());
         PeerClock peer = clocksByNodeId.get(targetId);
         if (peer != null) {
-            writer.writeLong(peer.processId).writeLong(peer.latestNanos).writeLong(peer.beforeSilenceNanos);
+            writer.writeLong(peer.processId).writeLong(peer.latestNanos).writeLong(peer.beforeGapNanos);
         }
     }
 
@@ -97,7 +97,7 @@ public final class RollbackDetector {
             clocksByNodeId.put(senderId, peer);
         }
         if (peerNanos - peer.latestNanos > MIN_GAP_NANOS) {
-            peer.beforeSilenceNanos = peer.latestNanos;
+            peer.beforeGapNanos = peer.latestNanos;
         }
         peer.latestNanos = Math.max(peer.latestNanos, peerNanos);
         if (hasEcho && (echoNanos > nowNanos || isInGap(echoNanos) || isInGap(earlierEchoNanos))) {

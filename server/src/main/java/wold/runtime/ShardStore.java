@@ -25,7 +25,7 @@ public interface ShardStore {
     byte @Nullable [] get(byte[] key);
 
     /** A hint that {@code key} is about to be read, so that the cache misses of several reads can overlap. */
-    default void announceRead(byte[] key) {}
+    default void queuePrefetch(byte[] key) {}
 
     /** Reads rows beside the loop. During {@code onLoaded}, {@link #get} answers for {@code keys} in order, up to {@link #MAX_LOAD_BYTES}. */
     void load(List<byte[]> keys, Runnable onLoaded);

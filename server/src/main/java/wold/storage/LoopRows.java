@@ -45,7 +45,7 @@ public final class LoopRows {
         this.engine = engine;
         long cacheBytes = context.settings().getRowCacheBytes() / loop.loopCount();
         this.cache = new FilteredCache(new RowCache(context.environment().allocator(), cacheBytes), filter);
-        this.lookupKey = new LookupKey(filter);
+        this.lookupKey = new LookupKey(filter.getHasher());
         this.filter = filter;
         this.pool = pool;
         this.activeBuffer = new WriteBuffer(pool);

@@ -12,6 +12,7 @@ import wold.storage.cache.KeyFilter;
 import wold.storage.cache.KeyFilterStore;
 import wold.storage.checkpoint.Checkpointer;
 import wold.storage.checkpoint.InstallCommitter;
+import wold.storage.checkpoint.RecoveredDisk;
 import wold.storage.environment.DiskMonitor;
 import wold.storage.environment.StorageContext;
 import wold.storage.environment.StorageEnvironment;

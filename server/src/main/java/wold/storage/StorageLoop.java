@@ -19,10 +19,11 @@ import wold.runtime.StorageException;
 import wold.storage.buffer.WriteBuffer;
 import wold.storage.checkpoint.Checkpointer;
 import wold.storage.checkpoint.InstallCommitter;
+import wold.storage.checkpoint.RecoveredDisk;
 import wold.storage.format.EngineLayout;
 
 /** One loop's log batches and stores. A record is its length (four bytes), its shard (a varint) and its body. */
-public final class StorageLoop implements LoopStorage {
+public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
     private static final int INITIAL_BATCH_BYTES = 256;
     private static final int MAX_POOLED_BATCH_BYTES = 1 << 20;
     private static final int MAX_POOLED_BATCH_COUNT = 32;
@@ -184,7 +185,7 @@ public final class StorageLoop implements LoopStorage {
         return loader.getDelayNanos();
     }
 
-    /** Any thread may call it. */
+    @Override
     public void requestFreeze() {
         loop.executor().execute(() -> {
             isRewritingLog = true;
@@ -198,7 +199,7 @@ public final class StorageLoop implements LoopStorage {
         });
     }
 
-    /** Any thread may call it, once the frozen buffer is in the engine. */
+    @Override
     public void requestRelease() {
         loop.executor().execute(() -> {
             WriteBuffer buffer = Objects.requireNonNull(frozenBuffer);

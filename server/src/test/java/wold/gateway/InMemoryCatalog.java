@@ -9,6 +9,7 @@ import wold.item.KeyLayout;
 import wold.item.TableDefinition;
 import wold.placement.catalog.Catalog;
 import wold.placement.map.AccessKey;
+import wold.placement.map.MapStatus;
 
 /** A catalog whose cache follows its stored state only at a refresh or at a change through this instance. */
 final class InMemoryCatalog implements Catalog {
@@ -57,52 +58,52 @@ final class InMemoryCatalog implements Catalog {
     }
 
     @Override
-    public void refresh(Consumer<Status> callback) {
+    public void refresh(Consumer<MapStatus> callback) {
         refreshCount++;
-        finish(available ? Status.OK : Status.UNAVAILABLE, callback);
+        finish(available ? MapStatus.OK : MapStatus.UNAVAILABLE, callback);
     }
 
     @Override
-    public void createTable(TableDefinition definition, Consumer<Status> callback) {
+    public void createTable(TableDefinition definition, Consumer<MapStatus> callback) {
         boolean exists = storedTables.containsKey(definition.name());
         if (!exists) {
             storeTable(definition);
         }
-        finish(exists ? Status.ALREADY_EXISTS : Status.OK, callback);
+        finish(exists ? MapStatus.ALREADY_EXISTS : MapStatus.OK, callback);
     }
 
     @Override
-    public void updateTable(String name, UnaryOperator<TableDefinition> change, Consumer<Status> callback) {
+    public void updateTable(String name, UnaryOperator<TableDefinition> change, Consumer<MapStatus> callback) {
         finish(
                 storedTables.computeIfPresent(name, (_, table) -> change.apply(table)) == null
-                        ? Status.NOT_FOUND
-                        : Status.OK,
+                        ? MapStatus.NOT_FOUND
+                        : MapStatus.OK,
                 callback);
     }
 
     @Override
-    public void deleteTable(String name, Consumer<Status> callback) {
+    public void deleteTable(String name, Consumer<MapStatus> callback) {
         if (storedTables.get(name).deletionProtected()) {
-            finish(Status.PROTECTED, callback);
+            finish(MapStatus.PROTECTED, callback);
         } else {
             storedTables.remove(name);
-            finish(Status.OK, callback);
+            finish(MapStatus.OK, callback);
         }
     }
 
     @Override
-    public void addAccessKey(AccessKey accessKey, Consumer<Status> callback) {
+    public void addAccessKey(AccessKey accessKey, Consumer<MapStatus> callback) {
         storedKeys.put(accessKey.id(), accessKey);
-        finish(Status.OK, callback);
+        finish(MapStatus.OK, callback);
     }
 
     @Override
-    public void revokeAccessKey(String id, Consumer<Status> callback) {
-        finish(storedKeys.remove(id) == null ? Status.NOT_FOUND : Status.OK, callback);
+    public void revokeAccessKey(String id, Consumer<MapStatus> callback) {
+        finish(storedKeys.remove(id) == null ? MapStatus.NOT_FOUND : MapStatus.OK, callback);
     }
 
-    private void finish(Status status, Consumer<Status> callback) {
-        if (status != Status.UNAVAILABLE) {
+    private void finish(MapStatus status, Consumer<MapStatus> callback) {
+        if (status != MapStatus.UNAVAILABLE) {
             cachedKeys = new TreeMap<>(storedKeys);
             cachedTables = new TreeMap<>(storedTables);
         }

@@ -25,7 +25,7 @@ class TokenLedgerTest {
 
     private record Expected(Digest payload, byte[] outcome, long decisionMillis) {}
 
-    private final PagePool pool = new PagePool();
+    private final LedgerPagePool pool = new LedgerPagePool();
     private final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     private TokenLedger ledger = createLedger();
 
@@ -100,7 +100,7 @@ class TokenLedgerTest {
         for (int count = 0; count < 100; count++) {
             ledger.addRecord(createDigest(random), createDigest(random), new byte[100_000]);
         }
-        assertThat(pool.getUsedBytes()).isEqualTo(PagePool.PAGE_BYTES);
+        assertThat(pool.getUsedBytes()).isEqualTo(LedgerPagePool.PAGE_BYTES);
         assertThat(pool.getSpilledBytes()).isEqualTo(10_000_000);
         assertThat(pool.hasRoomForOutcome(100_000, 4_000_000)).isFalse();
         assertThat(pool.hasRoomForOutcome(1_000, 4_000_000)).isTrue();

@@ -20,7 +20,7 @@ import wold.item.Digest;
 import wold.item.Items;
 import wold.item.KeySchema;
 import wold.item.TableDefinition;
-import wold.placement.catalog.Catalog.Status;
+import wold.placement.map.MapStatus;
 import wold.routing.NodeEntry;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
@@ -39,9 +39,9 @@ class NodeTest {
         waitUntilLeading(1, SHARD_COUNT + 1);
         var partitionKey = new TableDefinition.KeyAttribute("id", TableDefinition.KeyType.N);
         var table = new TableDefinition(0, "counters", partitionKey, null, 0, false, "expires", false);
-        Status status =
+        MapStatus status =
                 cluster.awaitAnswer(2, (loop, callback) -> loop.getCatalog().createTable(table, callback));
-        assertThat(status).isEqualTo(Status.OK);
+        assertThat(status).isEqualTo(MapStatus.OK);
         schema = new KeySchema(cluster.getStatus(2).map().tables().get("counters"));
     }
 
@@ -66,9 +66,9 @@ class NodeTest {
         incrementCounters(3, 1);
         cluster.startNode(createMember("a", 1));
         waitUntilLeading(4, (SHARD_COUNT + 1) / 2);
-        Status status =
+        MapStatus status =
                 cluster.awaitAnswer(3, (loop, callback) -> loop.getMembership().removeNode("a0", callback));
-        assertThat(status).isEqualTo(Status.OK);
+        assertThat(status).isEqualTo(MapStatus.OK);
         cluster.waitUntil(() -> cluster.getStatus(1).getState() == NodeEntry.State.REMOVED);
         cluster.waitUntil(() -> cluster.getStatus(1).replicas().isEmpty());
         cluster.stopNode(1);

@@ -9,8 +9,8 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import wold.item.TableDefinition;
 import wold.placement.catalog.Catalog;
-import wold.placement.catalog.Catalog.Status;
 import wold.placement.map.AccessKey;
+import wold.placement.map.MapStatus;
 import wold.routing.Topologies;
 
 class CatalogTest {
@@ -26,22 +26,22 @@ class CatalogTest {
 
     @Test
     void racingCreatorsGetOneWinnerPerNameAndDistinctIds() {
-        List<Status> statuses = new ArrayList<>();
+        List<MapStatus> statuses = new ArrayList<>();
         for (int nodeId = 1; nodeId <= 6; nodeId++) {
             for (String name : List.of("shared", "own" + nodeId)) {
                 cluster.getHost(nodeId).getCatalog().createTable(createDefinition(name, false, null), statuses::add);
             }
         }
         cluster.runFor(3_000);
-        assertThat(statuses).filteredOn(Status.OK::equals).hasSize(7);
-        assertThat(statuses).filteredOn(Status.ALREADY_EXISTS::equals).hasSize(5);
+        assertThat(statuses).filteredOn(MapStatus.OK::equals).hasSize(7);
+        assertThat(statuses).filteredOn(MapStatus.ALREADY_EXISTS::equals).hasSize(5);
         assertThat(catalog.getTables()).extracting(TableDefinition::id).containsOnly(2, 3, 4, 5, 6, 7, 8);
     }
 
     @Test
     void appliesChangeOnceWhenRepliesAreLost() {
         cluster.database.lostReplyCount = 3;
-        assertThat(createTable("events")).isEqualTo(Status.OK);
+        assertThat(createTable("events")).isEqualTo(MapStatus.OK);
         assertThat(cluster.getHost(6).getMap().version()).isEqualTo(1);
     }
 
@@ -59,8 +59,8 @@ class CatalogTest {
         createTable("first");
         createTable("second");
         cluster.database.available = false;
-        assertThat(createTable("third")).isEqualTo(Status.UNAVAILABLE);
-        assertThat(cluster.awaitStatus(catalog::refresh)).isEqualTo(Status.UNAVAILABLE);
+        assertThat(createTable("third")).isEqualTo(MapStatus.UNAVAILABLE);
+        assertThat(cluster.awaitStatus(catalog::refresh)).isEqualTo(MapStatus.UNAVAILABLE);
         cluster.startNode(Topologies.createMember("c", 1));
         assertThat(cluster.getHost(6).getMap().tables()).containsOnlyKeys("first", "second");
 
@@ -74,9 +74,9 @@ class CatalogTest {
     @Test
     void deletesTableOnEveryShardAndNeverReusesItsId() {
         createTable("events");
-        assertThat(deleteTable("events")).isEqualTo(Status.OK);
+        assertThat(deleteTable("events")).isEqualTo(MapStatus.OK);
         assertThat(cluster.database.droppedShards).hasSize(SHARD_COUNT);
-        assertThat(deleteTable("events")).isEqualTo(Status.NOT_FOUND);
+        assertThat(deleteTable("events")).isEqualTo(MapStatus.NOT_FOUND);
         createTable("events");
         assertThat(catalog.getTable("events").id()).isEqualTo(3);
     }
@@ -85,8 +85,8 @@ class CatalogTest {
     void controllerFinishesDeletionThatCallerGaveUp() {
         createTable("events");
         cluster.database.unavailableDropShard = 7;
-        assertThat(deleteTable("events")).isEqualTo(Status.UNAVAILABLE);
-        assertThat(createTable("events")).isEqualTo(Status.ALREADY_EXISTS);
+        assertThat(deleteTable("events")).isEqualTo(MapStatus.UNAVAILABLE);
+        assertThat(createTable("events")).isEqualTo(MapStatus.ALREADY_EXISTS);
         cluster.database.unavailableDropShard = -1;
         cluster.runUntil(15_000, () -> catalog.getTable("events") == null);
         assertThat(cluster.database.droppedShards).hasSize(SHARD_COUNT);
@@ -95,34 +95,35 @@ class CatalogTest {
     @Test
     void protectsTableAndLastAdminKey() {
         cluster.awaitStatus(callback -> catalog.createTable(createDefinition("money", true, null), callback));
-        assertThat(deleteTable("money")).isEqualTo(Status.PROTECTED);
-        assertThat(revokeAccessKey("initial")).isEqualTo(Status.PROTECTED);
+        assertThat(deleteTable("money")).isEqualTo(MapStatus.PROTECTED);
+        assertThat(revokeAccessKey("initial")).isEqualTo(MapStatus.PROTECTED);
         cluster.awaitStatus(callback -> catalog.addAccessKey(new AccessKey("next", "secret", false, true), callback));
-        assertThat(revokeAccessKey("initial")).isEqualTo(Status.OK);
+        assertThat(revokeAccessKey("initial")).isEqualTo(MapStatus.OK);
         assertThat(catalog.getAccessKeys()).extracting(AccessKey::id).containsExactly("next");
     }
 
     @Test
     void refusesTablesOnceMapIsFull() {
         Random random = new Random(1);
-        List<Status> statuses = new ArrayList<>();
+        List<MapStatus> statuses = new ArrayList<>();
         for (int index = 0; index < 5; index++) {
             byte[] name = new byte[60 << 10];
             random.nextBytes(name);
             statuses.add(createTable(Base64.getEncoder().encodeToString(name)));
         }
-        assertThat(statuses).containsExactly(Status.OK, Status.OK, Status.OK, Status.OK, Status.LIMIT_EXCEEDED);
+        assertThat(statuses)
+                .containsExactly(MapStatus.OK, MapStatus.OK, MapStatus.OK, MapStatus.OK, MapStatus.LIMIT_EXCEEDED);
     }
 
-    private Status createTable(String name) {
+    private MapStatus createTable(String name) {
         return cluster.awaitStatus(callback -> catalog.createTable(createDefinition(name, false, null), callback));
     }
 
-    private Status deleteTable(String name) {
+    private MapStatus deleteTable(String name) {
         return cluster.awaitStatus(callback -> catalog.deleteTable(name, callback));
     }
 
-    private Status revokeAccessKey(String id) {
+    private MapStatus revokeAccessKey(String id) {
         return cluster.awaitStatus(callback -> catalog.revokeAccessKey(id, callback));
     }
 }

@@ -15,13 +15,13 @@ import wold.item.ConflictMode;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.item.TableDefinition.KeyType;
-import wold.placement.catalog.Catalog.Status;
 import wold.placement.map.AccessKey;
 import wold.placement.map.ClusterMap;
 import wold.placement.map.ClusterMapCodec;
 import wold.placement.map.MapChange;
 import wold.placement.map.MapGossip;
 import wold.placement.map.MapSections;
+import wold.placement.map.MapStatus;
 import wold.routing.LeaderPlacement;
 import wold.routing.Member;
 import wold.routing.Move;
@@ -135,8 +135,8 @@ class ClusterMapTest {
     void drainsAnyNodeButTheLastOfItsSite() {
         MapChange.Outcome first = MembershipChanges.drainNode(map, "a0");
         assertThat(first.map().topology().hasState(1, State.DRAINING)).isTrue();
-        assertThat(MembershipChanges.drainNode(first.map(), "a0").status()).isEqualTo(Status.OK);
-        assertThat(MembershipChanges.drainNode(first.map(), "a1").status()).isEqualTo(Status.PROTECTED);
-        assertThat(MembershipChanges.drainNode(map, "a7").status()).isEqualTo(Status.NOT_FOUND);
+        assertThat(MembershipChanges.drainNode(first.map(), "a0").status()).isEqualTo(MapStatus.OK);
+        assertThat(MembershipChanges.drainNode(first.map(), "a1").status()).isEqualTo(MapStatus.PROTECTED);
+        assertThat(MembershipChanges.drainNode(map, "a7").status()).isEqualTo(MapStatus.NOT_FOUND);
     }
 }

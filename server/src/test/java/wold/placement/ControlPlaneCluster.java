@@ -15,12 +15,12 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import wold.placement.catalog.Catalog;
 import wold.placement.map.AccessKey;
 import wold.placement.map.ClusterMap;
 import wold.placement.map.ControlMessage;
 import wold.placement.map.MapCache;
 import wold.placement.map.MapFiles;
+import wold.placement.map.MapStatus;
 import wold.placement.map.PlacementSettings;
 import wold.placement.map.Seed;
 import wold.raft.ReplicaStatus;
@@ -123,8 +123,8 @@ final class ControlPlaneCluster implements Clock {
         }
     }
 
-    Catalog.Status awaitStatus(Consumer<Consumer<Catalog.Status>> call) {
-        List<Catalog.Status> statuses = new ArrayList<>();
+    MapStatus awaitStatus(Consumer<Consumer<MapStatus>> call) {
+        List<MapStatus> statuses = new ArrayList<>();
         call.accept(statuses::add);
         runUntil(20_000, () -> !statuses.isEmpty());
         return statuses.getFirst();

@@ -21,7 +21,7 @@ class DelayedLogTailTest {
         // Both followers suspect the leader briefly. Everything that node 3 sends is delayed.
         List<TestCluster.Envelope> tails = new ArrayList<>();
         cluster.isLost = envelope -> {
-            if (envelope.type() == Message.LOG_TAIL) {
+            if (envelope.type() == RaftMessage.LOG_TAIL) {
                 tails.add(envelope);
             }
             return envelope.senderId() != 2;

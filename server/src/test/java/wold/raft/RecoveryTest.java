@@ -79,7 +79,7 @@ class RecoveryTest {
     @Test
     void ignoresTermRepliesToAnEarlierProcess() {
         var earlierReplies = new ArrayList<TestCluster.Envelope>();
-        cluster.isLost = envelope -> envelope.type() == Message.TERM_REPLY && earlierReplies.add(envelope);
+        cluster.isLost = envelope -> envelope.type() == RaftMessage.TERM_REPLY && earlierReplies.add(envelope);
         restartWithDisk(2, new FakeStorage.Disk());
         cluster.runFor(100);
         assertThat(earlierReplies).extracting(TestCluster.Envelope::senderId).contains(1, 3);
@@ -116,7 +116,8 @@ class RecoveryTest {
         cluster.runFor(5);
         assertThat(delayedRequests).hasSize(2);
 
-        cluster.isLost = envelope -> envelope.type() == Message.APPEND || envelope.type() == Message.VOTE_REQUEST;
+        cluster.isLost =
+                envelope -> envelope.type() == RaftMessage.APPEND || envelope.type() == RaftMessage.VOTE_REQUEST;
         restartWithDisk(2, new FakeStorage.Disk());
         cluster.runFor(150);
         sendTimeoutNow(2, term);
@@ -160,10 +161,10 @@ class RecoveryTest {
 
     private void sendTimeoutNow(int nodeId, long term) {
         byte[] body = {(byte) term, 0};
-        cluster.getNode(nodeId).deliverMessage(new TestCluster.Envelope(1, nodeId, 0, Message.TIMEOUT_NOW, body));
+        cluster.getNode(nodeId).deliverMessage(new TestCluster.Envelope(1, nodeId, 0, RaftMessage.TIMEOUT_NOW, body));
     }
 
     private static boolean isVoteRequest(TestCluster.Envelope envelope) {
-        return envelope.type() == Message.VOTE_REQUEST && envelope.body()[0] == 0;
+        return envelope.type() == RaftMessage.VOTE_REQUEST && envelope.body()[0] == 0;
     }
 }

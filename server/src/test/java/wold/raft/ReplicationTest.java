@@ -28,13 +28,13 @@ class ReplicationTest {
         // The interval also contains one periodic clock stamp for each ordered pair of nodes.
         assertThat(cluster.messageCountByType)
                 .isEqualTo(Map.of(
-                        Message.APPEND,
+                        RaftMessage.APPEND,
                         2L,
-                        Message.SYNC_REPORT,
+                        RaftMessage.SYNC_REPORT,
                         2L,
-                        Message.ACKNOWLEDGEMENT,
+                        RaftMessage.ACKNOWLEDGEMENT,
                         2L,
-                        Message.CLOCK_STAMP,
+                        RaftMessage.CLOCK_STAMP,
                         6L));
     }
 
@@ -72,7 +72,7 @@ class ReplicationTest {
         cluster.appendCommands(200, 100);
         List<TestCluster.Envelope> appends = new ArrayList<>();
         cluster.isLost = envelope -> envelope.senderId() == 1
-                || (envelope.targetId() == 1 && (envelope.type() != Message.APPEND || appends.add(envelope)));
+                || (envelope.targetId() == 1 && (envelope.type() != RaftMessage.APPEND || appends.add(envelope)));
         cluster.runUntil(
                 2000,
                 () -> cluster.getNode(2).getStatus(0).term()
@@ -97,7 +97,7 @@ class ReplicationTest {
     void stopsAtAnAcknowledgementOfEntriesThatWereNeverSent() {
         byte term = (byte) cluster.getNode(1).getStatus(0).term();
         var acknowledgement =
-                new TestCluster.Envelope(2, 1, 0, Message.ACKNOWLEDGEMENT, new byte[] {term, 99, 0, 1, 0, 0});
+                new TestCluster.Envelope(2, 1, 0, RaftMessage.ACKNOWLEDGEMENT, new byte[] {term, 99, 0, 1, 0, 0});
 
         assertThatThrownBy(() -> cluster.getNode(1).deliverMessage(acknowledgement))
                 .hasMessageContaining("acknowledged index=99");
@@ -123,7 +123,7 @@ class ReplicationTest {
         cluster.runFor(10);
         // The entry fills one append. Every later append, which has the new term's first entry, is lost.
         var isEntrySent = new AtomicBoolean();
-        cluster.isLost = envelope -> envelope.type() == Message.APPEND
+        cluster.isLost = envelope -> envelope.type() == RaftMessage.APPEND
                 && isEntrySent.getAndSet(isEntrySent.get() || envelope.body().length > entryBytes);
         TestNode node = cluster.getNode(1);
         long lastIndex = node.getStatus(0).lastIndex();

@@ -58,7 +58,7 @@ class SyncOverlapTest {
         node.runIteration(() -> node.stateMachines.values().forEach(shard -> shard.appendCommand(1, 0, true)));
 
         sharded.runFor(45);
-        assertThat(sharded.messageCountByType).containsEntry(Message.SYNC_REPORT, 2L);
+        assertThat(sharded.messageCountByType).containsEntry(RaftMessage.SYNC_REPORT, 2L);
         assertThat(sharded.getNode(2).stateMachines.values())
                 .hasSize(8)
                 .allMatch(shard -> shard.replica.getCommitIndex() == 2);
@@ -66,7 +66,7 @@ class SyncOverlapTest {
 
     @Test
     void commitsWhenEveryReportIsLost() {
-        cluster.isLost = envelope -> envelope.type() == Message.SYNC_REPORT;
+        cluster.isLost = envelope -> envelope.type() == RaftMessage.SYNC_REPORT;
         cluster.appendCommands(1);
 
         cluster.runFor(85);
@@ -78,7 +78,7 @@ class SyncOverlapTest {
     @Test
     void ignoresReportsOfAnEarlierProcess() {
         List<TestCluster.Envelope> oldReports = new ArrayList<>();
-        cluster.isLost = envelope -> envelope.type() == Message.SYNC_REPORT && oldReports.add(envelope);
+        cluster.isLost = envelope -> envelope.type() == RaftMessage.SYNC_REPORT && oldReports.add(envelope);
         for (int batch = 0; batch < 100; batch++) {
             cluster.appendCommands(1);
             cluster.runFor(2);

@@ -20,7 +20,7 @@ class CachePreloaderTest {
     @Test
     void cachesStoredRowsAfterARestartWithoutHidingLaterWrites() {
         storeRows();
-        try (var node = new TestNode(directory, 2)) {
+        try (var node = new StorageTestNode(directory, 2)) {
             ShardStore store = node.getStore(0);
             assertThat(store.get(createKey(UPDATED_TABLE_ID, 0))).isSameAs(ShardStore.NOT_CACHED);
             // A deletion adds no row to the cache, so only the write buffer has it.
@@ -38,7 +38,7 @@ class CachePreloaderTest {
     @Test
     void skipsATableWhoseRowsAreOnlyInserted() {
         storeRows();
-        try (var node = new TestNode(directory, 2)) {
+        try (var node = new StorageTestNode(directory, 2)) {
             ShardStore store = node.getStore(0);
             for (int index = 0; index < ROW_COUNT; index++) {
                 store.put(createKey(UPDATED_TABLE_ID, 0), OLD_VALUE);
@@ -51,7 +51,7 @@ class CachePreloaderTest {
     }
 
     private void storeRows() {
-        try (var node = new TestNode(directory, 1)) {
+        try (var node = new StorageTestNode(directory, 1)) {
             for (int index = 0; index < ROW_COUNT; index++) {
                 node.getStore(0).put(createKey(INSERT_ONLY_TABLE_ID, index), OLD_VALUE);
                 node.getStore(0).put(createKey(UPDATED_TABLE_ID, index), OLD_VALUE);

@@ -62,19 +62,19 @@ class DiskFaultTest {
         runNode(node -> node.commitRecords("first"));
         saveCopy("data");
         runNode(node -> node.commitRecords("second"));
-        StorageSettings settings = TestNode.SETTINGS.withTrustDisk(true);
+        StorageSettings settings = StorageTestNode.SETTINGS.withTrustDisk(true);
         Files.delete(root.resolve("marker"));
-        try (TestNode node = new TestNode(root, settings, "cluster", 1, 100)) {
+        try (StorageTestNode node = new StorageTestNode(root, settings, "cluster", 1, 100)) {
             assertThat(node.getDiskIdentity()).isEqualTo(diskIdentity);
             assertThat(node.storage.getDiskTrust()).isEqualTo(DiskTrust.TRUSTED);
         }
         restoreCopy("data");
-        try (TestNode node = new TestNode(root, settings, "cluster", 1, 101)) {
+        try (StorageTestNode node = new StorageTestNode(root, settings, "cluster", 1, 101)) {
             assertThat(node.getDiskIdentity()).isNotEqualTo(diskIdentity);
             assertThat(node.storage.getDiskTrust()).isEqualTo(DiskTrust.ROLLED_BACK);
         }
         Files.move(root.resolve("data"), root.resolve("emptied"));
-        try (TestNode node = new TestNode(root, settings, "cluster", 1, 102)) {
+        try (StorageTestNode node = new StorageTestNode(root, settings, "cluster", 1, 102)) {
             assertThat(node.storage.getDiskTrust()).isEqualTo(DiskTrust.BY_IDENTITY);
         }
     }
@@ -100,7 +100,7 @@ class DiskFaultTest {
         runNode(node -> {
             node.commitRecords("first");
             node.crashPoint = "storage.frameWritten";
-            assertThatThrownBy(() -> node.commitRecords("torn-frame")).isInstanceOf(TestNode.Crash.class);
+            assertThatThrownBy(() -> node.commitRecords("torn-frame")).isInstanceOf(StorageTestNode.Crash.class);
         });
         flipBit("torn-frame", 0);
         assertIdentityKept("first");
@@ -221,7 +221,7 @@ class DiskFaultTest {
                 case 1 -> Files.write(file, Arrays.copyOf(content, index));
                 default -> Files.write(file, content);
             }
-            try (TestNode node = new TestNode(trialRoot, 1000 + trial)) {
+            try (StorageTestNode node = new StorageTestNode(trialRoot, 1000 + trial)) {
                 if (node.getDiskIdentity() == originalIdentity) {
                     for (int shard = 0; shard < 2; shard++) {
                         assertThat(node.readRows(shard))
@@ -231,7 +231,7 @@ class DiskFaultTest {
                     }
                 }
             } catch (StorageException e) {
-                try (TestNode node = new TestNode(trialRoot, 0)) {
+                try (StorageTestNode node = new StorageTestNode(trialRoot, 0)) {
                     assertThat(node.getDiskIdentity())
                             .as("%s after %s", file, e)
                             .isNotEqualTo(originalIdentity);
@@ -255,7 +255,7 @@ class DiskFaultTest {
     @Test
     void refusesWritesWhileReserveIsInUse() {
         runNode(node -> {
-            node.disk.freeBytes = TestNode.SETTINGS.reserveBytes() - 1;
+            node.disk.freeBytes = StorageTestNode.SETTINGS.reserveBytes() - 1;
             node.runUntil(() -> node.getLoop(0).getPressure() == Pressure.DISK_FULL);
             node.commitRecords("accepted");
             node.disk.freeBytes = Long.MAX_VALUE;
@@ -283,7 +283,7 @@ class DiskFaultTest {
     void boundsMemoryAndResumesCheckpointWhenSpaceReturns() {
         runNode(node -> {
             node.disk.isEngineFull = true;
-            node.getStore(0).put(KEY, new byte[(int) TestNode.SETTINGS.getWriteBufferBytes()]);
+            node.getStore(0).put(KEY, new byte[(int) StorageTestNode.SETTINGS.getWriteBufferBytes()]);
             node.runUntil(() -> node.getLoop(0).getPressure() == Pressure.DISK_FULL);
             node.writeRecord(0, new byte[1]);
             node.runSteps(500);
@@ -302,7 +302,7 @@ class DiskFaultTest {
             node.completeCheckpoint();
             node.getStore(0).put(KEY, new byte[] {2});
             node.crashPoint = crashPoint;
-            assertThatThrownBy(() -> installSnapshot(node, 0, 1)).isInstanceOf(TestNode.Crash.class);
+            assertThatThrownBy(() -> installSnapshot(node, 0, 1)).isInstanceOf(StorageTestNode.Crash.class);
         });
         runNode(node ->
                 assertThat(node.readRows(1)).extracting(Row::value).containsExactly(new byte[] {expectedValue}));
@@ -341,7 +341,7 @@ class DiskFaultTest {
             node.commitRecords("first", "second");
             node.getStore(0).put(KEY, new byte[1]);
             node.crashPoint = crashPoint;
-            assertThatThrownBy(node::completeCheckpoint).isInstanceOf(TestNode.Crash.class);
+            assertThatThrownBy(node::completeCheckpoint).isInstanceOf(StorageTestNode.Crash.class);
         });
         boolean isCommitted = crashPoint.endsWith("Committed");
         runNode(node -> {
@@ -358,12 +358,12 @@ class DiskFaultTest {
                         node.commitRecords("x".repeat(100_000));
                         node.runSteps(500);
                     })
-                    .isInstanceOf(TestNode.Crash.class);
+                    .isInstanceOf(StorageTestNode.Crash.class);
         });
         runNode(node -> {
             node.runSteps(500);
             assertThat(node.storage.getStatistics().checkpointCount()).isZero();
-            node.advanceClock(TestNode.SETTINGS.checkpointIntervalNanos() / 6);
+            node.advanceClock(StorageTestNode.SETTINGS.checkpointIntervalNanos() / 6);
             node.runUntil(() -> node.storage.getStatistics().checkpointCount() == 1);
         });
     }
@@ -372,8 +372,8 @@ class DiskFaultTest {
     @ValueSource(strings = {"owner", "manifest-", "log-"})
     void quarantinesDiskWithDeviceErrorAtStart(String filePrefix) {
         runNode(node -> node.commitRecords("first"));
-        try (TestNode node =
-                new TestNode(root, TestNode.SETTINGS, "cluster", 1, 100, disk -> disk.unreadablePrefix = filePrefix)) {
+        try (StorageTestNode node = new StorageTestNode(
+                root, StorageTestNode.SETTINGS, "cluster", 1, 100, disk -> disk.unreadablePrefix = filePrefix)) {
             assertThat(node.getDiskIdentity()).isNotEqualTo(diskIdentity);
             assertThat(node.getReplayedTexts()).isEmpty();
         }
@@ -388,7 +388,7 @@ class DiskFaultTest {
         byte[] original = Files.readAllBytes(ownerFile);
         assertThat((int) original[0]).isEqualTo(Versions.DATA_FORMAT);
         Files.write(ownerFile, Envelope.appendChecksum(Envelope.begin(dataFormat)));
-        assertThatThrownBy(() -> new TestNode(root, 0))
+        assertThatThrownBy(() -> new StorageTestNode(root, 0))
                 .hasMessageContainingAll("data format=" + dataFormat, Versions.RELEASE);
         Files.write(ownerFile, original);
         assertIdentityKept("first");
@@ -396,38 +396,38 @@ class DiskFaultTest {
 
     @Test
     void refusesLockedOrForeignDirectory() {
-        runNode(_ ->
-                assertThatThrownBy(() -> new TestNode(root, 0)).hasMessageContaining("locked by another running node"));
-        assertThatThrownBy(() -> new TestNode(root, TestNode.SETTINGS, "other", 1, 0))
+        runNode(_ -> assertThatThrownBy(() -> new StorageTestNode(root, 0))
+                .hasMessageContaining("locked by another running node"));
+        assertThatThrownBy(() -> new StorageTestNode(root, StorageTestNode.SETTINGS, "other", 1, 0))
                 .hasMessageContaining("belongs to nodeId=1 of cluster=cluster");
         assertIdentityKept();
     }
 
     @Test
     void refusesLoweredMemoryUntilTheLogIsShort() {
-        StorageSettings lowered = TestNode.SETTINGS.withMaxReplayBytes(8192);
+        StorageSettings lowered = StorageTestNode.SETTINGS.withMaxReplayBytes(8192);
         String record = "a".repeat(10_000);
         runNode(node -> node.commitRecords(record));
-        assertThatThrownBy(() -> new TestNode(root, lowered, "cluster", 1, 0))
+        assertThatThrownBy(() -> new StorageTestNode(root, lowered, "cluster", 1, 0))
                 .isInstanceOf(IllegalStateException.class)
                 .hasMessageContainingAll("memory_mib was lowered", "maxReplayBytes=8192");
         assertIdentityKept(record);
-        runNode(TestNode::completeCheckpoint);
-        try (TestNode node = new TestNode(root, lowered, "cluster", 1, 0)) {
+        runNode(StorageTestNode::completeCheckpoint);
+        try (StorageTestNode node = new StorageTestNode(root, lowered, "cluster", 1, 0)) {
             assertThat(node.getDiskIdentity()).isEqualTo(diskIdentity);
             node.writeRecord(0, record.getBytes(UTF_8));
             node.crashPoint = "storage.checkpointFrozen";
-            assertThatThrownBy(node::completeCheckpoint).isInstanceOf(TestNode.Crash.class);
+            assertThatThrownBy(node::completeCheckpoint).isInstanceOf(StorageTestNode.Crash.class);
         }
         // A long log under an unchanged setting is never refused.
-        try (TestNode node = new TestNode(root, lowered, "cluster", 1, 0)) {
+        try (StorageTestNode node = new StorageTestNode(root, lowered, "cluster", 1, 0)) {
             assertThat(node.getReplayedTexts()).containsExactly(record);
         }
     }
 
     @Test
     void splitsTheRecordsOfACheckpointIntoBatches() {
-        String record = "a".repeat(TestNode.SETTINGS.getRewriteBatchBytes());
+        String record = "a".repeat(StorageTestNode.SETTINGS.getRewriteBatchBytes());
         List<Long> batches = new ArrayList<>();
         runNode(node -> {
             node.onCheckpoint = () -> {
@@ -443,8 +443,8 @@ class DiskFaultTest {
         assertIdentityKept("last before the checkpoint", record, record, record);
     }
 
-    private void runNode(Consumer<TestNode> action) {
-        try (TestNode node = new TestNode(root, ++startCount)) {
+    private void runNode(Consumer<StorageTestNode> action) {
+        try (StorageTestNode node = new StorageTestNode(root, ++startCount)) {
             diskIdentity = node.getDiskIdentity();
             action.accept(node);
         }
@@ -470,7 +470,7 @@ class DiskFaultTest {
 
     /** Counts the rows of all generations. */
     private long countShardRows() {
-        try (TestNode node = new TestNode(root, 0)) {
+        try (StorageTestNode node = new StorageTestNode(root, 0)) {
             long rowCount = 0;
             for (int shard = 0; shard < 3; shard++) {
                 KeyRange range =
@@ -503,7 +503,7 @@ class DiskFaultTest {
                 .toList();
     }
 
-    private static byte[] readChunk(TestNode node, int shard) {
+    private static byte[] readChunk(StorageTestNode node, int shard) {
         List<byte[]> chunks = new ArrayList<>();
         ShardStore.SnapshotReader reader = node.getStore(shard).openSnapshot();
         reader.readChunk(Integer.MAX_VALUE, chunks::add);
@@ -512,7 +512,7 @@ class DiskFaultTest {
         return chunks.getFirst();
     }
 
-    private static void installSnapshot(TestNode node, int sourceShard, int targetShard) {
+    private static void installSnapshot(StorageTestNode node, int sourceShard, int targetShard) {
         AtomicBoolean isInstalled = new AtomicBoolean();
         ShardStore.SnapshotWriter writer = node.getStore(targetShard).beginInstall();
         writer.writeChunk(readChunk(node, sourceShard), () -> writer.commit(() -> isInstalled.set(true)));

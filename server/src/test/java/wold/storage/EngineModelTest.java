@@ -44,7 +44,7 @@ class EngineModelTest {
     void matchesSortedMap(int seed, @TempDir Path root) {
         random = new SplittableRandom(seed);
         for (int start = 0; start < 5; start++) {
-            try (TestNode node = new TestNode(root, random.nextLong())) {
+            try (StorageTestNode node = new StorageTestNode(root, random.nextLong())) {
                 assertReads(node.getEngine());
                 KeyRange pinnedRange = EngineLayout.createPrefixRange(EngineLayout.createPrefix(0, 0));
                 List<String> pinnedRows = formatExpectedRows(pinnedRange, false);
@@ -66,7 +66,7 @@ class EngineModelTest {
                                 node.runSteps(200);
                             }
                         })
-                        .isInstanceOf(TestNode.Crash.class);
+                        .isInstanceOf(StorageTestNode.Crash.class);
             }
         }
     }
@@ -75,7 +75,7 @@ class EngineModelTest {
     @ValueSource(strings = {"overwrite", "deleteRows", "deleteRange"})
     void reclaimsDiskSpace(String operation, @TempDir Path root) {
         random = new SplittableRandom(1);
-        try (TestNode node = new TestNode(root, 1)) {
+        try (StorageTestNode node = new StorageTestNode(root, 1)) {
             Engine engine = node.getEngine();
             NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
             for (int i = 0; i < 2000; i++) {
@@ -106,8 +106,8 @@ class EngineModelTest {
     @Test
     void leavesAFileWithoutGarbageAloneWhileSpaceIsLow(@TempDir Path root) {
         random = new SplittableRandom(1);
-        try (TestNode node = new TestNode(root, 1)) {
-            node.disk.freeBytes = TestNode.SETTINGS.reserveBytes();
+        try (StorageTestNode node = new StorageTestNode(root, 1)) {
+            node.disk.freeBytes = StorageTestNode.SETTINGS.reserveBytes();
             List<SortedFile> files = List.of();
             for (int round = 0; round < 2; round++) {
                 NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);

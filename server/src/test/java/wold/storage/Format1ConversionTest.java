@@ -27,7 +27,7 @@ class Format1ConversionTest {
     @Test
     void repeatsAnInterruptedConversionAndKeepsOnlyTheLiveGeneration(@TempDir Path root) throws IOException {
         long lineage;
-        try (TestNode node = new TestNode(root, 1)) {
+        try (StorageTestNode node = new StorageTestNode(root, 1)) {
             node.commitRecords("first");
             lineage = node.getEngine().getMetadata().lineage();
         }
@@ -56,7 +56,7 @@ class Format1ConversionTest {
                 }))
                 .hasMessage("injected failure");
         startNode(root, rows::forEach).close();
-        try (TestNode node = new TestNode(root, 3)) {
+        try (StorageTestNode node = new StorageTestNode(root, 3)) {
             assertThat(node.getReplayedTexts()).containsExactly("first");
             assertThat(node.readRows(0)).hasSize(ROW_COUNT).allMatch(row -> row.value()[0] == LIVE_GENERATION);
             assertThat(node.disk.listFiles())
@@ -65,8 +65,9 @@ class Format1ConversionTest {
         }
     }
 
-    private static TestNode startNode(Path root, Consumer<Consumer<Row>> format1Store) {
-        return new TestNode(root, TestNode.SETTINGS, "cluster", 1, 2, disk -> disk.format1Store = format1Store);
+    private static StorageTestNode startNode(Path root, Consumer<Consumer<Row>> format1Store) {
+        return new StorageTestNode(
+                root, StorageTestNode.SETTINGS, "cluster", 1, 2, disk -> disk.format1Store = format1Store);
     }
 
     private static Row createAttribute(int attribute, byte[] keySuffix, long... numbers) {

@@ -21,7 +21,7 @@ class KeyFilterStoreTest {
 
     @BeforeEach
     void storeRows() {
-        try (TestNode node = new TestNode(root, 1)) {
+        try (StorageTestNode node = new StorageTestNode(root, 1)) {
             for (int index = 0; index < ROW_COUNT; index++) {
                 node.getStore(0).put(createKey(index), new byte[200]);
                 if (index == SAVED_ROW_COUNT) {
@@ -48,7 +48,7 @@ class KeyFilterStoreTest {
     }
 
     private long startAndCountFileReads() {
-        try (TestNode node = new TestNode(root, 2)) {
+        try (StorageTestNode node = new StorageTestNode(root, 2)) {
             node.runUntil(((StorageLoop) node.getLoop(0)).getRows().filter::isSelective);
             for (int index = 0; index < ROW_COUNT; index++) {
                 assertThat(node.getStore(0).get(createKey(index))).isSameAs(ShardStore.NOT_CACHED);

@@ -14,7 +14,7 @@ import wold.runtime.ShardStore;
 class RowLoaderTest {
     @Test
     void reportsTheDelayOfALoadUntilItFinishes(@TempDir Path directory) {
-        try (var node = new TestNode(directory, 1)) {
+        try (var node = new StorageTestNode(directory, 1)) {
             var loaded = new AtomicBoolean();
             node.getStore(0).load(List.of(new byte[] {0, 0, 0, 2, 1}), () -> loaded.set(true));
             node.runUntil(() -> node.getLoop(0).getLoadDelayNanos() > 0);
@@ -26,7 +26,7 @@ class RowLoaderTest {
 
     @Test
     void cachesNothingForTheRowsAfterTheLimitOfALoad(@TempDir Path directory) {
-        try (var node = new TestNode(directory, 1)) {
+        try (var node = new StorageTestNode(directory, 1)) {
             ShardStore store = node.getStore(0);
             List<byte[]> keys = storeLargeRows(node);
             var loaded = new AtomicBoolean();
@@ -40,7 +40,7 @@ class RowLoaderTest {
 
     @Test
     void completesQueuedLoadsOfLargeRowsUpToTheLimitOfEach(@TempDir Path directory) {
-        try (var node = new TestNode(directory, 1)) {
+        try (var node = new StorageTestNode(directory, 1)) {
             ShardStore store = node.getStore(0);
             List<byte[]> keys = storeLargeRows(node);
             List<Long> loadedCounts = new ArrayList<>();
@@ -57,7 +57,7 @@ class RowLoaderTest {
         }
     }
 
-    private static List<byte[]> storeLargeRows(TestNode node) {
+    private static List<byte[]> storeLargeRows(StorageTestNode node) {
         List<byte[]> keys = IntStream.range(0, 13)
                 .mapToObj(index -> new byte[] {0, 0, 0, 2, (byte) index})
                 .toList();

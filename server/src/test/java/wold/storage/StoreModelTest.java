@@ -41,7 +41,7 @@ class StoreModelTest {
     private final boolean[] isInstalling = new boolean[SHARD_COUNT];
     private final List<byte[]> keys = new ArrayList<>();
     private SplittableRandom random;
-    private TestNode node;
+    private StorageTestNode node;
     private int checkedCallbackCount;
 
     static LongStream listSeeds() {
@@ -83,7 +83,7 @@ class StoreModelTest {
                 8 << random.nextInt(5),
                 0,
                 false);
-        node = new TestNode(root, settings, "cluster", random.nextInt(1, 4), random.nextLong());
+        node = new StorageTestNode(root, settings, "cluster", random.nextInt(1, 4), random.nextLong());
     }
 
     private void restartNode(Path root) {

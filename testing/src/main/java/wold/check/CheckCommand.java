@@ -120,7 +120,7 @@ public final class CheckCommand implements Callable<Integer> {
             }
             Path directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), "wold-check-");
             if (cluster == null ? checkLocalCluster(directory) : checkRunningCluster(cluster, directory)) {
-                FaultInjector.deleteTree(directory);
+                ClusterFaultInjector.deleteTree(directory);
                 return 0;
             }
             spec.commandLine().getOut().println("evidence: " + directory);
@@ -176,7 +176,8 @@ public final class CheckCommand implements Callable<Integer> {
                 CheckRun run = createRun(cluster.getClusterFile())) {
             cluster.startNodes(false);
             var inspector = new NodeInspector(cluster, run);
-            recordFailure(run, () -> runSchedule(new NamedSchedules(run, new FaultInjector(cluster, run), inspector)));
+            recordFailure(
+                    run, () -> runSchedule(new NamedSchedules(run, new ClusterFaultInjector(cluster, run), inspector)));
             cluster.stop();
             inspector.checkLogs();
             return reportRun(run, directory);

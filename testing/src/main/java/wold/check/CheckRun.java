@@ -17,7 +17,7 @@ import wold.history.HistoryChecker;
 import wold.history.Violation;
 import wold.tools.bench.BenchException;
 import wold.tools.bench.Parallel;
-import wold.tools.bench.Tables;
+import wold.tools.bench.TableSetup;
 import wold.tools.bench.http.BlockingClient;
 import wold.tools.cluster.ClusterFile;
 import wold.tools.cluster.CommandException;
@@ -34,7 +34,7 @@ final class CheckRun implements AutoCloseable {
     final Recorder recorder;
     final WriteFactory writes;
     final Workload workload;
-    final Audit audit;
+    final FinalStateAudit audit;
     final Duration recoveryTimeout;
 
     private final ConflictModeChanger conflictModes;
@@ -54,7 +54,7 @@ final class CheckRun implements AutoCloseable {
         recorder = new Recorder(clients, new Requests("check-" + UUID.randomUUID()), findings);
         writes = new WriteFactory(keys, recorder);
         workload = new Workload(clients, recorder, keys, writes, findings, replayAge.toMillis());
-        audit = new Audit(clients, recorder, keys, writes, findings, this::logProgress);
+        audit = new FinalStateAudit(clients, recorder, keys, writes, findings, this::logProgress);
         conflictModes = new ConflictModeChanger(clients, recorder.requests.listTableNames(), this::logProgress);
         if (!replayAge.isZero()) {
             findings.requireEvidence(Promise.TOKEN_WINDOW);
@@ -149,7 +149,7 @@ final class CheckRun implements AutoCloseable {
         for (int attemptCount = 1; ; attemptCount++) {
             try {
                 BlockingClient client = clients.getClient(clients.drawNode());
-                Tables.createTable(client, name, List.of("pk", "sk"), "S");
+                TableSetup.createTable(client, name, List.of("pk", "sk"), "S");
                 return;
             } catch (BenchException exception) {
                 if (attemptCount == CREATE_TABLE_ATTEMPTS) {

@@ -5,7 +5,7 @@ import java.util.Locale;
 import java.util.function.Consumer;
 import wold.item.ConflictMode;
 import wold.tools.bench.BenchException;
-import wold.tools.bench.Tables;
+import wold.tools.bench.TableSetup;
 
 /** Sets the conflict modes of a run's two tables, and changes the second one's under load. */
 final class ConflictModeChanger {
@@ -65,7 +65,7 @@ final class ConflictModeChanger {
     }
 
     private void setMode(String tableName, ConflictMode mode) {
-        Tables.setConflictMode(clients.getClient(clients.drawResponsiveNode()), tableName, mode);
+        TableSetup.setConflictMode(clients.getClient(clients.drawResponsiveNode()), tableName, mode);
         logProgress.accept("table " + tableName + " is " + mode);
     }
 }

@@ -10,13 +10,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import wold.history.Outcome;
-import wold.history.Outcome.Status;
+import wold.history.RecordedOutcome;
+import wold.history.RecordedOutcome.Status;
 import wold.tools.bench.Parallel;
 import wold.tools.cluster.ClusterFile.Node;
 
 /** Short schedules for the failures that matter most. Site a holds the leaders at the start of each. */
-record NamedSchedules(CheckRun run, FaultInjector faults, NodeInspector inspector) {
+record NamedSchedules(CheckRun run, ClusterFaultInjector faults, NodeInspector inspector) {
     private static final int STEP_MILLIS = 1500;
     private static final int STALE_MAJORITY_MILLIS = 4000;
     private static final int CRASH_CLIENT_COUNT = 64;
@@ -86,13 +86,13 @@ record NamedSchedules(CheckRun run, FaultInjector faults, NodeInspector inspecto
 
     /** Kills every node twice: as a crash of the processes, then as a reboot of the machines. */
     void runFullRestart() {
-        faults.killNodes(FaultInjector.ALL);
-        faults.startNodes(FaultInjector.ALL);
+        faults.killNodes(ClusterFaultInjector.ALL);
+        faults.startNodes(ClusterFaultInjector.ALL);
         run.audit.waitForCommits(run.recoveryTimeout);
         sleepMillis(STEP_MILLIS);
-        faults.killNodes(FaultInjector.ALL);
-        faults.deleteMarkers(FaultInjector.ALL);
-        faults.startNodes(FaultInjector.ALL);
+        faults.killNodes(ClusterFaultInjector.ALL);
+        faults.deleteMarkers(ClusterFaultInjector.ALL);
+        faults.startNodes(ClusterFaultInjector.ALL);
     }
 
     /** Requires commits on shards all over the key space while a fault is confined to one site. */
@@ -135,7 +135,7 @@ record NamedSchedules(CheckRun run, FaultInjector faults, NodeInspector inspecto
         return interrupted.stream().filter(write -> !write.hasOutcome().get()).toList();
     }
 
-    private Outcome describeToken(TrackedWrite write) {
+    private RecordedOutcome describeToken(TrackedWrite write) {
         return run.recorder.sendLookup(faults.listNodes("b").getFirst(), write, false);
     }
 }

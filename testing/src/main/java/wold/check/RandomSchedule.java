@@ -39,7 +39,7 @@ final class RandomSchedule {
     private static final int OVERLAP_STEP_COUNT = 8;
 
     private final CheckRun run;
-    private final FaultInjector faults;
+    private final ClusterFaultInjector faults;
     private final NamedSchedules namedSchedules;
     private final SplittableRandom random;
 
@@ -91,10 +91,10 @@ final class RandomSchedule {
                 faults.restoreDisks(target);
                 deleteMarkersSometimes(target);
             }
-            case KILL_ALL -> faults.killNodes(FaultInjector.ALL);
+            case KILL_ALL -> faults.killNodes(ClusterFaultInjector.ALL);
             case REBOOT_ALL -> {
-                faults.killNodes(FaultInjector.ALL);
-                faults.deleteMarkers(FaultInjector.ALL);
+                faults.killNodes(ClusterFaultInjector.ALL);
+                faults.deleteMarkers(ClusterFaultInjector.ALL);
             }
             case ADD_NODE -> {
                 faults.addNode(site);

@@ -16,9 +16,9 @@ import tools.jackson.databind.JsonNode;
 import wold.check.Requests.Request;
 import wold.history.Event;
 import wold.history.ItemState;
-import wold.history.Outcome;
-import wold.history.Outcome.ReasonCode;
-import wold.history.Outcome.Status;
+import wold.history.RecordedOutcome;
+import wold.history.RecordedOutcome.ReasonCode;
+import wold.history.RecordedOutcome.Status;
 import wold.history.WriteRequest;
 import wold.tools.bench.http.BlockingClient;
 import wold.tools.bench.http.Reply;
@@ -54,12 +54,12 @@ final class Recorder {
     }
 
     @CanIgnoreReturnValue
-    Outcome sendWrite(Node node, TrackedWrite write) {
+    RecordedOutcome sendWrite(Node node, TrackedWrite write) {
         WriteRequest payload = write.request();
         Request request = write.isPlain() ? requests.createPlainWrite(payload) : requests.createTransaction(payload);
         long startNanos = System.nanoTime();
         Reply reply = clients.sendRequest(node, request, write.isPlain() ? payload.token() : null);
-        Outcome outcome = decodeReply(node, request, reply, () -> Replies.decodeWrite(reply), Status.UNKNOWN);
+        RecordedOutcome outcome = decodeReply(node, request, reply, () -> Replies.decodeWrite(reply), Status.UNKNOWN);
         events.add(new Event.Write(startNanos, System.nanoTime(), payload, outcome));
         countOutcome(write, outcome);
         if (outcome.isFinal()) {
@@ -76,12 +76,12 @@ final class Recorder {
     }
 
     @CanIgnoreReturnValue
-    Outcome sendLookup(Node node, TrackedWrite write, boolean revoking) {
+    RecordedOutcome sendLookup(Node node, TrackedWrite write, boolean revoking) {
         String token = Objects.requireNonNull(write.request().token());
         Request request = requests.createLookup(token, revoking);
         long startNanos = System.nanoTime();
         Reply reply = clients.sendRequest(node, request, null);
-        Outcome outcome = decodeReply(node, request, reply, () -> Replies.decodeLookup(reply), Status.UNKNOWN);
+        RecordedOutcome outcome = decodeReply(node, request, reply, () -> Replies.decodeLookup(reply), Status.UNKNOWN);
         events.add(new Event.Lookup(startNanos, System.nanoTime(), token, revoking, outcome));
         if (outcome.isFinal() || outcome == Status.ABSENT) {
             checkMajority(node, write.tokenCreationNanos(), request, reply);
@@ -154,7 +154,7 @@ final class Recorder {
         return "node=" + node.name() + " answered " + reply.describe() + " to " + request;
     }
 
-    private void countOutcome(TrackedWrite write, Outcome outcome) {
+    private void countOutcome(TrackedWrite write, RecordedOutcome outcome) {
         if (outcome == Status.MISMATCH) {
             findings.addEvidence(Promise.PAYLOAD_MISMATCH, 1);
         } else if (outcome.isFinal() && write.hasOutcome().getAndSet(true)) {
@@ -169,8 +169,8 @@ final class Recorder {
         }
     }
 
-    static boolean hasReason(Outcome outcome, ReasonCode code) {
-        return outcome instanceof Outcome.Cancelled(var reasons)
+    static boolean hasReason(RecordedOutcome outcome, ReasonCode code) {
+        return outcome instanceof RecordedOutcome.Cancelled(var reasons)
                 && reasons.stream().anyMatch(reason -> reason.code() == code);
     }
 }

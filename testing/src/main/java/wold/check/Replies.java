@@ -6,10 +6,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import wold.history.ItemState;
-import wold.history.Outcome;
-import wold.history.Outcome.Reason;
-import wold.history.Outcome.ReasonCode;
-import wold.history.Outcome.Status;
+import wold.history.RecordedOutcome;
+import wold.history.RecordedOutcome.Reason;
+import wold.history.RecordedOutcome.ReasonCode;
+import wold.history.RecordedOutcome.Status;
 import wold.tools.bench.http.BlockingClient;
 import wold.tools.bench.http.Reply;
 
@@ -17,7 +17,7 @@ import wold.tools.bench.http.Reply;
 final class Replies {
     private Replies() {}
 
-    static Outcome decodeWrite(Reply reply) {
+    static RecordedOutcome decodeWrite(Reply reply) {
         if (reply.isSuccess()) {
             return Status.COMMITTED;
         } else if (reply.isError("IdempotentParameterMismatchException")) {
@@ -25,15 +25,15 @@ final class Replies {
         } else if (reply.isError("TransactionCanceledException")) {
             return decodeCancellation(BlockingClient.parseBody(reply));
         } else if (reply.isError("TransactionConflictException")) {
-            return new Outcome.Cancelled(List.of(new Reason(ReasonCode.CONFLICT, ItemState.ABSENT)));
+            return new RecordedOutcome.Cancelled(List.of(new Reason(ReasonCode.CONFLICT, ItemState.ABSENT)));
         } else if (reply.isError("ConditionalCheckFailedException")) {
             ItemState item = decodeItem(BlockingClient.parseBody(reply).path("Item"));
-            return new Outcome.Cancelled(List.of(new Reason(ReasonCode.CONDITION_FAILED, item)));
+            return new RecordedOutcome.Cancelled(List.of(new Reason(ReasonCode.CONDITION_FAILED, item)));
         }
         return decodeFailure(reply);
     }
 
-    static Outcome decodeLookup(Reply reply) {
+    static RecordedOutcome decodeLookup(Reply reply) {
         if (!reply.isSuccess()) {
             return decodeFailure(reply);
         }
@@ -134,11 +134,11 @@ final class Replies {
         return body.has("LastEvaluatedKey") ? decodeKey(body.get("LastEvaluatedKey")) : null;
     }
 
-    private static Outcome decodeCancellation(JsonNode body) {
+    private static RecordedOutcome decodeCancellation(JsonNode body) {
         if (body.path("Message").asString("").contains("CancelTransaction")) {
             return Status.REVOKED;
         }
-        return new Outcome.Cancelled(body.required("CancellationReasons")
+        return new RecordedOutcome.Cancelled(body.required("CancellationReasons")
                 .valueStream()
                 .map(reason -> new Reason(decodeReasonCode(reason), decodeItem(reason.path("Item"))))
                 .toList());

@@ -13,7 +13,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import wold.history.Outcome;
+import wold.history.RecordedOutcome;
 import wold.tools.cluster.ClusterFile.Node;
 
 /** Starts random operations at random nodes at a fixed rate, each on a virtual thread. */
@@ -88,11 +88,11 @@ final class Workload implements AutoCloseable {
 
     /** Sends {@code write} to random nodes until it has an outcome or may no longer be resent. */
     @CanIgnoreReturnValue
-    Outcome resolveWrite(TrackedWrite write) {
-        Outcome outcome = Outcome.Status.UNKNOWN;
+    RecordedOutcome resolveWrite(TrackedWrite write) {
+        RecordedOutcome outcome = RecordedOutcome.Status.UNKNOWN;
         for (int backoffMillis = 20; write.isResendable() && resending; ) {
             outcome = recorder.sendWrite(clients.drawNode(), write);
-            if (outcome.isFinal() || outcome == Outcome.Status.MISMATCH) {
+            if (outcome.isFinal() || outcome == RecordedOutcome.Status.MISMATCH) {
                 break;
             }
             sleepMillis(ThreadLocalRandom.current().nextInt(backoffMillis));
@@ -152,7 +152,7 @@ final class Workload implements AutoCloseable {
         // A client that never resends leaves the recovery of its transaction to the store alone.
         if (random.nextInt(8) == 0) {
             recorder.sendWrite(clients.drawNode(), write);
-        } else if (resolveWrite(write) == Outcome.Status.COMMITTED && random.nextInt(4) == 0) {
+        } else if (resolveWrite(write) == RecordedOutcome.Status.COMMITTED && random.nextInt(4) == 0) {
             runRead(clients.drawNode(), write.listKeys());
         }
     }

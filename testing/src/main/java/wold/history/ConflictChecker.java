@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import wold.history.Outcome.ReasonCode;
+import wold.history.RecordedOutcome.ReasonCode;
 import wold.history.Violation.Rule;
 
 /**
@@ -32,7 +32,7 @@ final class ConflictChecker {
         }
         for (RequestSummary loser : byStart) {
             if (loser.latestNanos >= limits.firstFaultNanos()
-                    || !(loser.outcome instanceof Outcome.Cancelled(var reasons))) {
+                    || !(loser.outcome instanceof RecordedOutcome.Cancelled(var reasons))) {
                 continue;
             }
             List<Mutation> mutations = loser.request.mutations();

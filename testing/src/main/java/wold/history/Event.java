@@ -9,10 +9,11 @@ public sealed interface Event {
     long endNanos();
 
     /** One send of a request. */
-    record Write(long startNanos, long endNanos, WriteRequest request, Outcome outcome) implements Event {}
+    record Write(long startNanos, long endNanos, WriteRequest request, RecordedOutcome outcome) implements Event {}
 
     /** A call that describes a token or, if {@code revoking}, cancels it. */
-    record Lookup(long startNanos, long endNanos, String token, boolean revoking, Outcome outcome) implements Event {}
+    record Lookup(long startNanos, long endNanos, String token, boolean revoking, RecordedOutcome outcome)
+            implements Event {}
 
     /**
      * A successful atomic read. A Query or Scan page lists every key of the workload in the range that the page covers,

@@ -5,8 +5,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import wold.history.Outcome.ReasonCode;
-import wold.history.Outcome.Status;
+import wold.history.RecordedOutcome.ReasonCode;
+import wold.history.RecordedOutcome.Status;
 import wold.history.Violation.Rule;
 
 /** Checks the answers for each token against each other, and derives each request's outcome from them. */
@@ -42,7 +42,7 @@ final class LedgerChecker {
         return summaryById;
     }
 
-    private void checkReasons(Event.Write write, List<Outcome.Reason> reasons) {
+    private void checkReasons(Event.Write write, List<RecordedOutcome.Reason> reasons) {
         List<Mutation> mutations = write.request().mutations();
         boolean valid = reasons.size() == mutations.size()
                 && reasons.stream().anyMatch(reason -> reason.code() != ReasonCode.NONE);
@@ -61,7 +61,7 @@ final class LedgerChecker {
         }
     }
 
-    private record Answer(Event call, Outcome outcome) {}
+    private record Answer(Event call, RecordedOutcome outcome) {}
 
     /** All calls that name one token. */
     private final class TokenCalls {
@@ -86,7 +86,7 @@ final class LedgerChecker {
                 }
                 summary.recordOutcome(write.outcome(), write.endNanos());
             }
-            if (write.outcome() instanceof Outcome.Cancelled(var reasons)) {
+            if (write.outcome() instanceof RecordedOutcome.Cancelled(var reasons)) {
                 checkReasons(write, reasons);
             }
             answers.add(new Answer(write, write.outcome()));
@@ -173,7 +173,7 @@ final class LedgerChecker {
     }
 
     /** Returns whether only the payload that owns the token can receive {@code outcome}. */
-    private static boolean isOwnOutcome(Outcome outcome) {
-        return outcome == Status.COMMITTED || outcome instanceof Outcome.Cancelled;
+    private static boolean isOwnOutcome(RecordedOutcome outcome) {
+        return outcome == Status.COMMITTED || outcome instanceof RecordedOutcome.Cancelled;
     }
 }

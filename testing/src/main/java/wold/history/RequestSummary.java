@@ -14,13 +14,13 @@ final class RequestSummary {
 
     /** The final answer or a mismatch; null if no call reported one. */
     @Nullable
-    Outcome outcome;
+    RecordedOutcome outcome;
 
     RequestSummary(WriteRequest request) {
         this.request = request;
     }
 
-    void recordOutcome(Outcome reported, long endNanos) {
+    void recordOutcome(RecordedOutcome reported, long endNanos) {
         if (outcome == null) {
             outcome = reported;
         }
@@ -28,7 +28,7 @@ final class RequestSummary {
     }
 
     boolean isCommitted() {
-        return outcome == Outcome.Status.COMMITTED;
+        return outcome == RecordedOutcome.Status.COMMITTED;
     }
 
     boolean mayApply() {

@@ -42,12 +42,13 @@ final class SerializabilityChecker {
     /** A failed condition is a read of one item: the participants of a cancelled transaction evaluate independently. */
     private void addFailedConditions(RequestSummary summary) {
         List<Mutation> mutations = summary.request.mutations();
-        if (!(summary.outcome instanceof Outcome.Cancelled(var reasons)) || reasons.size() != mutations.size()) {
+        if (!(summary.outcome instanceof RecordedOutcome.Cancelled(var reasons))
+                || reasons.size() != mutations.size()) {
             return;
         }
         for (int index = 0; index < reasons.size(); index++) {
             Mutation mutation = mutations.get(index);
-            if (reasons.get(index).code() == Outcome.ReasonCode.CONDITION_FAILED
+            if (reasons.get(index).code() == RecordedOutcome.ReasonCode.CONDITION_FAILED
                     && mutation.action() != Mutation.Action.UNTRACKED) {
                 Node node = graph.addNode(summary, summary.earliestNanos, summary.latestNanos);
                 getHistory(mutation.key()).addRead(node, reasons.get(index).item());

@@ -13,9 +13,9 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import wold.history.Event;
 import wold.history.ItemState;
-import wold.history.Outcome;
-import wold.history.Outcome.ReasonCode;
-import wold.history.Outcome.Status;
+import wold.history.RecordedOutcome;
+import wold.history.RecordedOutcome.ReasonCode;
+import wold.history.RecordedOutcome.Status;
 import wold.history.WriteRequest;
 import wold.item.Digest;
 import wold.runtime.ByteWriter;
@@ -78,7 +78,7 @@ final class RecordingClient {
                         write.operations(),
                         answer);
         callDatabase(loop, write.isPlain() ? "plainWrite" : "transaction", request, call, callback, (start, result) -> {
-            Outcome outcome = convertWriteResult(start, result);
+            RecordedOutcome outcome = convertWriteResult(start, result);
             events.add(new Event.Write(start, scheduler.getNanos(), request, outcome));
             if (outcome.isFinal()) {
                 checkMajority(loop, firstUseNanos, request);
@@ -203,17 +203,17 @@ final class RecordingClient {
     }
 
     /** A refusal is not recorded, so it cannot stop a second copy of the same message. TCP delivers none. */
-    private Outcome convertWriteResult(long startNanos, Result result) {
+    private RecordedOutcome convertWriteResult(long startNanos, Result result) {
         return result instanceof Result.Refused && cluster.network.lastDuplicationNanos >= startNanos
                 ? Status.UNKNOWN
                 : convertResult(result);
     }
 
-    static Outcome convertResult(Result result) {
+    static RecordedOutcome convertResult(Result result) {
         return switch (result) {
             case Result.Committed _, Result.Written _ -> Status.COMMITTED;
             case Result.Cancelled cancelled ->
-                new Outcome.Cancelled(cancelled.reasons().stream()
+                new RecordedOutcome.Cancelled(cancelled.reasons().stream()
                         .map(RecordingClient::convertReason)
                         .toList());
             case Result.Revoked _ -> Status.REVOKED;
@@ -226,13 +226,13 @@ final class RecordingClient {
         };
     }
 
-    private static Outcome.Reason convertReason(Reason reason) {
+    private static RecordedOutcome.Reason convertReason(Reason reason) {
         return switch (reason.code()) {
-            case NONE -> new Outcome.Reason(ReasonCode.NONE, ItemState.ABSENT);
-            case CONFLICT -> new Outcome.Reason(ReasonCode.CONFLICT, ItemState.ABSENT);
+            case NONE -> new RecordedOutcome.Reason(ReasonCode.NONE, ItemState.ABSENT);
+            case CONFLICT -> new RecordedOutcome.Reason(ReasonCode.CONFLICT, ItemState.ABSENT);
             case CONDITION_FAILED ->
-                new Outcome.Reason(ReasonCode.CONDITION_FAILED, ItemModel.decodeItem(reason.detail()));
-            case INVALID, TABLE_DELETED, THROTTLED -> new Outcome.Reason(ReasonCode.OTHER, ItemState.ABSENT);
+                new RecordedOutcome.Reason(ReasonCode.CONDITION_FAILED, ItemModel.decodeItem(reason.detail()));
+            case INVALID, TABLE_DELETED, THROTTLED -> new RecordedOutcome.Reason(ReasonCode.OTHER, ItemState.ABSENT);
         };
     }
 

@@ -16,6 +16,7 @@ import wold.item.TableDefinition;
 import wold.node.NodeIdentity;
 import wold.placement.catalog.Catalog;
 import wold.placement.map.AccessKey;
+import wold.placement.map.MapStatus;
 import wold.placement.map.Seed;
 import wold.raft.RaftStatistics;
 import wold.routing.Member;
@@ -165,12 +166,12 @@ final class SimulatedCluster {
     }
 
     /** Repeats a catalog call until the metadata group answers, and passes on the loop's catalog with the answer. */
-    void callCatalog(BiConsumer<Catalog, Consumer<Catalog.Status>> call, BiConsumer<Catalog, Catalog.Status> callback) {
+    void callCatalog(BiConsumer<Catalog, Consumer<MapStatus>> call, BiConsumer<Catalog, MapStatus> callback) {
         connectClient(RETRY_NANOS, ANY_MACHINE, loop -> {
             Catalog catalog = loop.getNodeLoop().getCatalog();
-            loop.startCall(answer -> call.accept(catalog, answer), Catalog.Status.UNAVAILABLE, status -> {
+            loop.startCall(answer -> call.accept(catalog, answer), MapStatus.UNAVAILABLE, status -> {
                 scheduler.recordEvent("result.catalog." + status, loop);
-                if (status == Catalog.Status.UNAVAILABLE) {
+                if (status == MapStatus.UNAVAILABLE) {
                     callCatalog(call, callback);
                 } else {
                     callback.accept(catalog, status);

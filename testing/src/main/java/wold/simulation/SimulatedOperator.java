@@ -5,7 +5,7 @@ import static wold.simulation.SimulatedCluster.ANY_MACHINE;
 
 import java.util.ArrayList;
 import java.util.List;
-import wold.placement.catalog.Catalog;
+import wold.placement.map.MapStatus;
 import wold.routing.NodeEntry;
 
 /** An operator who adds, removes and replaces nodes, and switches a machine off once the map lists it as removed. */
@@ -66,10 +66,10 @@ final class SimulatedOperator {
                 ANY_MACHINE,
                 loop -> loop.startCall(
                         answer -> loop.getNodeLoop().getMembership().removeNode(machine.member.name(), answer),
-                        Catalog.Status.UNAVAILABLE,
+                        MapStatus.UNAVAILABLE,
                         status -> {
                             scheduler.recordEvent("result.removeNode." + status, machine);
-                            if (status == Catalog.Status.OK) {
+                            if (status == MapStatus.OK) {
                                 pollRemoval(machine);
                             } else {
                                 requestRemoval(machine);

@@ -44,15 +44,15 @@ class CheckRunTest {
 
     @Test
     void reportsLostCommitsWhenEverySiteIsRolledBack() throws InterruptedException {
-        var faults = new FaultInjector(cluster, run);
+        var faults = new ClusterFaultInjector(cluster, run);
         run.startLoad(1, ConflictModeChanger.Plan.EXCLUSIVE);
-        faults.copyDisks(FaultInjector.ALL);
+        faults.copyDisks(ClusterFaultInjector.ALL);
         run.audit.checkNotPending(List.of(run.keys.createFreshKey()));
-        faults.killNodes(FaultInjector.ALL);
-        faults.restoreDisks(FaultInjector.ALL);
+        faults.killNodes(ClusterFaultInjector.ALL);
+        faults.restoreDisks(ClusterFaultInjector.ALL);
         // With this evidence the nodes would detect the rollback, and not serve.
-        faults.deleteMarkers(FaultInjector.ALL);
-        faults.deleteWitnesses(FaultInjector.ALL);
+        faults.deleteMarkers(ClusterFaultInjector.ALL);
+        faults.deleteWitnesses(ClusterFaultInjector.ALL);
         faults.endFaults();
         run.finishLoad();
 
@@ -74,7 +74,7 @@ class CheckRunTest {
     @Test
     void rarelyDrawsANodeThatDidNotReplyForTheAudit() {
         var deadNode = cluster.getClusterFile().nodes().getLast();
-        new FaultInjector(cluster, run).killNodes(deadNode.site());
+        new ClusterFaultInjector(cluster, run).killNodes(deadNode.site());
         run.clients.sendRequest(deadNode, run.recorder.requests.createGet(run.keys.createFreshKey()), null);
 
         long deadDrawCount = Stream.generate(run.clients::drawResponsiveNode)

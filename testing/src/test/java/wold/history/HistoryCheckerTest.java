@@ -5,12 +5,12 @@ import static wold.history.Mutation.createAppend;
 import static wold.history.Mutation.createCheck;
 import static wold.history.Mutation.createDebit;
 import static wold.history.Mutation.createDelete;
-import static wold.history.Outcome.Status.ABSENT;
-import static wold.history.Outcome.Status.COMMITTED;
-import static wold.history.Outcome.Status.MISMATCH;
-import static wold.history.Outcome.Status.REFUSED;
-import static wold.history.Outcome.Status.REVOKED;
-import static wold.history.Outcome.Status.UNKNOWN;
+import static wold.history.RecordedOutcome.Status.ABSENT;
+import static wold.history.RecordedOutcome.Status.COMMITTED;
+import static wold.history.RecordedOutcome.Status.MISMATCH;
+import static wold.history.RecordedOutcome.Status.REFUSED;
+import static wold.history.RecordedOutcome.Status.REVOKED;
+import static wold.history.RecordedOutcome.Status.UNKNOWN;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,9 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import wold.history.Outcome.Cancelled;
-import wold.history.Outcome.Reason;
-import wold.history.Outcome.ReasonCode;
+import wold.history.RecordedOutcome.Cancelled;
+import wold.history.RecordedOutcome.Reason;
+import wold.history.RecordedOutcome.ReasonCode;
 import wold.history.Violation.Rule;
 
 class HistoryCheckerTest {
@@ -153,7 +153,7 @@ class HistoryCheckerTest {
 
     @Test
     void rejectsApplyAfterAnyNegativeAnswer() {
-        for (Outcome outcome : List.of(REFUSED, REVOKED, MISMATCH, new Cancelled(List.of(CONFLICT)))) {
+        for (RecordedOutcome outcome : List.of(REFUSED, REVOKED, MISMATCH, new Cancelled(List.of(CONFLICT)))) {
             events.clear();
             addWrite(0, 10, WRITE_X, outcome);
             addRead(20, 30, Map.of("x", createState(1L)));
@@ -263,7 +263,7 @@ class HistoryCheckerTest {
         return new ItemState(List.of(writeIds), 0);
     }
 
-    private void addWrite(long startNanos, long endNanos, WriteRequest request, Outcome outcome) {
+    private void addWrite(long startNanos, long endNanos, WriteRequest request, RecordedOutcome outcome) {
         events.add(new Event.Write(startNanos, endNanos, request, outcome));
     }
 

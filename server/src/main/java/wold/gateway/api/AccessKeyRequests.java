@@ -5,8 +5,8 @@ import wold.gateway.http.Response;
 import wold.gateway.json.JsonReader;
 import wold.gateway.signature.AccessKeys;
 import wold.item.ValidationException;
-import wold.placement.catalog.Catalog;
 import wold.placement.map.AccessKey;
+import wold.placement.map.MapStatus;
 
 /** CreateAccessKey, ListAccessKeys and DeleteAccessKey. Only the response to the creation holds the secret. */
 final class AccessKeyRequests {
@@ -34,7 +34,7 @@ final class AccessKeyRequests {
         AccessKey key =
                 readOnly ? AccessKeys.generateReadOnlyKey() : AccessKeys.generateAccessKey(dataRights, adminRights);
         return () -> call.getContext().catalog().addAccessKey(key, status -> {
-            if (status == Catalog.Status.OK) {
+            if (status == MapStatus.OK) {
                 call.respondWithObject(
                         json -> writeKey(json, key).writeStringProperty("SecretAccessKey", key.secret()));
             } else {
@@ -63,7 +63,7 @@ final class AccessKeyRequests {
                 .revokeAccessKey(
                         id,
                         status -> call.sendResponse(
-                                status == Catalog.Status.OK ? Response.EMPTY_JSON : describeFailure(status, id)));
+                                status == MapStatus.OK ? Response.EMPTY_JSON : describeFailure(status, id)));
     }
 
     private static JsonGenerator writeKey(JsonGenerator json, AccessKey key) {
@@ -73,7 +73,7 @@ final class AccessKeyRequests {
                 .writeBooleanProperty("ReadOnly", key.readOnly());
     }
 
-    private static Response describeFailure(Catalog.Status status, String id) {
+    private static Response describeFailure(MapStatus status, String id) {
         return Failures.describeStatus(status, "Access key: " + id, "it is the last one with admin rights");
     }
 }

@@ -48,8 +48,8 @@ record ApiOperation(String name, Access access, Function<Call, Runnable> prepare
                 new ApiOperation(
                         "DeleteItem", Access.WRITE_ITEMS, call -> new WriteItemRequest(call, WriteKind.DELETE)),
                 new ApiOperation("BatchWriteItem", Access.WRITE_ITEMS, BatchWriteRequest::new),
-                new ApiOperation("CancelTransaction", Access.WRITE_ITEMS, TokenRequests::prepareCancel),
-                new ApiOperation("DescribeTransaction", Access.READ_ITEMS, TokenRequests::prepareDescribe),
+                new ApiOperation("CancelTransaction", Access.WRITE_ITEMS, TransactionStatusRequests::prepareCancel),
+                new ApiOperation("DescribeTransaction", Access.READ_ITEMS, TransactionStatusRequests::prepareDescribe),
                 new ApiOperation("GetItem", Access.READ_ITEMS, GetRequests::prepareGetItem),
                 new ApiOperation("TransactGetItems", Access.READ_ITEMS, GetRequests::prepareTransactGet),
                 new ApiOperation("BatchGetItem", Access.READ_ITEMS, BatchGetRequest::new),

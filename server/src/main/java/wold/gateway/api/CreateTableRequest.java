@@ -9,7 +9,7 @@ import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.item.TableDefinition.KeyType;
 import wold.item.ValidationException;
-import wold.placement.catalog.Catalog;
+import wold.placement.map.MapStatus;
 
 /** CreateTable. The table serves as soon as the call returns. */
 final class CreateTableRequest implements Runnable {
@@ -121,7 +121,7 @@ final class CreateTableRequest implements Runnable {
     @Override
     public void run() {
         call.getContext().catalog().createTable(definition, status -> {
-            if (status == Catalog.Status.OK) {
+            if (status == MapStatus.OK) {
                 TableRequests.passCachedTable(
                         call,
                         definition.name(),

@@ -1,7 +1,7 @@
 package wold.gateway.api;
 
 import wold.gateway.http.Response;
-import wold.placement.catalog.Catalog;
+import wold.placement.map.MapStatus;
 import wold.runtime.Invariants;
 import wold.transaction.protocol.Result;
 import wold.transaction.support.RequestMemory;
@@ -61,7 +61,7 @@ public final class Failures {
     }
 
     /** Describes a failed change of {@code subject}, such as "Table: accounts". */
-    static Response describeStatus(Catalog.Status status, String subject, String protection) {
+    static Response describeStatus(MapStatus status, String subject, String protection) {
         return switch (status) {
             case ALREADY_EXISTS -> ApiError.RESOURCE_IN_USE.toResponse(subject + " already exists");
             case NOT_FOUND ->

@@ -17,6 +17,7 @@ import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.item.ValidationException;
 import wold.placement.catalog.Catalog;
+import wold.placement.map.MapStatus;
 
 /** DescribeTable, ListTables, UpdateTable and DeleteTable. */
 final class TableRequests {
@@ -108,7 +109,7 @@ final class TableRequests {
                 call,
                 name,
                 table -> call.getContext().catalog().deleteTable(name, status -> {
-                    if (status == Catalog.Status.OK) {
+                    if (status == MapStatus.OK) {
                         respondWithTable(
                                 call,
                                 "TableDescription",
@@ -133,7 +134,7 @@ final class TableRequests {
     static void updateTable(
             Call call, String name, UnaryOperator<TableDefinition> change, Consumer<TableDefinition> onUpdated) {
         call.getContext().catalog().updateTable(name, change, status -> {
-            if (status == Catalog.Status.OK) {
+            if (status == MapStatus.OK) {
                 passCachedTable(call, name, onUpdated);
             } else {
                 respondWithFailure(call, status, name);
@@ -144,7 +145,7 @@ final class TableRequests {
     static void passCachedTable(Call call, String name, Consumer<TableDefinition> onFound) {
         TableDefinition table = call.getContext().catalog().getTable(name);
         if (table == null) {
-            respondWithFailure(call, Catalog.Status.NOT_FOUND, name);
+            respondWithFailure(call, MapStatus.NOT_FOUND, name);
         } else {
             onFound.accept(table);
         }
@@ -164,7 +165,7 @@ final class TableRequests {
                 table.conflictMode());
     }
 
-    static void respondWithFailure(Call call, Catalog.Status status, String name) {
+    static void respondWithFailure(Call call, MapStatus status, String name) {
         call.sendResponse(Failures.describeStatus(
                 status, "Table: " + name, "it has deletion protection. Disable that with UpdateTable first"));
     }

@@ -14,9 +14,9 @@ final class ConnectionAdmission {
     private static final int MAX_RESERVED_CONNECTIONS = 64;
     private static final long RESERVED_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    private record PendingStart(Connection connection, int weight, Runnable start, long deadlineNanos) {}
+    private record PendingStart(HttpConnection connection, int weight, Runnable start, long deadlineNanos) {}
 
-    private record Reservation(Connection connection, long deadlineNanos) {}
+    private record Reservation(HttpConnection connection, long deadlineNanos) {}
 
     private final Clock clock;
     private final long maxWaitNanos;
@@ -29,7 +29,7 @@ final class ConnectionAdmission {
     }
 
     /** Reads nothing from {@code connection} until an iteration has room for it and runs {@code start}. */
-    void queueConnection(Connection connection, boolean usesTls, Runnable start) {
+    void queueConnection(HttpConnection connection, boolean usesTls, Runnable start) {
         connection.getChannel().config().setAutoRead(false);
         pendingStarts.add(
                 new PendingStart(connection, usesTls ? TLS_WEIGHT : 1, start, clock.getNanos() + maxWaitNanos));
@@ -39,7 +39,7 @@ final class ConnectionAdmission {
      * Lets a connection beyond the limit request one page. It replaces the oldest such connection that has sent nothing.
      * Returns false if all of them wait for their pages.
      */
-    boolean tryReserveConnection(Connection connection) {
+    boolean tryReserveConnection(HttpConnection connection) {
         reservations.removeIf(
                 reservation -> !reservation.connection.getChannel().isOpen());
         if (reservations.size() >= MAX_RESERVED_CONNECTIONS) {

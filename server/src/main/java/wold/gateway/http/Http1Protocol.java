@@ -48,7 +48,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     /** The shortest header line, "a:" and a line feed, has three bytes. */
     private static final int HEAP_BYTES_PER_HEADER_BYTE = HeaderList.HEADER_OVERHEAD_BYTES / 3;
 
-    private final Connection connection;
+    private final HttpConnection connection;
     private final HttpServer server;
 
     private final ArrayDeque<Http1Exchange> exchanges = new ArrayDeque<>();
@@ -68,12 +68,12 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     /** The charge for the queue of exchanges and the line buffer of the decoder, which never shrink. */
     private int grownStateBytes;
 
-    private Http1Protocol(Connection connection) {
+    private Http1Protocol(HttpConnection connection) {
         this.connection = connection;
         server = connection.getServer();
     }
 
-    static Protocol installHandlers(Connection connection, ChannelHandlerContext predecessor) {
+    static Protocol installHandlers(HttpConnection connection, ChannelHandlerContext predecessor) {
         var protocol = new Http1Protocol(connection);
         predecessor.pipeline().addAfter(predecessor.name(), null, protocol);
         predecessor.pipeline().addAfter(predecessor.name(), null, protocol.new Decoder());
@@ -155,7 +155,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
 
     /** Closes the connection if the budget has no room for a growth of its state to {@code byteCount}. */
     private void reserveGrownState(int byteCount) {
-        if (byteCount <= Math.max(grownStateBytes, Connection.STATE_BYTES / 2)) {
+        if (byteCount <= Math.max(grownStateBytes, HttpConnection.STATE_BYTES / 2)) {
             return;
         }
         if (connection.tryReserveState(byteCount - grownStateBytes)) {

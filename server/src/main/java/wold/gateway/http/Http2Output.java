@@ -14,14 +14,14 @@ final class Http2Output {
 
     private static final int MAX_COLLECTED_BYTES = 64 << 10;
 
-    private final Connection connection;
+    private final HttpConnection connection;
     private @Nullable ByteBuf buffer;
     private boolean tableSizeUpdateDue;
 
     /** Counted at once, so that the large responses of one iteration cannot exceed the memory budget together. */
     private int collectedBytes;
 
-    Http2Output(Connection connection) {
+    Http2Output(HttpConnection connection) {
         this.connection = connection;
     }
 

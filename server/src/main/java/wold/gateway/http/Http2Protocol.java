@@ -29,7 +29,7 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
     /** The memory budget and TCP limit what a client sends, so the receive windows are too large to matter. */
     private static final int RECEIVE_WINDOW_BYTES = 1 << 30;
 
-    private final Connection connection;
+    private final HttpConnection connection;
     private final Http2Output output;
     private final Http2Streams streams;
     private final HeadersDecoder headersDecoder = new HeadersDecoder();
@@ -44,13 +44,13 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
         CLOSED
     }
 
-    private Http2Protocol(Connection connection) {
+    private Http2Protocol(HttpConnection connection) {
         this.connection = connection;
         output = new Http2Output(connection);
         streams = new Http2Streams(connection, output);
     }
 
-    static Protocol installHandlers(Connection connection, ChannelHandlerContext predecessor) {
+    static Protocol installHandlers(HttpConnection connection, ChannelHandlerContext predecessor) {
         var protocol = new Http2Protocol(connection);
         predecessor.pipeline().addAfter(predecessor.name(), null, protocol);
         protocol.output.writeSettings(new Http2Settings()

@@ -35,8 +35,8 @@ public final class HttpServer {
     private final HeadCache http2Heads;
     private final SharedReceiveBuffer receiveBuffer = new SharedReceiveBuffer();
     private final ArrayDeque<HeaderList> freeHeaderLists = new ArrayDeque<>();
-    private final Set<Connection> connections = new LinkedHashSet<>();
-    private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
+    private final Set<HttpConnection> connections = new LinkedHashSet<>();
+    private final ArrayDeque<HttpConnection> unflushedConnections = new ArrayDeque<>();
     /** Stays in the CPU cache, which a new array for each request would not be in. */
     private final byte[] sharedBody = new byte[SHARED_BODY_BYTES];
 
@@ -62,9 +62,9 @@ public final class HttpServer {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
-                var connection = new Connection(HttpServer.this, channel);
+                var connection = new HttpConnection(HttpServer.this, channel);
                 boolean hasRoom = connections.size() < settings.maxConnections()
-                        && connection.tryReserveState(Connection.STATE_BYTES);
+                        && connection.tryReserveState(HttpConnection.STATE_BYTES);
                 if (!hasRoom && !connectionAdmission.tryReserveConnection(connection)) {
                     connection.close();
                     return;
@@ -96,7 +96,7 @@ public final class HttpServer {
             long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(settings.transferTimeoutMillis());
             nextSweepNanos = nowNanos + timeoutNanos / SWEEPS_PER_TRANSFER_TIMEOUT;
             long idleCutoffNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(settings.idleTimeoutMillis());
-            for (Connection connection : List.copyOf(connections)) {
+            for (HttpConnection connection : List.copyOf(connections)) {
                 connection.enforceTimeouts(nowNanos - timeoutNanos, idleCutoffNanos);
             }
         }
@@ -104,7 +104,7 @@ public final class HttpServer {
 
     /** Sends the responses of this loop iteration, with one write for each connection, and admits new connections. */
     public void flush() {
-        for (Connection connection; (connection = unflushedConnections.poll()) != null; ) {
+        for (HttpConnection connection; (connection = unflushedConnections.poll()) != null; ) {
             connection.flush();
         }
         connectionAdmission.startConnections();
@@ -113,7 +113,7 @@ public final class HttpServer {
     /** Sends GOAWAY on HTTP/2 connections, and closes each HTTP/1.1 connection with its next response. */
     public void announceShutdown() {
         isShutdownAnnounced = true;
-        connections.forEach(Connection::announceShutdown);
+        connections.forEach(HttpConnection::announceShutdown);
     }
 
     boolean isShutdownAnnounced() {
@@ -122,12 +122,12 @@ public final class HttpServer {
 
     /**
      * Closes connections while incomplete requests and unsent responses exceed their limit, in descending order of
-     * {@link Connection#getTransferByteTicks}. It may close the connection that calls it.
+     * {@link HttpConnection#getTransferByteTicks}. It may close the connection that calls it.
      */
     void evictConnectionsIfFull() {
         if (memory.exceedsTransferLimit(100)) {
-            List<Connection> candidates = new ArrayList<>(connections);
-            candidates.sort(Comparator.comparingLong(Connection::getTransferByteTicks));
+            List<HttpConnection> candidates = new ArrayList<>(connections);
+            candidates.sort(Comparator.comparingLong(HttpConnection::getTransferByteTicks));
             while (!candidates.isEmpty() && memory.exceedsTransferLimit(EVICTION_TARGET_PERCENT)) {
                 candidates.removeLast().closeAndRelease();
             }
@@ -163,11 +163,11 @@ public final class HttpServer {
         return tickCount;
     }
 
-    void scheduleFlush(Connection connection) {
+    void scheduleFlush(HttpConnection connection) {
         unflushedConnections.add(connection);
     }
 
-    void removeConnection(Connection connection) {
+    void removeConnection(HttpConnection connection) {
         connections.remove(connection);
     }
 

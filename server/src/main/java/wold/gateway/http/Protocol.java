@@ -1,6 +1,6 @@
 package wold.gateway.http;
 
-/** The HTTP version that a {@link Connection} speaks. */
+/** The HTTP version that a {@link HttpConnection} speaks. */
 interface Protocol {
     /** Passes the finished responses to the channel and flushes it. */
     void flush();

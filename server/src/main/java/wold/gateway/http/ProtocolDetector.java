@@ -16,9 +16,9 @@ final class ProtocolDetector extends ByteToMessageDecoder {
     private static final int GET_START =
             ByteBuffer.wrap("GET ".getBytes(StandardCharsets.US_ASCII)).getInt();
 
-    private final Connection connection;
+    private final HttpConnection connection;
 
-    ProtocolDetector(Connection connection) {
+    ProtocolDetector(HttpConnection connection) {
         this.connection = connection;
     }
 

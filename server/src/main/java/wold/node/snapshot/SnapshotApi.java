@@ -20,6 +20,7 @@ import wold.item.KeyLayout;
 import wold.item.TableDefinition;
 import wold.item.ValidationException;
 import wold.placement.catalog.Catalog;
+import wold.placement.map.MapStatus;
 import wold.runtime.Invariants;
 import wold.runtime.KeyRange;
 import wold.transaction.snapshot.SnapshotClient;
@@ -106,7 +107,7 @@ public final class SnapshotApi {
             return;
         }
         catalog.refresh(status -> {
-            if (status == Catalog.Status.OK) {
+            if (status == MapStatus.OK) {
                 read.run();
             } else {
                 callback.accept(Failures.CATALOG_UNREADABLE);

@@ -6,6 +6,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import wold.item.TableDefinition;
 import wold.placement.map.AccessKey;
+import wold.placement.map.MapStatus;
 
 /** Tables and access keys as one loop sees them. Getters read the node's cache; callbacks run later on the loop. */
 public interface Catalog {
@@ -21,31 +22,18 @@ public interface Catalog {
     Collection<AccessKey> getAccessKeys();
 
     /** Brings the cache up to date with a strong read that starts after this call. Concurrent calls share reads. */
-    void refresh(Consumer<Status> callback);
+    void refresh(Consumer<MapStatus> callback);
 
     /** Creates the table under a new id, ignoring {@code definition.id()}. */
-    void createTable(TableDefinition definition, Consumer<Status> callback);
+    void createTable(TableDefinition definition, Consumer<MapStatus> callback);
 
     /** Replaces the table's definition with the result of {@code change}, which may run several times. */
-    void updateTable(String name, UnaryOperator<TableDefinition> change, Consumer<Status> callback);
+    void updateTable(String name, UnaryOperator<TableDefinition> change, Consumer<MapStatus> callback);
 
     /** Deletes the table. Its name stays taken, with {@code deleting} set, until every shard rejects its id. */
-    void deleteTable(String name, Consumer<Status> callback);
+    void deleteTable(String name, Consumer<MapStatus> callback);
 
-    void addAccessKey(AccessKey accessKey, Consumer<Status> callback);
+    void addAccessKey(AccessKey accessKey, Consumer<MapStatus> callback);
 
-    void revokeAccessKey(String id, Consumer<Status> callback);
-
-    /** The end of a call. Except after UNAVAILABLE, the cache holds the state that the answer rests on. */
-    enum Status {
-        OK,
-        ALREADY_EXISTS,
-        NOT_FOUND,
-        /** The table has deletion protection, or the key is the last one with admin rights. */
-        PROTECTED,
-        /** The cluster map has no room for another table, key or node. */
-        LIMIT_EXCEEDED,
-        /** The metadata group did not answer; a change may or may not apply. */
-        UNAVAILABLE
-    }
+    void revokeAccessKey(String id, Consumer<MapStatus> callback);
 }

@@ -9,6 +9,7 @@ import wold.placement.map.AccessKey;
 import wold.placement.map.ClusterMap;
 import wold.placement.map.MapCache;
 import wold.placement.map.MapChange.Outcome;
+import wold.placement.map.MapStatus;
 import wold.placement.map.MetadataClient;
 
 /** The catalog as changes of the cluster map. */
@@ -47,27 +48,27 @@ public final class MapCatalog implements Catalog {
     }
 
     @Override
-    public void refresh(Consumer<Status> callback) {
+    public void refresh(Consumer<MapStatus> callback) {
         metadata.refreshMap(callback);
     }
 
     @Override
-    public void createTable(TableDefinition definition, Consumer<Status> callback) {
+    public void createTable(TableDefinition definition, Consumer<MapStatus> callback) {
         metadata.updateMap(
                 map -> map.tables().containsKey(definition.name())
-                        ? new Outcome(map, Status.ALREADY_EXISTS)
+                        ? new Outcome(map, MapStatus.ALREADY_EXISTS)
                         : Outcome.acceptIfSmallerThan(
                                 MAX_MAP_BYTES, map, map.withTable(copyTable(definition, map.nextTableId(), false))),
                 callback);
     }
 
     @Override
-    public void updateTable(String name, UnaryOperator<TableDefinition> change, Consumer<Status> callback) {
+    public void updateTable(String name, UnaryOperator<TableDefinition> change, Consumer<MapStatus> callback) {
         metadata.updateMap(
                 map -> {
                     TableDefinition table = map.tables().get(name);
                     if (table == null || table.deleting()) {
-                        return new Outcome(map, Status.NOT_FOUND);
+                        return new Outcome(map, MapStatus.NOT_FOUND);
                     }
                     TableDefinition changed = change.apply(table);
                     // Only a new attribute name grows the map, and a full map must still allow clearing the protection.
@@ -79,11 +80,11 @@ public final class MapCatalog implements Catalog {
     }
 
     @Override
-    public void deleteTable(String name, Consumer<Status> callback) {
+    public void deleteTable(String name, Consumer<MapStatus> callback) {
         metadata.updateMap(map -> markDeleting(map, name), status -> {
             TableDefinition table = getTable(name);
             // Another node may have finished the deletion, and even created a new table of that name.
-            if (status == Status.OK && table != null && table.deleting()) {
+            if (status == MapStatus.OK && table != null && table.deleting()) {
                 dropper.dropTable(table, callback);
             } else {
                 callback.accept(status);
@@ -92,25 +93,25 @@ public final class MapCatalog implements Catalog {
     }
 
     @Override
-    public void addAccessKey(AccessKey accessKey, Consumer<Status> callback) {
+    public void addAccessKey(AccessKey accessKey, Consumer<MapStatus> callback) {
         metadata.updateMap(
                 map -> map.accessKeys().containsKey(accessKey.id())
-                        ? new Outcome(map, Status.ALREADY_EXISTS)
+                        ? new Outcome(map, MapStatus.ALREADY_EXISTS)
                         : Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withAccessKey(accessKey)),
                 callback);
     }
 
     @Override
-    public void revokeAccessKey(String id, Consumer<Status> callback) {
+    public void revokeAccessKey(String id, Consumer<MapStatus> callback) {
         metadata.updateMap(
                 map -> {
                     if (!map.accessKeys().containsKey(id)) {
-                        return new Outcome(map, Status.NOT_FOUND);
+                        return new Outcome(map, MapStatus.NOT_FOUND);
                     }
                     ClusterMap changed = map.withoutAccessKey(id);
                     return changed.accessKeys().values().stream().anyMatch(AccessKey::adminRights)
                             ? Outcome.accept(changed)
-                            : new Outcome(map, Status.PROTECTED);
+                            : new Outcome(map, MapStatus.PROTECTED);
                 },
                 callback);
     }
@@ -118,10 +119,10 @@ public final class MapCatalog implements Catalog {
     private static Outcome markDeleting(ClusterMap map, String name) {
         TableDefinition table = map.tables().get(name);
         if (table == null) {
-            return new Outcome(map, Status.NOT_FOUND);
+            return new Outcome(map, MapStatus.NOT_FOUND);
         }
         return table.deletionProtected()
-                ? new Outcome(map, Status.PROTECTED)
+                ? new Outcome(map, MapStatus.PROTECTED)
                 : Outcome.accept(map.withTable(copyTable(table, table.id(), true)));
     }
 

@@ -4,10 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.function.Consumer;
 import wold.item.TableDefinition;
-import wold.placement.catalog.Catalog.Status;
 import wold.placement.map.ClusterMap;
 import wold.placement.map.ControlContext;
 import wold.placement.map.MapChange;
+import wold.placement.map.MapStatus;
 import wold.placement.map.MetadataClient;
 import wold.transaction.client.Database;
 import wold.transaction.protocol.Result;
@@ -28,7 +28,7 @@ public final class TableDropper {
     }
 
     /** Answers UNAVAILABLE if no shard answers for the update timeout. Several nodes may run it for one table. */
-    public void dropTable(TableDefinition table, Consumer<Status> callback) {
+    public void dropTable(TableDefinition table, Consumer<MapStatus> callback) {
         Deletion deletion = new Deletion(table, callback);
         for (int count = 0; count < MAX_CONCURRENT_SHARDS; count++) {
             deletion.dropNextShard();
@@ -37,14 +37,14 @@ public final class TableDropper {
 
     private final class Deletion {
         private final TableDefinition table;
-        private final Consumer<Status> callback;
+        private final Consumer<MapStatus> callback;
         private final int shardCount = context.getTopology().getShardCount();
         private long lastProgressNanos = context.getNanos();
         private int nextShard;
         private int droppedCount;
         private boolean failed;
 
-        Deletion(TableDefinition table, Consumer<Status> callback) {
+        Deletion(TableDefinition table, Consumer<MapStatus> callback) {
             this.table = table;
             this.callback = callback;
         }
@@ -74,7 +74,7 @@ public final class TableDropper {
                 context.scheduleWithJitter(MAX_RETRY_DELAY_NANOS, () -> dropShard(shard));
             } else {
                 failed = true;
-                callback.accept(Status.UNAVAILABLE);
+                callback.accept(MapStatus.UNAVAILABLE);
             }
         }
 

@@ -40,7 +40,7 @@ public final class LivenessTracker {
 
     private long lastAdvanceNanos;
     private long observedNanos;
-    private long silenceNanos;
+    private long heartbeatTimeoutNanos;
     private long liveThresholdNanos = Long.MIN_VALUE;
 
     public LivenessTracker(PlacementSettings settings, long startNanos) {
@@ -101,7 +101,7 @@ public final class LivenessTracker {
     /** Adopts the timers of the nodes that have sent no heartbeat to this tracker although they had time to. */
     public void mergeTimers(ReplacementTimers timers) {
         timers.elapsedNanosByNodeId().forEach((nodeId, elapsedNanos) -> {
-            if (observedNanos > silenceNanos && !arrivalByNodeId.containsKey(nodeId)) {
+            if (observedNanos > heartbeatTimeoutNanos && !arrivalByNodeId.containsKey(nodeId)) {
                 replaceableNanosByNodeId.merge(nodeId, elapsedNanos, Math::max);
             }
         });
@@ -118,11 +118,11 @@ public final class LivenessTracker {
      * outage would receive the replicas of all the others, and a tracker that was cut off would find every node dead.
      */
     public void advanceTime(Topology topology, long nowNanos) {
-        silenceNanos = MAX_MISSED_HEARTBEATS
+        heartbeatTimeoutNanos = MAX_MISSED_HEARTBEATS
                 * settings.getHeartbeatIntervalNanos(topology.getNodes().size());
-        liveThresholdNanos = nowNanos - silenceNanos;
+        liveThresholdNanos = nowNanos - heartbeatTimeoutNanos;
         // After a pause of this process, the heartbeats that would end the silence may still be unread.
-        long elapsedNanos = Math.min(nowNanos - lastAdvanceNanos, silenceNanos / 2);
+        long elapsedNanos = Math.min(nowNanos - lastAdvanceNanos, heartbeatTimeoutNanos / 2);
         lastAdvanceNanos = nowNanos;
         observedNanos += elapsedNanos;
 
@@ -141,7 +141,7 @@ public final class LivenessTracker {
         }
     }
 
-    /** {@code joinNanos} is when the site's newest live node was first heard. */
+    /** {@code joinNanos} is the time of the first heartbeat of the site's newest live node. */
     private void addSilence(int[] nodeIds, long joinNanos, long elapsedNanos) {
         for (int nodeId : nodeIds) {
             if (!isLive(nodeId)) {
@@ -173,7 +173,7 @@ public final class LivenessTracker {
 
     /** Marks silent nodes DEAD and returned nodes ACTIVE. Returns {@code topology} itself if no state changes. */
     Topology updateStates(Topology topology) {
-        long delayNanos = Math.max(silenceNanos, settings.replacementDelayNanos() - silenceNanos);
+        long delayNanos = Math.max(heartbeatTimeoutNanos, settings.replacementDelayNanos() - heartbeatTimeoutNanos);
         List<NodeEntry> nodes = new ArrayList<>();
         for (NodeEntry node : topology.getNodes()) {
             if (node.state() == State.DEAD && isLive(node.getId())) {

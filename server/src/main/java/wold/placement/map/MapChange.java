@@ -1,22 +1,20 @@
 package wold.placement.map;
 
-import wold.placement.catalog.Catalog.Status;
-
 /** A change of the cluster map. It runs again on a newer map whenever another writer was faster. */
 public interface MapChange {
     /** Returns {@code map} itself, not a copy, if there is nothing to write. */
     Outcome applyTo(ClusterMap map);
 
     /** The changed map, and the status that the caller gets once that map has committed. */
-    record Outcome(ClusterMap map, Status status) {
+    record Outcome(ClusterMap map, MapStatus status) {
         public static Outcome accept(ClusterMap map) {
-            return new Outcome(map, Status.OK);
+            return new Outcome(map, MapStatus.OK);
         }
 
         /** Accepts {@code grownMap} unless its encoding exceeds {@code maxBytes}. */
         public static Outcome acceptIfSmallerThan(int maxBytes, ClusterMap map, ClusterMap grownMap) {
             return ClusterMapCodec.encode(grownMap).length > maxBytes
-                    ? new Outcome(map, Status.LIMIT_EXCEEDED)
+                    ? new Outcome(map, MapStatus.LIMIT_EXCEEDED)
                     : accept(grownMap);
         }
     }

@@ -14,7 +14,6 @@ import wold.item.Items;
 import wold.item.KeyLayout;
 import wold.item.KeySchema;
 import wold.item.TableDefinition;
-import wold.placement.catalog.Catalog.Status;
 import wold.runtime.DecodingException;
 import wold.runtime.Invariants;
 import wold.transaction.client.Database;
@@ -41,15 +40,16 @@ public final class MetadataClient {
     private static final long MAX_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
     private static final int MAX_WAITING_UPDATES = 1024;
 
-    private record Update(MapChange change, long deadlineNanos, Consumer<Status> callback) {}
+    private record Update(MapChange change, long deadlineNanos, Consumer<MapStatus> callback) {}
 
     /** One conditional write, and the status of each of its updates if it applies. */
-    private record Write(Digest requestId, Operation operation, long version, byte[] encoded, List<Status> statuses) {}
+    private record Write(
+            Digest requestId, Operation operation, long version, byte[] encoded, List<MapStatus> statuses) {}
 
     private final ControlContext context;
     private final Database database;
     private final ExpressionCompiler compiler;
-    private List<Consumer<Status>> waitingReaders = new ArrayList<>();
+    private List<Consumer<MapStatus>> waitingReaders = new ArrayList<>();
     private boolean reading;
     private final List<Update> waitingUpdates = new ArrayList<>();
     private boolean updating;
@@ -63,7 +63,7 @@ public final class MetadataClient {
     }
 
     /** Brings the cache up to date with a read that starts after this call. */
-    public void refreshMap(Consumer<Status> callback) {
+    public void refreshMap(Consumer<MapStatus> callback) {
         waitingReaders.add(callback);
         startRead();
     }
@@ -76,9 +76,9 @@ public final class MetadataClient {
         minVersion = version;
     }
 
-    public void updateMap(MapChange change, Consumer<Status> callback) {
+    public void updateMap(MapChange change, Consumer<MapStatus> callback) {
         if (waitingUpdates.size() >= MAX_WAITING_UPDATES) {
-            context.loop().executor().execute(() -> callback.accept(Status.UNAVAILABLE));
+            context.loop().executor().execute(() -> callback.accept(MapStatus.UNAVAILABLE));
             return;
         }
         waitingUpdates.add(
@@ -93,19 +93,19 @@ public final class MetadataClient {
             return;
         }
         reading = true;
-        List<Consumer<Status>> readers = waitingReaders;
+        List<Consumer<MapStatus>> readers = waitingReaders;
         waitingReaders = new ArrayList<>();
         database.readItems(List.of(KEY), false, result -> {
             reading = false;
-            Status status = Status.UNAVAILABLE;
+            MapStatus status = MapStatus.UNAVAILABLE;
             if (result instanceof Result.Items items) {
-                status = Status.OK;
+                status = MapStatus.OK;
                 byte[] item = items.items().getFirst();
                 if (item != null) {
                     offerStoredMap(item);
                 }
             }
-            for (Consumer<Status> reader : readers) {
+            for (Consumer<MapStatus> reader : readers) {
                 reader.accept(status);
             }
             startRead();
@@ -129,7 +129,7 @@ public final class MetadataClient {
         List<Update> batch = List.copyOf(waitingUpdates);
         waitingUpdates.clear();
         refreshMap(status -> {
-            if (status == Status.OK) {
+            if (status == MapStatus.OK) {
                 applyBatch(batch);
             } else {
                 retryBatch(batch);
@@ -140,7 +140,7 @@ public final class MetadataClient {
     private void applyBatch(List<Update> batch) {
         ClusterMap currentMap = context.getMap();
         ClusterMap changedMap = currentMap;
-        List<Status> statuses = new ArrayList<>();
+        List<MapStatus> statuses = new ArrayList<>();
         for (Update update : batch) {
             MapChange.Outcome outcome = update.change().applyTo(changedMap);
             changedMap = outcome.map();
@@ -181,7 +181,8 @@ public final class MetadataClient {
                 // The write may have applied, so the changes must not run again: only the same request id is safe.
                 context.scheduleWithJitter(MAX_RETRY_DELAY_NANOS, () -> sendWrite(batch, write));
             } else {
-                finishBatch(batch, batch.stream().map(_ -> Status.UNAVAILABLE).toList());
+                finishBatch(
+                        batch, batch.stream().map(_ -> MapStatus.UNAVAILABLE).toList());
             }
         });
     }
@@ -197,12 +198,12 @@ public final class MetadataClient {
         context.scheduleWithJitter(MAX_RETRY_DELAY_NANOS, this::startBatch);
         for (Update update : batch) {
             if (update.deadlineNanos() <= nowNanos) {
-                update.callback().accept(Status.UNAVAILABLE);
+                update.callback().accept(MapStatus.UNAVAILABLE);
             }
         }
     }
 
-    private void finishBatch(List<Update> batch, List<Status> statuses) {
+    private void finishBatch(List<Update> batch, List<MapStatus> statuses) {
         for (int index = 0; index < batch.size(); index++) {
             batch.get(index).callback().accept(statuses.get(index));
         }

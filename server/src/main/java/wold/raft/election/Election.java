@@ -5,10 +5,10 @@ import static wold.runtime.PeerStatus.NO_NODE;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import wold.raft.Message;
-import wold.raft.Message.Ballot;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
+import wold.raft.RaftMessage;
+import wold.raft.RaftMessage.Ballot;
 import wold.raft.log.Configuration;
 import wold.raft.log.HardState;
 import wold.raft.log.RaftLog;
@@ -96,7 +96,7 @@ public final class Election {
         }
     }
 
-    public void handleTimeoutNow(Message.TimeoutNow order) {
+    public void handleTimeoutNow(RaftMessage.TimeoutNow order) {
         if (order.term() == group.getTerm() && group.follower.getMatchIndex() >= order.lastIndex() && canCampaign()) {
             startElection();
         }
@@ -121,7 +121,7 @@ public final class Election {
             return;
         }
         if (!group.observeTerm(request.term())) {
-            group.sendMessage(candidateId, new Message.TermNotice(group.getTerm()));
+            group.sendMessage(candidateId, new RaftMessage.TermNotice(group.getTerm()));
             return;
         }
         if (request.isPreVote() && isVoteInProgress()) {
@@ -131,7 +131,7 @@ public final class Election {
         boolean isEligible =
                 order <= 0 && !group.storage.getHardState().isBeforeRemoval(request.lastTerm(), request.lastIndex());
         if (isEligible && request.isPreVote()) {
-            group.sendMessage(candidateId, new Message.VoteReply(createBallot(true, request.nonce())));
+            group.sendMessage(candidateId, new RaftMessage.VoteReply(createBallot(true, request.nonce())));
             yieldToCandidate(candidateId, order < 0);
         } else if (isEligible) {
             grantVote(candidateId, request);
@@ -139,7 +139,7 @@ public final class Election {
             var span = new ByteWriter(0);
             group.log.writeSpan(span, request.lastIndex(), group.log.getLastIndex());
             group.sendMessage(
-                    candidateId, new Message.LogTail(createBallot(true, request.nonce()), span.toByteArray()));
+                    candidateId, new RaftMessage.LogTail(createBallot(true, request.nonce()), span.toByteArray()));
             yieldToCandidate(candidateId, false);
         } else if (request.isPreVote() && order > 0 && votes == null && canCampaign()) {
             // The candidate has lost the leader and its log is behind, so its request amounts to a granted pre-vote.
@@ -151,7 +151,7 @@ public final class Election {
     }
 
     /** Both logs are prefixes of the log of this term's leader, so the tail equals a delayed append of that leader. */
-    public void handleLogTail(int voterId, Message.LogTail tail) {
+    public void handleLogTail(int voterId, RaftMessage.LogTail tail) {
         var span = new ByteReader(tail.span());
         long previousIndex = span.readVarlong();
         if (preVotes != null
@@ -215,7 +215,7 @@ public final class Election {
         } else if (hardState.votedFor() != candidateId) {
             return;
         }
-        var reply = new Message.VoteReply(createBallot(false, request.nonce()));
+        var reply = new RaftMessage.VoteReply(createBallot(false, request.nonce()));
         runAfterVoteSync(() -> {
             loop.reachFaultPoint("raft.beforeVoteReply");
             group.sendMessage(candidateId, reply);
@@ -265,10 +265,10 @@ public final class Election {
         requestNanos = loop.nowNanos + loop.settings.retryNanos() * (isQuick ? 1 : SLOW_RETRY_FACTOR);
         for (int nodeId : group.getConfiguration().voters()) {
             if (votes != null && !votes.containsKey(nodeId)) {
-                group.sendMessage(nodeId, new Message.VoteRequest(createBallot(false, loop.nonce)));
+                group.sendMessage(nodeId, new RaftMessage.VoteRequest(createBallot(false, loop.nonce)));
             }
             if (preVotes != null && !preVotes.containsKey(nodeId)) {
-                group.sendMessage(nodeId, new Message.VoteRequest(createBallot(true, loop.nonce)));
+                group.sendMessage(nodeId, new RaftMessage.VoteRequest(createBallot(true, loop.nonce)));
             }
         }
     }

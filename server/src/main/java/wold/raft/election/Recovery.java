@@ -4,9 +4,9 @@ import static wold.runtime.PeerStatus.NO_NODE;
 
 import java.util.Map;
 import java.util.TreeMap;
-import wold.raft.Message;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
+import wold.raft.RaftMessage;
 import wold.raft.log.Configuration;
 import wold.raft.log.HardState;
 import wold.runtime.Generations;
@@ -25,7 +25,7 @@ public final class Recovery {
     private final RaftLoop loop;
     private final RaftGroup group;
     private final long nonce;
-    private final Map<Integer, Message.TermReply> repliesByNodeId = new TreeMap<>();
+    private final Map<Integer, RaftMessage.TermReply> repliesByNodeId = new TreeMap<>();
     /** The newest configuration known from the log or from any reply. */
     private Configuration configuration;
 
@@ -82,10 +82,10 @@ public final class Recovery {
     }
 
     public void sendQuery(int nodeId) {
-        group.sendMessage(nodeId, new Message.TermQuery(nonce));
+        group.sendMessage(nodeId, new RaftMessage.TermQuery(nonce));
     }
 
-    public void handleReply(int senderId, Message.TermReply reply) {
+    public void handleReply(int senderId, RaftMessage.TermReply reply) {
         if (reply.nonce() != nonce) {
             return;
         }
@@ -167,7 +167,7 @@ public final class Recovery {
         }
         int incompleteWeight = hardState.isIncomplete() ? configuration.getWeight(loop.nodeId) : 0;
         for (var entry : repliesByNodeId.entrySet()) {
-            Message.TermReply reply = entry.getValue();
+            RaftMessage.TermReply reply = entry.getValue();
             if (reply.isIncomplete() || Generations.isLaterGeneration(newestTerm, reply.term())) {
                 incompleteWeight += configuration.getWeight(entry.getKey());
             }

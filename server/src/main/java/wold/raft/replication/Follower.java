@@ -3,9 +3,9 @@ package wold.raft.replication;
 import static wold.runtime.PeerStatus.NO_NODE;
 
 import org.jspecify.annotations.Nullable;
-import wold.raft.Message;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
+import wold.raft.RaftMessage;
 import wold.raft.log.RaftLog;
 import wold.runtime.ByteReader;
 import wold.runtime.Invariants;
@@ -139,16 +139,16 @@ public final class Follower {
                 || loop.isStarved()
                 || group.applier.hasBacklog();
         loop.outbox
-                .beginMessage(sourceId, group.shard, Message.ACKNOWLEDGEMENT)
+                .beginMessage(sourceId, group.shard, RaftMessage.ACKNOWLEDGEMENT)
                 .writeVarint(group.getTerm())
                 .writeVarint(index)
                 .writeVarint(leaderBatch)
                 .writeVarint(loop.context.loopCount())
                 .writeVarint(round)
-                .writeByte((group.isRecovering() ? Message.RECOVERING_FLAG : 0)
-                        | (isBusy ? Message.BUSY_FLAG : 0)
-                        | (loop.isLagging() ? Message.LAGGING_FLAG : 0)
-                        | (loop.isWarmingUp ? Message.WARMING_UP_FLAG : 0));
+                .writeByte((group.isRecovering() ? RaftMessage.RECOVERING_FLAG : 0)
+                        | (isBusy ? RaftMessage.BUSY_FLAG : 0)
+                        | (loop.isLagging() ? RaftMessage.LAGGING_FLAG : 0)
+                        | (loop.isWarmingUp ? RaftMessage.WARMING_UP_FLAG : 0));
         loop.outbox.endMessage();
         if (leaderBatch == 0) {
             inferCommit(index);
@@ -166,7 +166,7 @@ public final class Follower {
         }
     }
 
-    public void handleSnapshotChunk(int senderId, Message.SnapshotChunk chunk) {
+    public void handleSnapshotChunk(int senderId, RaftMessage.SnapshotChunk chunk) {
         if (!acceptLeader(senderId, chunk.term())) {
             return;
         }
@@ -184,7 +184,7 @@ public final class Follower {
     }
 
     /** Every chunk before {@code endChunk} has been written. */
-    void finishSnapshot(SnapshotReceiver receiver, Message.SnapshotChunk endChunk) {
+    void finishSnapshot(SnapshotReceiver receiver, RaftMessage.SnapshotChunk endChunk) {
         if (isSnapshotRedundant(endChunk)) {
             abortSnapshot();
             return;
@@ -198,36 +198,37 @@ public final class Follower {
     }
 
     public void checkTimeouts() {
-        long silenceNanos = loop.nowNanos - contactNanos;
+        long sinceContactNanos = loop.nowNanos - contactNanos;
         long timeoutNanos = loop.settings.electionTimeoutNanos();
         // Flow control can delay the next chunk for any time, so only the leader's silence counts as a timeout.
         if (snapshotReceiver != null
-                && (silenceNanos > SnapshotSender.getTimeoutNanos(loop.settings)
+                && (sinceContactNanos > SnapshotSender.getTimeoutNanos(loop.settings)
                         || matchIndex >= snapshotReceiver.lastIndex)) {
             abortSnapshot();
         }
         if (group.getLeaderId() != NO_NODE) {
-            if (silenceNanos > timeoutNanos || loop.getPeer(group.getLeaderId()).isSuspected()) {
+            if (sinceContactNanos > timeoutNanos
+                    || loop.getPeer(group.getLeaderId()).isSuspected()) {
                 group.clearLeader();
             }
-        } else if (silenceNanos > timeoutNanos && loop.nowNanos - membershipQueryNanos > timeoutNanos) {
+        } else if (sinceContactNanos > timeoutNanos && loop.nowNanos - membershipQueryNanos > timeoutNanos) {
             // This replica may have been removed while it was away, and may know none of the current members.
             membershipQueryNanos = loop.nowNanos;
             for (int nodeId : loop.placement.getDesiredVoters(group.shard)) {
                 if (nodeId != loop.nodeId) {
-                    group.sendMessage(nodeId, new Message.TermQuery(loop.nonce));
+                    group.sendMessage(nodeId, new RaftMessage.TermQuery(loop.nonce));
                 }
             }
         }
     }
 
-    private boolean isSnapshotRedundant(Message.SnapshotChunk chunk) {
+    private boolean isSnapshotRedundant(RaftMessage.SnapshotChunk chunk) {
         return chunk.lastIndex() <= group.getCommitIndex() || log.hasPosition(chunk.lastTerm(), chunk.lastIndex());
     }
 
     private boolean acceptLeader(int senderId, long term) {
         if (!group.observeTerm(term)) {
-            group.sendMessage(senderId, new Message.TermNotice(group.getTerm()));
+            group.sendMessage(senderId, new RaftMessage.TermNotice(group.getTerm()));
             return false;
         }
         if (group.getLeaderId() != senderId) {
@@ -248,7 +249,7 @@ public final class Follower {
         long hintIndex = Math.max(log.findIndexAtMost(previousTerm, previousIndex), group.getCommitIndex());
         group.sendMessage(
                 sourceId,
-                new Message.Rejection(group.getTerm(), epoch, previousIndex, log.getTerm(hintIndex), hintIndex));
+                new RaftMessage.Rejection(group.getTerm(), epoch, previousIndex, log.getTerm(hintIndex), hintIndex));
     }
 
     private void abortSnapshot() {

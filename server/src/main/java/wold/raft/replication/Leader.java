@@ -6,9 +6,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import wold.raft.Message;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
+import wold.raft.RaftMessage;
 import wold.raft.log.Configuration;
 import wold.raft.log.RaftLog;
 import wold.runtime.ByteReader;
@@ -79,10 +79,10 @@ public final class Leader {
     }
 
     /** The voters' ballots tell where their logs end, which saves a round trip to those that are behind. */
-    public void start(Map<Integer, Message.Ballot> ballots) {
+    public void start(Map<Integer, RaftMessage.Ballot> ballots) {
         updateMembers();
         for (Progress member : members) {
-            Message.Ballot ballot = ballots.get(member.nodeId);
+            RaftMessage.Ballot ballot = ballots.get(member.nodeId);
             if (ballot != null) {
                 member.seekPosition(ballot.lastTerm(), ballot.lastIndex());
             }
@@ -455,7 +455,7 @@ public final class Leader {
             if (query.round() <= confirmedRound && isCommittedLearner(nodeId)) {
                 group.sendMessage(
                         nodeId,
-                        new Message.TermReply(
+                        new RaftMessage.TermReply(
                                 query.nonce(),
                                 group.getTerm(),
                                 group.getConfiguration(),

@@ -1,9 +1,9 @@
 package wold.raft.replication;
 
 import org.jspecify.annotations.Nullable;
-import wold.raft.Message;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
+import wold.raft.RaftMessage;
 
 /**
  * Hands leadership to another voter. The leader first refuses new work while work in progress drains. It then freezes
@@ -59,7 +59,7 @@ public final class LeaderTransfer {
         if (isLogFrozen && leader.getUnsyncedBatch() == 0 && loop.nowNanos >= timeoutNowNanos) {
             loop.reachFaultPoint("raft.beforeLeaderTransfer");
             timeoutNowNanos = loop.nowNanos + loop.settings.retryNanos();
-            group.sendMessage(member.nodeId, new Message.TimeoutNow(group.getTerm(), leader.getWrittenIndex()));
+            group.sendMessage(member.nodeId, new RaftMessage.TimeoutNow(group.getTerm(), leader.getWrittenIndex()));
         }
         group.requestTicks();
     }

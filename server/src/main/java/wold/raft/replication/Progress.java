@@ -1,9 +1,9 @@
 package wold.raft.replication;
 
 import org.jspecify.annotations.Nullable;
-import wold.raft.Message;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
+import wold.raft.RaftMessage;
 import wold.raft.log.RaftLog;
 import wold.runtime.ByteWriter;
 
@@ -85,7 +85,7 @@ public final class Progress {
     }
 
     boolean isRecovering() {
-        return (flags & Message.RECOVERING_FLAG) != 0;
+        return (flags & RaftMessage.RECOVERING_FLAG) != 0;
     }
 
     /** Returns whether the member counts toward the leader's contact with a majority. */
@@ -105,16 +105,16 @@ public final class Progress {
     }
 
     public boolean canLead() {
-        return isVoter() && (flags & ~(Message.LAGGING_FLAG | Message.WARMING_UP_FLAG)) == 0 && isCaughtUp();
+        return isVoter() && (flags & ~(RaftMessage.LAGGING_FLAG | RaftMessage.WARMING_UP_FLAG)) == 0 && isCaughtUp();
     }
 
     /** Returns whether the member lags because its node has just started, in which case the lag is temporary. */
     public boolean isWarmingUp() {
-        return (flags & Message.WARMING_UP_FLAG) != 0 || (isLagging() && peer.isRecentlyStarted());
+        return (flags & RaftMessage.WARMING_UP_FLAG) != 0 || (isLagging() && peer.isRecentlyStarted());
     }
 
     public boolean isLagging() {
-        return (flags & Message.LAGGING_FLAG) != 0;
+        return (flags & RaftMessage.LAGGING_FLAG) != 0;
     }
 
     /** A leader whose disk is stalled sends nothing, so that its followers time out. {@link #checkTimeouts} resumes. */
@@ -163,7 +163,7 @@ public final class Progress {
         }
     }
 
-    public void handleRejection(Message.Rejection rejection) {
+    public void handleRejection(RaftMessage.Rejection rejection) {
         replyNanos = loop.nowNanos;
         if (rejection.epoch() != epoch || mode == Mode.SNAPSHOT) {
             return;
@@ -192,7 +192,7 @@ public final class Progress {
         }
     }
 
-    public void handleSnapshotReply(Message.SnapshotReply reply) {
+    public void handleSnapshotReply(RaftMessage.SnapshotReply reply) {
         replyNanos = loop.nowNanos;
         if (snapshotSender != null) {
             snapshotSender.handleReply(reply);
@@ -334,7 +334,7 @@ public final class Progress {
     private void sendAppend(RaftLog source, long previousIndex, long endIndex) {
         long unsyncedBatch = leader.getUnsyncedBatch();
         ByteWriter writer = loop.outbox
-                .beginMessage(nodeId, group.shard, Message.APPEND)
+                .beginMessage(nodeId, group.shard, RaftMessage.APPEND)
                 .writeVarint(group.getTerm())
                 .writeVarint(epoch)
                 .writeVarint(leader.getSentRound())

@@ -2,8 +2,8 @@ package wold.raft.replication;
 
 import java.util.Map;
 import java.util.TreeMap;
-import wold.raft.Message;
 import wold.raft.RaftGroup;
+import wold.raft.RaftMessage;
 import wold.runtime.DecodingException;
 import wold.runtime.ShardStore;
 
@@ -15,7 +15,7 @@ final class SnapshotReceiver {
 
     private final RaftGroup group;
     private final int senderId;
-    private final Map<Integer, Message.SnapshotChunk> waitingChunks = new TreeMap<>();
+    private final Map<Integer, RaftMessage.SnapshotChunk> waitingChunks = new TreeMap<>();
     private int writtenChunkCount;
 
     private boolean isWriting;
@@ -29,7 +29,7 @@ final class SnapshotReceiver {
         this.writer = group.storage.getStore().beginInstall();
     }
 
-    void handleChunk(Message.SnapshotChunk chunk) {
+    void handleChunk(RaftMessage.SnapshotChunk chunk) {
         if (chunk.transferId() != transferId) {
             return;
         }
@@ -50,7 +50,7 @@ final class SnapshotReceiver {
     }
 
     private void writeNextChunk() {
-        Message.SnapshotChunk chunk = waitingChunks.get(writtenChunkCount);
+        RaftMessage.SnapshotChunk chunk = waitingChunks.get(writtenChunkCount);
         if (chunk == null || isWriting) {
             return;
         }
@@ -79,6 +79,6 @@ final class SnapshotReceiver {
     }
 
     private void sendReply() {
-        group.sendMessage(senderId, new Message.SnapshotReply(group.getTerm(), transferId, writtenChunkCount));
+        group.sendMessage(senderId, new RaftMessage.SnapshotReply(group.getTerm(), transferId, writtenChunkCount));
     }
 }

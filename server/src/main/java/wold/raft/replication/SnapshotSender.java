@@ -1,9 +1,9 @@
 package wold.raft.replication;
 
 import java.util.ArrayDeque;
-import wold.raft.Message;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
+import wold.raft.RaftMessage;
 import wold.raft.RaftSettings;
 import wold.runtime.ShardStore;
 
@@ -17,7 +17,7 @@ final class SnapshotSender {
     private final long transferId;
     private final long lastTerm;
     private final ShardStore.SnapshotReader reader;
-    private final ArrayDeque<Message.SnapshotChunk> unacknowledgedChunks = new ArrayDeque<>();
+    private final ArrayDeque<RaftMessage.SnapshotChunk> unacknowledgedChunks = new ArrayDeque<>();
     private int readChunkCount;
     private long progressNanos;
     private long resendNanos;
@@ -58,7 +58,7 @@ final class SnapshotSender {
         }
     }
 
-    void handleReply(Message.SnapshotReply reply) {
+    void handleReply(RaftMessage.SnapshotReply reply) {
         while (reply.transferId() == transferId
                 && !unacknowledgedChunks.isEmpty()
                 && unacknowledgedChunks.element().sequence() < reply.writtenChunkCount()) {
@@ -101,7 +101,8 @@ final class SnapshotSender {
             progressNanos = loop.nowNanos;
         }
         hasReadEnd = rows.length == 0;
-        var chunk = new Message.SnapshotChunk(group.getTerm(), transferId, lastTerm, lastIndex, readChunkCount++, rows);
+        var chunk =
+                new RaftMessage.SnapshotChunk(group.getTerm(), transferId, lastTerm, lastIndex, readChunkCount++, rows);
         unacknowledgedChunks.add(chunk);
         group.sendMessage(peer.nodeId, chunk);
         readNextChunk();

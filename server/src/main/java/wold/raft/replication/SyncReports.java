@@ -1,9 +1,9 @@
 package wold.raft.replication;
 
 import org.agrona.collections.Long2ObjectHashMap;
-import wold.raft.Message;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
+import wold.raft.RaftMessage;
 import wold.runtime.ByteReader;
 
 /**
@@ -35,7 +35,7 @@ public final class SyncReports {
             for (int loopIndex = 0; loopIndex < peer.getLoopCount(); loopIndex++) {
                 if (peer.getAwaitedBatch(loopIndex) > reportedBatch) {
                     loop.outbox
-                            .beginMessage(peer.nodeId, loopIndex, Message.SYNC_REPORT)
+                            .beginMessage(peer.nodeId, loopIndex, RaftMessage.SYNC_REPORT)
                             .writeLong(loop.nonce)
                             .writeVarint(syncedBatch);
                     loop.outbox.endMessage();

@@ -3,13 +3,11 @@ package wold.storage.cache;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import wold.storage.environment.StorageContext;
-import wold.storage.format.EngineLayout;
+import wold.storage.format.KeyHasher;
 
 /**
  * One Bloom filter over all keys that were written, which proves a key absent with one memory access where the engine needs
@@ -19,9 +17,8 @@ import wold.storage.format.EngineLayout;
 public final class KeyFilter {
     private static final int BITS_PER_KEY = 4;
     private static final int BIT_INDEX_BITS = 6;
-    private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
-    private final Hasher64 hasher;
+    private final KeyHasher hasher;
     private final MemorySegment words;
     private final long wordCount;
     private long setBitCount;
@@ -30,24 +27,15 @@ public final class KeyFilter {
 
     /** {@code hashSeed} is random, so that clients cannot choose keys that collide. */
     public KeyFilter(StorageContext context, long hashSeed) {
-        this.hasher = Hashing.komihash5_0(hashSeed);
+        this.hasher = new KeyHasher(hashSeed);
         this.wordCount = context.settings().getKeyFilterBytes() / Long.BYTES;
         // The first few writes would otherwise fault in every page, on a loop.
         this.words =
                 context.environment().allocator().apply(wordCount * Long.BYTES).fill((byte) 0);
     }
 
-    public long hashEngineKey(byte[] source, int offset, int length) {
-        return hashKey(
-                EngineLayout.packPrefix(source, offset),
-                source,
-                offset + EngineLayout.PREFIX_BYTES,
-                length - EngineLayout.PREFIX_BYTES);
-    }
-
-    /** Reads the key where it is, since loading bytes that were just copied stalls the processor. */
-    public long hashKey(long packedPrefix, byte[] source, int offset, int length) {
-        return hasher.hashBytesToLong(source, offset, length) + packedPrefix * GOLDEN_RATIO;
+    public KeyHasher getHasher() {
+        return hasher;
     }
 
     /** Returns true only if no layer holds the key. */
@@ -81,8 +69,7 @@ public final class KeyFilter {
         return isComplete && !isSaturated;
     }
 
-    /**
-     * Called before a loop can look for the keys. Adding many at once overlaps their cache misses. */
+    /** Called before a loop can look for the keys. Adding many at once overlaps their cache misses. */
     public synchronized void addKeys(long[] hashes, int count) {
         long newBitCount = 0;
 

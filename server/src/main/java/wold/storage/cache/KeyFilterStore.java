@@ -134,7 +134,8 @@ public final class KeyFilterStore {
                 nextStep = this::startSaveIfDue;
                 return 0;
             }
-            hashes[count++] = filter.hashEngineKey(cursor.getArray(), cursor.getKeyOffset(), cursor.getKeyLength());
+            hashes[count++] =
+                    filter.getHasher().hashEngineKey(cursor.getArray(), cursor.getKeyOffset(), cursor.getKeyLength());
             if (count == hashes.length) {
                 filter.addKeys(hashes, count);
                 count = 0;

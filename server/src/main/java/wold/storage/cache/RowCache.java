@@ -85,7 +85,7 @@ public final class RowCache {
 
     /** Returns false if {@link #writeValue} would ignore an uncached row of the table. */
     boolean mayAdmitInsert(int tableId) {
-        return !hasWrapped && admission.hasCredit(tableId);
+        return !hasWrapped && admission.admitsInserts(tableId);
     }
 
     /**

@@ -2,40 +2,40 @@ package wold.storage.cache;
 
 /**
  * Decides for which tables a write adds its row to the cache. A table whose rows are inserted and not used again, while
- * other rows are in use, runs out of credit. A bulk load into an idle store does not, so it leaves the cache warm.
+ * other rows are in use, is no longer admitted. A bulk load into an idle store is, so it leaves the cache warm.
  */
 final class WriteAdmission {
-    static final int MAX_DEBT = 1 << 14;
+    static final int MAX_UNUSED_INSERT_COUNT = 1 << 14;
 
-    /** One use of a table's rows pays for this many of its inserts. */
-    private static final int CREDIT_PER_USE = 8;
+    /** Each use of a table's rows lowers its count of unused inserts by this number. */
+    private static final int INSERTS_PER_USE = 8;
 
     /** Tables share an entry if their ids agree in the low bits. */
-    private final int[] debts = new int[256];
+    private final int[] unusedInsertCounts = new int[256];
 
     private boolean hasUseSinceInsert;
 
     /** Records a read of a row that may exist, or a write of a cached row. */
     void recordUse(int tableId) {
-        int index = tableId & (debts.length - 1);
-        debts[index] = Math.max(0, debts[index] - CREDIT_PER_USE);
+        int index = tableId & (unusedInsertCounts.length - 1);
+        unusedInsertCounts[index] = Math.max(0, unusedInsertCounts[index] - INSERTS_PER_USE);
         hasUseSinceInsert = true;
     }
 
     /** Answers long before {@link #admitInsert} refuses, so that a table is recognized soon after a start. */
     boolean isInsertOnly(int tableId) {
-        return debts[tableId & (debts.length - 1)] >= MAX_DEBT / 16;
+        return unusedInsertCounts[tableId & (unusedInsertCounts.length - 1)] >= MAX_UNUSED_INSERT_COUNT / 16;
     }
 
-    boolean hasCredit(int tableId) {
-        return debts[tableId & (debts.length - 1)] < MAX_DEBT;
+    boolean admitsInserts(int tableId) {
+        return unusedInsertCounts[tableId & (unusedInsertCounts.length - 1)] < MAX_UNUSED_INSERT_COUNT;
     }
 
     boolean admitInsert(int tableId) {
-        if (!hasCredit(tableId)) {
+        if (!admitsInserts(tableId)) {
             return false;
         }
-        debts[tableId & (debts.length - 1)] += hasUseSinceInsert ? 1 : 0;
+        unusedInsertCounts[tableId & (unusedInsertCounts.length - 1)] += hasUseSinceInsert ? 1 : 0;
         hasUseSinceInsert = false;
         return true;
     }

@@ -7,8 +7,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.LoopStorage.Pressure;
-import wold.storage.RecoveredDisk;
-import wold.storage.StorageLoop;
 import wold.storage.buffer.PagePool;
 import wold.storage.buffer.WriteBuffer;
 import wold.storage.engine.StoreMetadata.Checkpoint;
@@ -20,7 +18,16 @@ import wold.storage.wal.WriteAheadLog;
 
 /** Decides when to checkpoint, and leads all loops through one checkpoint at a time. Any thread may call it. */
 public final class Checkpointer {
-    /** Of the write buffers' budget; the rest takes the writes that arrive during the checkpoint. */
+    /** The steps of a checkpoint that run on each loop. */
+    public interface Loop {
+        /** Freezes the loop's write buffer. Any thread may call it. */
+        void requestFreeze();
+
+        /** Releases the pages of the frozen buffer. Any thread may call it, once that buffer is in the engine. */
+        void requestRelease();
+    }
+
+    /** The share of the write buffers' budget that triggers a checkpoint. The remainder holds the writes that arrive during the checkpoint. */
     private static final int TRIGGER_PERCENT = 50;
 
     /** From this share of the write buffers, or half of its log limit, a checkpoint runs without pauses. */
@@ -59,7 +66,7 @@ public final class Checkpointer {
     private final RecoveredDisk disk;
 
     private final PagePool pool;
-    private final List<StorageLoop> loops = new ArrayList<>();
+    private final List<Loop> loops = new ArrayList<>();
     private final List<WriteBuffer> frozenBuffers = new ArrayList<>();
     private final SplittableRandom random;
     /** Replicas log the same bytes. Varying the trigger keeps the sites from all checkpointing at once. */
@@ -102,7 +109,7 @@ public final class Checkpointer {
         return checkpointRowCount;
     }
 
-    public synchronized void onLoopStarted(StorageLoop loop, int loopCount) {
+    public synchronized void onLoopStarted(Loop loop, int loopCount) {
         loops.add(loop);
         if (loops.size() == loopCount) {
             lastCheckpointNanos = context.clock().getNanos();
@@ -142,7 +149,7 @@ public final class Checkpointer {
             phase = Phase.FREEZING;
             triggerFraction = random.nextDouble(0.7, 1);
             replaySequence = progress.sequence();
-            loops.forEach(StorageLoop::requestFreeze);
+            loops.forEach(Loop::requestFreeze);
         }
     }
 
@@ -198,7 +205,7 @@ public final class Checkpointer {
             checkpointCount++;
             checkpointRowCount += currentWriter.getRowCount();
             disk.log().setPaused(false);
-            loops.forEach(StorageLoop::requestRelease);
+            loops.forEach(Loop::requestRelease);
         }
         return PacedTask.FINISHED;
     }

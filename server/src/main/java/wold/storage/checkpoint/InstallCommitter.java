@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import wold.storage.RecoveredDisk;
 import wold.storage.engine.Engine;
 import wold.storage.engine.SortedFile;
 import wold.storage.engine.StoreMetadata;
@@ -20,7 +19,8 @@ public final class InstallCommitter {
     private long installCount;
 
     /** {@code onDurable} runs on the log executor. */
-    record Install(int shard, int generation, @Nullable SortedFile file, Runnable onDurable) {}
+    public record Install(
+            int shard, int generation, @Nullable SortedFile file, Runnable onDurable) {}
 
     public InstallCommitter(StorageContext context, RecoveredDisk disk) {
         this.context = context;
@@ -33,7 +33,7 @@ public final class InstallCommitter {
         return installCount;
     }
 
-    synchronized void commitInstall(Install install) {
+    public synchronized void commitInstall(Install install) {
         queue.add(install);
         if (queue.size() == 1) {
             scheduleGroup();

@@ -1,7 +1,7 @@
 package wold.transaction.loop;
 
 import java.util.function.IntConsumer;
-import wold.ledger.PagePool;
+import wold.ledger.LedgerPagePool;
 import wold.load.LoadControl;
 import wold.routing.Router;
 import wold.runtime.ArrivalClock;
@@ -26,7 +26,7 @@ public final class LoopServices {
     public final TimerWheel timers;
     public final ClusterClock clusterClock;
     public final ArrivalClock arrivalClock;
-    public final PagePool ledgerPages = new PagePool();
+    public final LedgerPagePool ledgerPages = new LedgerPagePool();
     /** For the ages of marks. The ledger needs the exact clock. */
     public final BatchClock markClock;
 

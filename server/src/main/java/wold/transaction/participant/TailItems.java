@@ -112,7 +112,7 @@ public final class TailItems {
     }
 
     public void queueItemPrefetch(ShardLeader leader, byte[] key) {
-        leader.store.announceRead(key);
+        leader.store.queuePrefetch(key);
         table.queuePrefetch(hashKey(key));
     }
 

@@ -38,7 +38,7 @@ final class Lane {
     final EventLoop eventLoop;
     private final int laneIndex;
     /** A closed connection stays here for the reconnect delay. */
-    private final Int2ObjectHashMap<Connection> connectionByNodeId = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<PeerConnection> connectionByNodeId = new Int2ObjectHashMap<>();
 
     private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
 
@@ -49,7 +49,7 @@ final class Lane {
     }
 
     void sendFrame(int nodeId, byte[] array, int length) {
-        Connection connection = connectionByNodeId.get(nodeId);
+        PeerConnection connection = connectionByNodeId.get(nodeId);
         if (connection == null) {
             connection = openConnection(nodeId);
         }
@@ -64,7 +64,7 @@ final class Lane {
         if (tls != null) {
             channel.pipeline().addLast(tls.getServerContext().newHandler(channel.alloc(), network.handshakeExecutor));
         }
-        Connection.attachAccepted(this, channel);
+        PeerConnection.attachAccepted(this, channel);
         channel.pipeline().fireChannelRead(firstBytes).fireChannelReadComplete();
         channel.config().setAutoRead(true);
     }
@@ -73,8 +73,8 @@ final class Lane {
      * Sends over an accepted connection too, so that TCP acknowledgements travel with data. If both nodes dialed, both
      * settle on the connection that the lower node id opened, and the other one closes when it is idle.
      */
-    void adoptConnection(int nodeId, Connection accepted) {
-        Connection current = connectionByNodeId.get(nodeId);
+    void adoptConnection(int nodeId, PeerConnection accepted) {
+        PeerConnection current = connectionByNodeId.get(nodeId);
         if (current == null
                 || !current.isEstablishedByDialing()
                 || nodeId < network.settings.self().nodeId()) {
@@ -82,7 +82,7 @@ final class Lane {
         }
     }
 
-    void onConnectionClosed(int nodeId, Connection connection, boolean failed) {
+    void onConnectionClosed(int nodeId, PeerConnection connection, boolean failed) {
         if (connectionByNodeId.get(nodeId) != connection) {
             return;
         }
@@ -107,7 +107,7 @@ final class Lane {
         }
     }
 
-    private @Nullable Connection openConnection(int nodeId) {
+    private @Nullable PeerConnection openConnection(int nodeId) {
         HostAndPort address = network.findAddress(nodeId);
         if (address == null) {
             return null;
@@ -122,7 +122,7 @@ final class Lane {
                     .addLast(tls.getClientContext()
                             .newHandler(channel.alloc(), address.host(), address.port(), network.handshakeExecutor));
         }
-        Connection connection = Connection.attachDialed(this, channel, nodeId);
+        PeerConnection connection = PeerConnection.attachDialed(this, channel, nodeId);
         connectionByNodeId.put(nodeId, connection);
         network.resolver.execute(() -> {
             InetSocketAddress resolved = address.resolveAddress();
@@ -131,7 +131,7 @@ final class Lane {
         return connection;
     }
 
-    private void connectChannel(Channel channel, Connection connection, InetSocketAddress address) {
+    private void connectChannel(Channel channel, PeerConnection connection, InetSocketAddress address) {
         if (address.isUnresolved()) {
             logWarning(address, new UnknownHostException(address.getHostString()));
             channel.close();

@@ -14,7 +14,8 @@ class ConnectionAdmissionTest {
     private final ManualClock clock = new ManualClock();
     private final HttpServer server = new HttpServer(clock, 0, HttpSettings.DEFAULT, new HttpMemory(1 << 20, 1), null);
     private final ConnectionAdmission admission = new ConnectionAdmission(clock, HttpSettings.DEFAULT);
-    private final List<Connection> connections = Stream.generate(() -> new Connection(server, new EmbeddedChannel()))
+    private final List<HttpConnection> connections = Stream.generate(
+                    () -> new HttpConnection(server, new EmbeddedChannel()))
             .limit(100)
             .toList();
 

@@ -10,14 +10,14 @@ import wold.runtime.ShardStore;
 import wold.storage.CachedShardStore;
 import wold.storage.LoopRows;
 import wold.storage.StorageLoop;
-import wold.storage.TestNode;
+import wold.storage.StorageTestNode;
 
 class FilteredCacheTest {
     private static final byte[] VALUE = new byte[200];
 
     @Test
     void updatesRowThatWasCachedAsAbsentBeforeTheFilterWasComplete(@TempDir Path root) {
-        try (TestNode node = new TestNode(root, 0)) {
+        try (StorageTestNode node = new StorageTestNode(root, 0)) {
             ShardStore store = node.getStore(0);
             // The cache evicts this row when it first fills.
             store.put(createKey(1, -2), VALUE);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class WriteAdmissionTest {
-    private static final int INSERT_COUNT = 4 * WriteAdmission.MAX_DEBT;
+    private static final int INSERT_COUNT = 4 * WriteAdmission.MAX_UNUSED_INSERT_COUNT;
     private final WriteAdmission admission = new WriteAdmission();
 
     @Test
@@ -15,7 +15,8 @@ class WriteAdmissionTest {
 
     @Test
     void stopsAdmittingUnusedTableUntilItIsUsed() {
-        assertThat(countAdmittedInserts(() -> admission.recordUse(3))).isEqualTo(WriteAdmission.MAX_DEBT);
+        assertThat(countAdmittedInserts(() -> admission.recordUse(3)))
+                .isEqualTo(WriteAdmission.MAX_UNUSED_INSERT_COUNT);
         assertThat(countAdmittedInserts(() -> admission.recordUse(2))).isEqualTo(INSERT_COUNT);
     }
 

@@ -119,7 +119,7 @@ class BenchCommandTest {
 
     @Test
     void refusesATableThatItDidNotCreate() throws IOException {
-        useApi(client -> Tables.createTable(client, "foreign_accounts", List.of("member_id"), "S"));
+        useApi(client -> TableSetup.createTable(client, "foreign_accounts", List.of("member_id"), "S"));
         Run run = runBench("--table-prefix foreign_");
         assertThat(run.exitCode()).isEqualTo(1);
         assertThat(run.progress()).contains("table foreign_accounts exists and the benchmark did not create it");

@@ -59,7 +59,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         PrintWriter output = spec.commandLine().getOut();
-        var progress = new Progress(spec.commandLine().getErr());
+        var progress = new ProgressPrinter(spec.commandLine().getErr());
         try {
             return runBenchmark(output, progress);
         } catch (BenchException e) {
@@ -70,7 +70,7 @@ public final class BenchCommand implements Callable<Integer> {
         }
     }
 
-    private int runBenchmark(PrintWriter output, Progress progress) throws IOException {
+    private int runBenchmark(PrintWriter output, ProgressPrinter progress) throws IOException {
         LoadPlan plan = workload.createPlan(generator.clientKind);
         generator.checkOptions();
         int previousSeconds = 0;

@@ -31,13 +31,13 @@ final class BenchRun {
     private final LoadPlan plan;
     private final GeneratorOptions options;
     private final Generator generator;
-    private final Progress progress;
+    private final ProgressPrinter progress;
     private final ControlTable controlTable;
     private final Rendezvous rendezvous;
     private final Loader loader;
     private long startWallMillis;
 
-    BenchRun(Target target, LoadPlan plan, GeneratorOptions options, Progress progress) {
+    BenchRun(Target target, LoadPlan plan, GeneratorOptions options, ProgressPrinter progress) {
         this.target = target;
         this.plan = plan;
         this.options = options;
@@ -109,7 +109,7 @@ final class BenchRun {
 
     private RunResult scanTables(int runTag) {
         try (ShardClients shards = target.connectToReplicas(ShardClients.Role.LEADER);
-                Progress.Step step = progress.startStep("scan")) {
+                ProgressPrinter.Step step = progress.startStep("scan")) {
             int concurrency = Math.ceilDiv(options.loadConcurrency, 8);
             return new RunResult(
                     Measurements.createEmpty(target.listSites().size()),

@@ -35,7 +35,7 @@ final class BulkWriter {
         this.concurrency = concurrency;
     }
 
-    void writeOpeningState(Entity entity, Progress.Step step) {
+    void writeOpeningState(Entity entity, ProgressPrinter.Step step) {
         runLanes(entity, concurrency, (client, indexes, firstBatch, laneCount) -> {
             for (int start = firstBatch * BATCH_ITEMS; start < indexes.length; start += laneCount * BATCH_ITEMS) {
                 int[] batch = Arrays.copyOfRange(indexes, start, Math.min(start + BATCH_ITEMS, indexes.length));
@@ -49,7 +49,7 @@ final class BulkWriter {
      * Adds this generator's part of {@code totalCount} history rows, spread over the members, and stops early after
      * {@code timeoutSeconds}. Returns the number of rows written.
      */
-    long writeHistory(long totalCount, int timeoutSeconds, Progress.Step step) {
+    long writeHistory(long totalCount, int timeoutSeconds, ProgressPrinter.Step step) {
         long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
         long batchCount = Math.ceilDiv(totalCount, (long) shards.getShardCount() * BATCH_ITEMS);
         var writtenCount = new LongAdder();
@@ -108,6 +108,6 @@ final class BulkWriter {
         RequestWriter writer = Objects.requireNonNullElseGet(idleWriters.poll(), () -> new RequestWriter(dataset));
         byte[] body = writeBody.apply(writer);
         idleWriters.add(writer);
-        Tables.writeBatch(client, body);
+        TableSetup.writeBatch(client, body);
     }
 }

@@ -17,8 +17,8 @@ final class ControlTable {
     ControlTable(BlockingClient client, String tablePrefix) {
         this.client = client;
         name = tablePrefix + "bench_control";
-        if (!Tables.hasTable(client, name)) {
-            Tables.createTable(client, name, List.of("topic", "part"), "S");
+        if (!TableSetup.hasTable(client, name)) {
+            TableSetup.createTable(client, name, List.of("topic", "part"), "S");
         }
     }
 

@@ -31,10 +31,14 @@ final class Loader {
     }
 
     void loadDataset(
-            Rendezvous rendezvous, Generator generator, int concurrency, ConflictMode conflictMode, Progress progress) {
+            Rendezvous rendezvous,
+            Generator generator,
+            int concurrency,
+            ConflictMode conflictMode,
+            ProgressPrinter progress) {
         if (generator.index() == 0) {
             prepareTables();
-            Tables.setMerchantConflictMode(client, dataset, conflictMode);
+            TableSetup.setMerchantConflictMode(client, dataset, conflictMode);
         }
         rendezvous.awaitAll("tables");
         if (controlTable.findValue(TOPIC, part).equals(Optional.of(LOADED + size))) {
@@ -42,7 +46,7 @@ final class Loader {
             return;
         }
         try (ShardClients shards = target.connectToReplicas(ShardClients.Role.FOLLOWERS);
-                Progress.Step step = progress.startStep("load")) {
+                ProgressPrinter.Step step = progress.startStep("load")) {
             var writer = new BulkWriter(shards, dataset, concurrency);
             for (Entity entity : List.of(Entity.ACCOUNT, Entity.MERCHANT, Entity.COUNTER)) {
                 writer.writeOpeningState(entity, step);
@@ -55,14 +59,14 @@ final class Loader {
     }
 
     /** Adds rows to the history table until it has {@code options.fillerItemCount}, or {@code fillerSeconds} are over. */
-    void loadFiller(Rendezvous rendezvous, GeneratorOptions options, Progress progress) {
+    void loadFiller(Rendezvous rendezvous, GeneratorOptions options, ProgressPrinter progress) {
         long oldCount = Long.parseLong(rendezvous.agreeOnValue("filler", "", _ -> Long.toString(prepareFillerTable())));
         if (oldCount >= options.fillerItemCount) {
             return;
         }
         long addedCount;
         try (ShardClients shards = target.connectToReplicas(ShardClients.Role.FOLLOWERS);
-                Progress.Step step = progress.startStep("filler")) {
+                ProgressPrinter.Step step = progress.startStep("filler")) {
             addedCount = new BulkWriter(shards, dataset, options.loadConcurrency)
                     .writeHistory(options.fillerItemCount - oldCount, options.fillerSeconds, step);
         }
@@ -108,14 +112,14 @@ final class Loader {
     }
 
     private void checkAbsent(Dataset.Table table) {
-        if (Tables.hasTable(client, table.name())) {
+        if (TableSetup.hasTable(client, table.name())) {
             throw new BenchException(
                     "table " + table.name() + " exists and the benchmark did not create it; use --table-prefix");
         }
     }
 
     private void createTable(Dataset.Table table) {
-        Tables.createTable(
+        TableSetup.createTable(
                 client, table.name(), table.keyNames(), dataset.keyType().getAttributeType());
     }
 }

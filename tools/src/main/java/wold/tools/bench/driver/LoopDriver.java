@@ -141,7 +141,7 @@ final class LoopDriver {
                 this, drawSite(), arrivalNanos, factory.createTransaction(random, System.currentTimeMillis())));
     }
 
-    private void startCall(Call call) {
+    private void startCall(ScheduledCall call) {
         if (pendingStepCount < MAX_PENDING_STEPS && System.nanoTime() - call.arrivalNanos < MAX_LAG_NANOS) {
             call.sendRequest(true);
         } else {

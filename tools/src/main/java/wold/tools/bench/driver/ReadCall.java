@@ -7,7 +7,7 @@ import wold.tools.bench.http.Reply;
 import wold.tools.bench.report.Measurements.Kind;
 
 /** A strong read of one balance. */
-final class ReadCall extends Call {
+final class ReadCall extends ScheduledCall {
     private static final AsciiString TARGET = LoopClient.createTarget("GetItem");
 
     private final int member;

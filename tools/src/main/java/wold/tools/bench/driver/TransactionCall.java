@@ -16,7 +16,7 @@ import wold.tools.bench.report.Measurements.Kind;
 import wold.tools.bench.workload.Transaction;
 
 /** One transaction under all of its tokens. */
-final class TransactionCall extends Call {
+final class TransactionCall extends ScheduledCall {
     private static final AsciiString WRITE_TARGET = LoopClient.createTarget("TransactWriteItems");
     private static final AsciiString CANCEL_TARGET = LoopClient.createTarget("CancelTransaction");
     private static final int DUPLICATE_PERCENT = 1;

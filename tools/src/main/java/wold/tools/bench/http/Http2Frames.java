@@ -60,7 +60,7 @@ final class Http2Frames {
         beginFrame(Integer.BYTES, Http2FrameTypes.RST_STREAM, 0, streamId).writeInt((int) error.code());
     }
 
-    void writeRequest(Exchange exchange) {
+    void writeRequest(ClientExchange exchange) {
         byte[] body = exchange.takeRequestBody();
         writeHeaders(
                 exchange.streamId,

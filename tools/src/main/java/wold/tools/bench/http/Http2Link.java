@@ -38,9 +38,9 @@ final class Http2Link extends ByteToMessageDecoder {
     private final Http2Frames frames;
     private final Http2FrameReader reader = new DefaultHttp2FrameReader(new DefaultHttp2HeadersDecoder(false));
     private final Listener listener = new Listener();
-    private final Consumer<Exchange> timeoutListener = this::resetStream;
-    private final Int2ObjectHashMap<Exchange> exchangeByStreamId = new Int2ObjectHashMap<>();
-    private final ArrayDeque<Exchange> queuedExchanges = new ArrayDeque<>();
+    private final Consumer<ClientExchange> timeoutListener = this::resetStream;
+    private final Int2ObjectHashMap<ClientExchange> exchangeByStreamId = new Int2ObjectHashMap<>();
+    private final ArrayDeque<ClientExchange> queuedExchanges = new ArrayDeque<>();
 
     /** Zero until the server's settings arrive. */
     private long maxStreamCount;
@@ -74,7 +74,7 @@ final class Http2Link extends ByteToMessageDecoder {
         return closeCause == null && !isGoAwayReceived && nextStreamId < MAX_STREAM_ID;
     }
 
-    void send(Exchange exchange) {
+    void send(ClientExchange exchange) {
         if (closeCause != null) {
             node.failExchange(exchange, closeCause);
         } else {
@@ -84,7 +84,7 @@ final class Http2Link extends ByteToMessageDecoder {
     }
 
     /** Frees the stream of a request that timed out, which would otherwise count against the server's stream limit. */
-    private void resetStream(Exchange exchange) {
+    private void resetStream(ClientExchange exchange) {
         if (exchangeByStreamId.remove(exchange.streamId) != null) {
             frames.writeReset(exchange.streamId, Http2Error.CANCEL);
         }
@@ -92,7 +92,7 @@ final class Http2Link extends ByteToMessageDecoder {
     }
 
     void flush() {
-        for (Exchange exchange; (exchange = queuedExchanges.peek()) != null; queuedExchanges.poll()) {
+        for (ClientExchange exchange; (exchange = queuedExchanges.peek()) != null; queuedExchanges.poll()) {
             if (!exchange.isComplete()) {
                 if (!canOpenStream(exchange.getRequestLength())) {
                     break;
@@ -109,7 +109,7 @@ final class Http2Link extends ByteToMessageDecoder {
                 && bodyLength <= Math.min(connectionWindow, streamWindow);
     }
 
-    private void openStream(Exchange exchange) {
+    private void openStream(ClientExchange exchange) {
         exchange.streamId = nextStreamId;
         nextStreamId += 2;
         connectionWindow -= exchange.getRequestLength();
@@ -174,7 +174,7 @@ final class Http2Link extends ByteToMessageDecoder {
         @Override
         public void onHeadersRead(
                 ChannelHandlerContext context, int streamId, Http2Headers headers, int padding, boolean endOfStream) {
-            Exchange exchange = exchangeByStreamId.get(streamId);
+            ClientExchange exchange = exchangeByStreamId.get(streamId);
             if (exchange != null) {
                 exchange.acceptHeaders(
                         AsciiString.of(headers.status()).parseInt(),
@@ -195,7 +195,7 @@ final class Http2Link extends ByteToMessageDecoder {
                 frames.writeConnectionWindowUpdate(unacknowledgedBytes);
                 unacknowledgedBytes = 0;
             }
-            Exchange exchange = exchangeByStreamId.get(streamId);
+            ClientExchange exchange = exchangeByStreamId.get(streamId);
             if (exchange != null) {
                 exchange.acceptData(data);
                 if (endOfStream) {
@@ -205,7 +205,7 @@ final class Http2Link extends ByteToMessageDecoder {
             return byteCount;
         }
 
-        private void finishResponse(Exchange exchange) {
+        private void finishResponse(ClientExchange exchange) {
             exchangeByStreamId.remove(exchange.streamId);
             exchange.finishResponse();
             if (isGoAwayReceived) {
@@ -215,7 +215,7 @@ final class Http2Link extends ByteToMessageDecoder {
 
         @Override
         public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
-            Exchange exchange = exchangeByStreamId.remove(streamId);
+            ClientExchange exchange = exchangeByStreamId.remove(streamId);
             if (exchange != null) {
                 node.failExchange(exchange, "the stream was reset with errorCode=" + errorCode);
             }

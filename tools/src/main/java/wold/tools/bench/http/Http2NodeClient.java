@@ -16,7 +16,7 @@ final class Http2NodeClient extends NodeClient {
     }
 
     @Override
-    void send(Exchange exchange) {
+    void send(ClientExchange exchange) {
         Http2Link link = links[linkIndex];
         if (link == null || !link.acceptsRequests()) {
             link = new Http2Link(this);

@@ -42,7 +42,7 @@ public final class LoopClient implements AutoCloseable {
     private final List<Future<?>> timers;
 
     /** In deadline order, because all requests have the same timeout. */
-    private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
+    private final ArrayDeque<ClientExchange> exchanges = new ArrayDeque<>();
 
     private List<ClientSettings.Endpoint> knownEndpoints = List.of();
 
@@ -83,16 +83,17 @@ public final class LoopClient implements AutoCloseable {
         node.send(addExchange(node, target, body, hasInvocationId, callback));
     }
 
-    private Exchange addExchange(
+    private ClientExchange addExchange(
             NodeClient node, AsciiString target, byte[] body, boolean hasInvocationId, Consumer<Reply> callback) {
-        var exchange = new Exchange(target, body, hasInvocationId, System.nanoTime() + timeoutNanos, node, callback);
+        var exchange =
+                new ClientExchange(target, body, hasInvocationId, System.nanoTime() + timeoutNanos, node, callback);
         exchanges.add(exchange);
         return exchange;
     }
 
     /** As {@link #send}, with an invocation id that the caller repeats when it resends a plain write. */
     void sendInvocation(int site, AsciiString target, byte[] body, AsciiString invocationId, Consumer<Reply> callback) {
-        Exchange exchange = addExchange(selectNode(site), target, body, true, callback);
+        ClientExchange exchange = addExchange(selectNode(site), target, body, true, callback);
         exchange.invocationId = invocationId;
         // A second first attempt would be another call.
         exchange.attemptNumber = 2;
@@ -107,7 +108,7 @@ public final class LoopClient implements AutoCloseable {
             AsciiString target,
             byte[] body,
             Consumer<Reply> callback) {
-        Exchange exchange = addExchange(selectNode(site, fallbackOffset), target, body, true, callback);
+        ClientExchange exchange = addExchange(selectNode(site, fallbackOffset), target, body, true, callback);
         exchange.attemptNumber = attemptNumber;
         exchange.node.send(exchange);
     }
@@ -154,7 +155,7 @@ public final class LoopClient implements AutoCloseable {
         long nowNanos = System.nanoTime();
         while (!exchanges.isEmpty()
                 && (exchanges.element().isComplete() || nowNanos - exchanges.element().deadlineNanos >= 0)) {
-            Exchange exchange = exchanges.remove();
+            ClientExchange exchange = exchanges.remove();
             if (!exchange.isComplete()) {
                 exchange.node.recordTimeout(nowNanos);
                 exchange.timeoutListener.accept(exchange);

@@ -43,7 +43,7 @@ abstract sealed class NodeClient permits Http1NodeClient, Http2NodeClient {
     }
 
     /** Starts {@code exchange}. Never completes it before returning. */
-    abstract void send(Exchange exchange);
+    abstract void send(ClientExchange exchange);
 
     /** Closes every connection and fails the requests on them. */
     abstract void closeConnections();
@@ -93,7 +93,7 @@ abstract sealed class NodeClient permits Http1NodeClient, Http2NodeClient {
         closeConnections();
     }
 
-    final void failExchange(Exchange exchange, String cause) {
+    final void failExchange(ClientExchange exchange, String cause) {
         if (!exchange.isComplete()) {
             available = false;
             failLater(exchange, cause);
@@ -101,7 +101,7 @@ abstract sealed class NodeClient permits Http1NodeClient, Http2NodeClient {
     }
 
     /** Completes in a later task, because the callback may send another request. */
-    final void failLater(Exchange exchange, String cause) {
+    final void failLater(ClientExchange exchange, String cause) {
         if (!loop.isShuttingDown()) {
             loop.execute(() -> exchange.complete(Reply.createFailure(uri + ": " + cause)));
         }

@@ -26,7 +26,7 @@ final class RequestHeaders {
     }
 
     /** Returns names and values alternately. {@code host} is signed, but the caller adds it. */
-    AsciiString[] createHeaders(AsciiString host, Exchange exchange, byte[] body) {
+    AsciiString[] createHeaders(AsciiString host, ClientExchange exchange, byte[] body) {
         RequestSigner.Signature signature =
                 signer.sign(host, exchange.target, body, 0, body.length, exchange.node.getSigningTimeMillis());
         AsciiString[] headers = new AsciiString[exchange.hasInvocationId ? 16 : 14];

@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.HdrHistogram.Histogram;
-import wold.tools.bench.Progress;
+import wold.tools.bench.ProgressPrinter;
 import wold.tools.bench.ResourceMonitor;
-import wold.tools.bench.Tables;
+import wold.tools.bench.TableSetup;
 import wold.tools.bench.Target;
 import wold.tools.bench.http.BlockingClient;
 import wold.tools.bench.operations.ClosedLoop.Operation;
@@ -25,12 +25,12 @@ public final class OperationsRun implements AutoCloseable {
 
     private final Target target;
     private final BlockingClient client;
-    private final Progress progress;
+    private final ProgressPrinter progress;
     private final String namePrefix;
     private final SampleTable smallTable;
     private final SampleTable largeTable;
 
-    public OperationsRun(Target target, String tablePrefix, Progress progress) {
+    public OperationsRun(Target target, String tablePrefix, ProgressPrinter progress) {
         this.target = target;
         this.progress = progress;
         client = target.getClient();
@@ -125,7 +125,7 @@ public final class OperationsRun implements AutoCloseable {
         for (int index = 0; index < TABLE_CHANGE_COUNT; index++) {
             String name = namePrefix + "_" + index;
             long startNanos = System.nanoTime();
-            Tables.createTable(client, name, List.of("pk"), "S");
+            TableSetup.createTable(client, name, List.of("pk"), "S");
             long createdNanos = System.nanoTime();
             client.call("DeleteTable", Map.of("TableName", name));
             createMicros.recordValue((createdNanos - startNanos) / 1000);
@@ -138,7 +138,7 @@ public final class OperationsRun implements AutoCloseable {
     @Override
     public void close() {
         for (SampleTable table : List.of(smallTable, largeTable)) {
-            if (Tables.hasTable(client, table.name())) {
+            if (TableSetup.hasTable(client, table.name())) {
                 client.call("DeleteTable", Map.of("TableName", table.name()));
             }
         }

@@ -10,7 +10,7 @@ import java.util.stream.LongStream;
 import tools.jackson.databind.JsonNode;
 import wold.tools.bench.BenchException;
 import wold.tools.bench.Parallel;
-import wold.tools.bench.Tables;
+import wold.tools.bench.TableSetup;
 import wold.tools.bench.http.BlockingClient;
 import wold.tools.bench.operations.ClosedLoop.Operation;
 
@@ -24,12 +24,12 @@ record SampleTable(String name, String size, int itemCount, int itemBytes, int b
     private static final int SEGMENT_COUNT = 64;
 
     void fillTable(BlockingClient client, int concurrency) {
-        Tables.createTable(client, name, List.of("pk", "sk"), "S");
+        TableSetup.createTable(client, name, List.of("pk", "sk"), "S");
         Parallel.runTasks(itemCount / PARTITION_ITEMS, concurrency, partition -> {
             List<?> puts = LongStream.range(0, PARTITION_ITEMS)
                     .mapToObj(row -> createPutRequest(partition + row * (itemCount / PARTITION_ITEMS)))
                     .toList();
-            Tables.writeBatch(client, BlockingClient.encodeRequest(Map.of("RequestItems", Map.of(name, puts))));
+            TableSetup.writeBatch(client, BlockingClient.encodeRequest(Map.of("RequestItems", Map.of(name, puts))));
         });
     }
 

@@ -7,7 +7,7 @@ import org.agrona.BufferUtil;
 import org.agrona.collections.LongArrayList;
 
 /** Off-heap pages for the ledgers of one loop. The memory is reused, and is released when the pool is collected. */
-public final class PagePool {
+public final class LedgerPagePool {
     static final int PAGE_BYTES = 8192;
     private static final int MAX_SLAB_PAGES = 512;
 

@@ -5,15 +5,15 @@ import java.util.stream.Collectors;
 import wold.item.Value;
 
 /** A syntax tree with its name placeholders resolved. */
-sealed interface Node {
+sealed interface SyntaxNode {
     /** A value placeholder, numbered in order of first use. */
-    record Constant(int valueIndex) implements Node {}
+    record Constant(int valueIndex) implements SyntaxNode {}
 
     /** An operator, function or update action. */
-    record Call(Opcode opcode, List<Node> arguments) implements Node {}
+    record Call(Opcode opcode, List<SyntaxNode> arguments) implements SyntaxNode {}
 
     /** A document path. Its first step is a {@link Member}. */
-    record Path(List<Step> steps) implements Node {
+    record Path(List<Step> steps) implements SyntaxNode {
         Value getAttributeName() {
             return ((Member) steps.getFirst()).name();
         }

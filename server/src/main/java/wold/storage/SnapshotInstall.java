@@ -1,19 +1,18 @@
-package wold.storage.checkpoint;
+package wold.storage;
 
 import org.agrona.collections.LongArrayList;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.DecodingException;
 import wold.runtime.ShardStore;
-import wold.storage.CachedShardStore;
-import wold.storage.LoopRows;
+import wold.storage.checkpoint.InstallCommitter;
 import wold.storage.engine.SortedFileWriter;
 import wold.storage.environment.TaskBarrier;
 import wold.storage.format.EngineLayout;
 import wold.storage.format.Envelope;
 
 /** Writes a snapshot's chunks into one sorted file, under a generation that is not live yet. */
-public final class SnapshotInstall implements ShardStore.SnapshotWriter {
+final class SnapshotInstall implements ShardStore.SnapshotWriter {
     private final LoopRows rows;
     private final InstallCommitter committer;
     private final CachedShardStore store;
@@ -26,8 +25,7 @@ public final class SnapshotInstall implements ShardStore.SnapshotWriter {
     private boolean isCommitted;
     private volatile boolean isAborted;
 
-    public SnapshotInstall(
-            LoopRows rows, InstallCommitter committer, CachedShardStore store, int shard, int generation) {
+    SnapshotInstall(LoopRows rows, InstallCommitter committer, CachedShardStore store, int shard, int generation) {
         this.rows = rows;
         this.committer = committer;
         this.store = store;
@@ -68,7 +66,7 @@ public final class SnapshotInstall implements ShardStore.SnapshotWriter {
                 int valueLength = reader.readVarint();
                 row.writeRaw(reader.getArray(), reader.skip(valueLength), valueLength);
                 writer.addRow(row.getArray(), 0, keyLength, valueLength);
-                hashes.addLong(rows.filter.hashEngineKey(row.getArray(), 0, keyLength));
+                hashes.addLong(rows.filter.getHasher().hashEngineKey(row.getArray(), 0, keyLength));
                 body.skip(body.getRemaining() - reader.getRemaining());
             }
         } finally {

@@ -11,8 +11,8 @@ import wold.tools.bench.http.Reply;
 import wold.tools.bench.workload.Dataset;
 
 /** Creates and fills tables through the API. */
-public final class Tables {
-    private Tables() {}
+public final class TableSetup {
+    private TableSetup() {}
 
     public static boolean hasTable(BlockingClient client, String name) {
         Reply reply = client.sendWithRetries("DescribeTable", BlockingClient.encodeRequest(Map.of("TableName", name)));

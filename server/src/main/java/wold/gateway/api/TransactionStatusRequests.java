@@ -5,11 +5,11 @@ import wold.item.Digest;
 import wold.transaction.protocol.Result;
 
 /** DescribeTransaction and CancelTransaction. */
-final class TokenRequests {
+final class TransactionStatusRequests {
     private static final String REVOKED_MESSAGE =
             Cancellations.REVOKED + ". A commit from over ten minutes before that would have expired from the ledger";
 
-    private TokenRequests() {}
+    private TransactionStatusRequests() {}
 
     static Runnable prepareDescribe(Call call) {
         Digest token = readToken(call);

@@ -4,7 +4,7 @@ import java.io.PrintWriter;
 import java.util.concurrent.TimeUnit;
 
 /** Prints progress lines, apart from the report. */
-public record Progress(PrintWriter output) {
+public record ProgressPrinter(PrintWriter output) {
     private static final long PRINT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     public void printLine(String line) {
@@ -18,13 +18,13 @@ public record Progress(PrintWriter output) {
 
     /** Counts the items of a long step, and prints the count periodically and at the end. Thread-safe. */
     static final class Step implements AutoCloseable {
-        private final Progress progress;
+        private final ProgressPrinter progress;
         private final String name;
         private final long startNanos = System.nanoTime();
         private long printedNanos = startNanos;
         private long itemCount;
 
-        private Step(Progress progress, String name) {
+        private Step(ProgressPrinter progress, String name) {
             this.progress = progress;
             this.name = name;
             progress.printLine(name + ": started");

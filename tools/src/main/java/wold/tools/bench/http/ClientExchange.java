@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import wold.client.RetryPolicy;
 
 /** One request and its reply as it accumulates. Completes exactly once; a reply after the timeout is dropped. */
-final class Exchange {
+final class ClientExchange {
     private static final byte[] EMPTY = new byte[0];
 
     final AsciiString target;
@@ -34,9 +34,9 @@ final class Exchange {
     int streamId;
 
     /** Tells the connection that holds this request that it has timed out. */
-    Consumer<Exchange> timeoutListener = _ -> {};
+    Consumer<ClientExchange> timeoutListener = _ -> {};
 
-    Exchange(
+    ClientExchange(
             AsciiString target,
             byte[] requestBody,
             boolean hasInvocationId,

@@ -1,4 +1,4 @@
-package wold.storage.checkpoint;
+package wold.storage;
 
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -7,13 +7,12 @@ import org.jspecify.annotations.Nullable;
 import wold.runtime.ByteWriter;
 import wold.runtime.Row;
 import wold.runtime.ShardStore;
-import wold.storage.LoopRows;
 import wold.storage.engine.RowCursor;
 import wold.storage.format.EngineLayout;
 import wold.storage.format.Envelope;
 
 /** Encodes a shard's rows as chunks: an {@link Envelope} of length-prefixed keys and values. */
-public final class SnapshotSource implements ShardStore.SnapshotReader {
+final class SnapshotSource implements ShardStore.SnapshotReader {
     static final int CHUNK_VERSION = 1;
 
     private final LoopRows rows;
@@ -23,7 +22,7 @@ public final class SnapshotSource implements ShardStore.SnapshotReader {
     /** Only the maintenance executor uses it. */
     private @Nullable RowCursor cursor;
 
-    public SnapshotSource(LoopRows rows, Supplier<RowCursor> view) {
+    SnapshotSource(LoopRows rows, Supplier<RowCursor> view) {
         this.rows = rows;
         this.executor = rows.context.environment().maintenanceExecutor();
         rows.submitTask(executor, () -> cursor = view.get(), _ -> {});

@@ -12,11 +12,11 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
-import wold.history.Outcome;
+import wold.history.RecordedOutcome;
 import wold.tools.bench.Parallel;
 
 /** Checks through the API that items are writable, and reads their final state into the history. */
-final class Audit {
+final class FinalStateAudit {
     private static final int CONCURRENCY = 32;
     private static final int RETRY_DELAY_MILLIS = 50;
     private static final int SCAN_LIMIT = 500;
@@ -36,7 +36,7 @@ final class Audit {
     private final Consumer<String> progress;
     private final AtomicLong nextReportNanos = new AtomicLong(System.nanoTime());
 
-    Audit(
+    FinalStateAudit(
             NodeClients clients,
             Recorder recorder,
             KeySpace keys,
@@ -117,13 +117,13 @@ final class Audit {
     private void writeItems(List<String> writtenKeys, Promise promise, Duration timeout) {
         processChunks(writtenKeys, chunk -> {
             TrackedWrite[] write = {writes.createCredits(chunk)};
-            Outcome[] outcome = {Outcome.Status.UNKNOWN};
+            RecordedOutcome[] outcome = {RecordedOutcome.Status.UNKNOWN};
             waitUntil(promise, timeout, () -> "a commit; last outcome=" + outcome[0] + ", keys=" + chunk, () -> {
                 if (outcome[0].isFinal() || !write[0].isResendable()) {
                     write[0] = writes.createCredits(chunk);
                 }
                 outcome[0] = recorder.sendWrite(clients.drawResponsiveNode(), write[0]);
-                return outcome[0] == Outcome.Status.COMMITTED;
+                return outcome[0] == RecordedOutcome.Status.COMMITTED;
             });
         });
     }

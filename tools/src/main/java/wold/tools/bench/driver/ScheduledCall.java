@@ -12,7 +12,7 @@ import wold.tools.bench.report.Measurements.Kind;
 import wold.tools.bench.report.Series;
 
 /** One arrival, from its scheduled time through its retries to its final outcome. Runs on its driver's loop. */
-abstract sealed class Call permits TransactionCall, ReadCall {
+abstract sealed class ScheduledCall permits TransactionCall, ReadCall {
     /** An outcome counts as goodput only within this time of the arrival. */
     static final long GOODPUT_LIMIT_NANOS = MILLISECONDS.toNanos(1000);
 
@@ -27,7 +27,7 @@ abstract sealed class Call permits TransactionCall, ReadCall {
     /** The number of the current token's latest request. The client library makes each request a first attempt. */
     int attemptNumber = 1;
 
-    Call(LoopDriver driver, int site, long arrivalNanos) {
+    ScheduledCall(LoopDriver driver, int site, long arrivalNanos) {
         this.driver = driver;
         this.site = site;
         fallbackOffset = driver.client.drawFallbackOffset();

@@ -13,7 +13,7 @@ import wold.runtime.Outbox;
  * The messages off the hot path. Appends, acknowledgements and sync reports have no object: {@link Progress},
  * {@link Follower} and {@link SyncReports} encode them directly.
  */
-public sealed interface Message {
+public sealed interface RaftMessage {
     int APPEND = 16;
     int ACKNOWLEDGEMENT = 17;
     int REJECTION = 18;
@@ -44,7 +44,7 @@ public sealed interface Message {
     void writeTo(ByteWriter writer);
 
     /** The log lacks the position before an append's entries. The hint is the last position that may match. */
-    record Rejection(long term, int epoch, long rejectedIndex, long hintTerm, long hintIndex) implements Message {
+    record Rejection(long term, int epoch, long rejectedIndex, long hintTerm, long hintIndex) implements RaftMessage {
         @Override
         public int getType() {
             return REJECTION;
@@ -75,7 +75,7 @@ public sealed interface Message {
         }
     }
 
-    record VoteRequest(Ballot ballot) implements Message {
+    record VoteRequest(Ballot ballot) implements RaftMessage {
         @Override
         public int getType() {
             return VOTE_REQUEST;
@@ -88,7 +88,7 @@ public sealed interface Message {
     }
 
     /** A granted vote, with the nonce of the request. Refusals are not sent. */
-    record VoteReply(Ballot ballot) implements Message {
+    record VoteReply(Ballot ballot) implements RaftMessage {
         @Override
         public int getType() {
             return VOTE_REPLY;
@@ -101,7 +101,7 @@ public sealed interface Message {
     }
 
     /** A granted pre-vote, with the span of the current term's entries that the candidate lacks. */
-    record LogTail(Ballot ballot, byte[] span) implements Message {
+    record LogTail(Ballot ballot, byte[] span) implements RaftMessage {
         @Override
         public int getType() {
             return LOG_TAIL;
@@ -115,7 +115,7 @@ public sealed interface Message {
     }
 
     /** The leader hands off: the receiver campaigns at once if it has the log through {@code lastIndex}. */
-    record TimeoutNow(long term, long lastIndex) implements Message {
+    record TimeoutNow(long term, long lastIndex) implements RaftMessage {
         @Override
         public int getType() {
             return TIMEOUT_NOW;
@@ -127,7 +127,7 @@ public sealed interface Message {
         }
     }
 
-    record TermQuery(long nonce) implements Message {
+    record TermQuery(long nonce) implements RaftMessage {
         @Override
         public int getType() {
             return TERM_QUERY;
@@ -153,7 +153,7 @@ public sealed interface Message {
             long leaderLastIndex,
             boolean isConclusive,
             boolean isIncomplete)
-            implements Message {
+            implements RaftMessage {
         @Override
         public int getType() {
             return TERM_REPLY;
@@ -167,7 +167,7 @@ public sealed interface Message {
     }
 
     /** As of the committed entry at {@code term} and {@code commitIndex}, the configuration is the given one, which excludes the receiver. */
-    record Removal(long term, long commitIndex, Configuration configuration) implements Message {
+    record Removal(long term, long commitIndex, Configuration configuration) implements RaftMessage {
         @Override
         public int getType() {
             return REMOVAL;
@@ -181,7 +181,7 @@ public sealed interface Message {
 
     /** Transfer ids increase within a term. Empty {@code rows} end the snapshot. */
     record SnapshotChunk(long term, long transferId, long lastTerm, long lastIndex, int sequence, byte[] rows)
-            implements Message {
+            implements RaftMessage {
         @Override
         public int getType() {
             return SNAPSHOT_CHUNK;
@@ -197,7 +197,7 @@ public sealed interface Message {
         }
     }
 
-    record SnapshotReply(long term, long transferId, int writtenChunkCount) implements Message {
+    record SnapshotReply(long term, long transferId, int writtenChunkCount) implements RaftMessage {
         @Override
         public int getType() {
             return SNAPSHOT_REPLY;
@@ -210,7 +210,7 @@ public sealed interface Message {
     }
 
     /** The answer to a request of an earlier term. */
-    record TermNotice(long term) implements Message {
+    record TermNotice(long term) implements RaftMessage {
         @Override
         public int getType() {
             return TERM_NOTICE;
@@ -222,7 +222,7 @@ public sealed interface Message {
         }
     }
 
-    static Message readFrom(int type, ByteReader body) {
+    static RaftMessage readFrom(int type, ByteReader body) {
         return switch (type) {
             case REJECTION ->
                 new Rejection(

@@ -1,4 +1,4 @@
-package wold.storage;
+package wold.storage.checkpoint;
 
 import java.util.List;
 import java.util.Map;
@@ -35,7 +35,7 @@ public record RecoveredDisk(
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveredDisk.class);
 
     /** Opens the disk. If it is empty or damaged, quarantines what it holds and formats it first. */
-    static RecoveredDisk open(StorageContext context, String clusterId, LoopContext loop) {
+    public static RecoveredDisk open(StorageContext context, String clusterId, LoopContext loop) {
         Disk disk = context.environment().disk();
         try {
             OwnerFile.Content owner = OwnerFile.readContent(disk, clusterId, loop.nodeId());

@@ -27,7 +27,7 @@ import wold.storage.file.FileDisk;
 import wold.storage.file.MappedMarker;
 
 /** Storage on real files, whose tasks run on the test's thread in a seeded order. Closing it is a crash. */
-public final class TestNode implements AutoCloseable, Clock {
+public final class StorageTestNode implements AutoCloseable, Clock {
     static final StorageSettings SETTINGS =
             new StorageSettings(1 << 20, 1 << 20, TimeUnit.HOURS.toNanos(1), 1 << 16, 64, 1 << 20, false);
     static final KeyRange ALL_KEYS = new KeyRange(new byte[0], new byte[] {-1});
@@ -48,15 +48,15 @@ public final class TestNode implements AutoCloseable, Clock {
 
     static final class Crash extends Error {}
 
-    public TestNode(Path root, long seed) {
+    public StorageTestNode(Path root, long seed) {
         this(root, SETTINGS, "cluster", 1, seed);
     }
 
-    TestNode(Path root, StorageSettings settings, String clusterId, int loopCount, long seed) {
+    StorageTestNode(Path root, StorageSettings settings, String clusterId, int loopCount, long seed) {
         this(root, settings, clusterId, loopCount, seed, _ -> {});
     }
 
-    TestNode(
+    StorageTestNode(
             Path root,
             StorageSettings settings,
             String clusterId,

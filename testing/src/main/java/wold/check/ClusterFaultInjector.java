@@ -18,7 +18,7 @@ import wold.tools.cluster.ClusterFile.Node;
 import wold.tools.cluster.LocalCluster;
 
 /** Applies faults to a local cluster and logs them. A target is the name of a node or a site, or {@link #ALL}. */
-final class FaultInjector {
+final class ClusterFaultInjector {
     static final String ALL = "all nodes";
 
     /** Lets the system calls that were running at SIGSTOP finish, so that a copy equals the disk after a crash. */
@@ -32,7 +32,7 @@ final class FaultInjector {
 
     private final Set<String> pausedNames = new LinkedHashSet<>();
 
-    FaultInjector(LocalCluster cluster, CheckRun run) {
+    ClusterFaultInjector(LocalCluster cluster, CheckRun run) {
         this.cluster = cluster;
         this.run = run;
         run.expectLoggedFaults();
@@ -98,7 +98,7 @@ final class FaultInjector {
         run.logFault("delete the witness files of " + target);
         for (Node node : listNodes(target)) {
             try (var files = Files.newDirectoryStream(getDataDirectory(node).resolveSibling(""), "*.witness")) {
-                files.forEach(FaultInjector::deleteTree);
+                files.forEach(ClusterFaultInjector::deleteTree);
             } catch (IOException exception) {
                 throw new UncheckedIOException("cannot list the files of node=" + node.name(), exception);
             }

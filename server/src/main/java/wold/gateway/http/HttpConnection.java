@@ -16,11 +16,11 @@ import wold.runtime.ByteBudget;
 
 /** What the HTTP versions share for one client connection: timeouts, backpressure, and memory accounting. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure of a channel ends in channelInactive.
-final class Connection extends ChannelInboundHandlerAdapter {
+final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** The heap size of a channel with its pipeline and an HTTP/1.1 decoder. */
     static final int STATE_BYTES = 3 << 10;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+    private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final int INITIAL_OUTPUT_BYTES = 4096;
 
     private final HttpServer server;
@@ -39,7 +39,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** When the connection opened, a write completed, or output started to wait. */
     private long progressNanos;
 
-    Connection(HttpServer server, Channel channel) {
+    HttpConnection(HttpServer server, Channel channel) {
         this.server = server;
         this.channel = channel;
         progressNanos = server.getNanos();

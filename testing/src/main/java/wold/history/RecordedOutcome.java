@@ -3,9 +3,9 @@ package wold.history;
 import java.util.List;
 
 /** The answer to a write or to a token lookup. */
-public sealed interface Outcome {
+public sealed interface RecordedOutcome {
     /** An answer without details. */
-    enum Status implements Outcome {
+    enum Status implements RecordedOutcome {
         COMMITTED,
         /** The token was cancelled by a client before it had an outcome. */
         REVOKED,
@@ -19,7 +19,7 @@ public sealed interface Outcome {
     }
 
     /** The request never applies. {@code reasons} are in mutation order. */
-    record Cancelled(List<Reason> reasons) implements Outcome {}
+    record Cancelled(List<Reason> reasons) implements RecordedOutcome {}
 
     /**
      * Why one item did or did not prevent a write.

@@ -1,0 +1,121 @@
+package wold.node.process;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.Thread.UncaughtExceptionHandler;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wold.gateway.GatewaySettings;
+import wold.gateway.http.HttpSettings;
+import wold.node.Node;
+import wold.node.NodeEnvironment;
+import wold.node.NodeSettings;
+import wold.node.StartupException;
+import wold.node.config.NodeConfig;
+import wold.node.config.Resources;
+import wold.node.tls.TlsReloader;
+import wold.routing.Member;
+import wold.runtime.LoopContext;
+import wold.runtime.StorageException;
+import wold.storage.FileStorage;
+import wold.transport.netty.InjectedConditions;
+import wold.transport.netty.PeerIdentity;
+import wold.transport.netty.TcpNetwork;
+import wold.transport.netty.TcpSettings;
+
+/** Translates a {@link NodeConfig} into the settings of each layer, and opens the node's files. */
+final class NodeFactory {
+    private NodeFactory() {}
+
+    static TcpSettings createTcpSettings(NodeConfig config, @Nullable TlsReloader tls) {
+        Member self = config.identity().self();
+        return new TcpSettings(
+                formatClusterId(config),
+                new PeerIdentity(self.id(), self.name(), self.site(), self.peerAddress()),
+                tls,
+                createConditions(config));
+    }
+
+    /** Client connections leave an eighth of the file descriptors, and at least 512, to the storage and the peers. */
+    static GatewaySettings createGatewaySettings(NodeConfig config) {
+        long maxFileCount = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                .getMaxFileDescriptorCount();
+        long connectionLimit = (maxFileCount - Math.max(512, maxFileCount / 8))
+                / config.resources().loopCount();
+        return new GatewaySettings(
+                GatewaySettings.DEFAULT.maxInFlightRequests(),
+                HttpSettings.DEFAULT.withClientLimits(
+                        Math.max(1, connectionLimit), config.cluster().clientTimeoutMillis()));
+    }
+
+    static Node openNode(
+            NodeConfig config,
+            boolean trustDisk,
+            List<LoopContext> contexts,
+            TcpNetwork network,
+            BasePeriod basePeriod,
+            UncaughtExceptionHandler errorHandler) {
+        Resources resources = config.resources();
+        NodeSettings defaults = NodeSettings.DEFAULT;
+        NodeSettings settings = new NodeSettings(
+                resources.createTransportSettings(),
+                defaults.forwarding(),
+                defaults.storage()
+                        .withMemoryBytes(resources.getStorageBytes())
+                        .withMaxReplayBytes(resources.getMaxReplayBytes())
+                        .withTrustDisk(trustDisk),
+                defaults.raft().withMaxLogBytes(resources.getRaftLogBytes() / resources.loopCount()),
+                defaults.transaction()
+                        .withClientTimeoutMillis(config.cluster().clientTimeoutMillis())
+                        .withMemoryLimits(
+                                resources.getLedgerBytes() / resources.loopCount(), resources.getRequestBytes()),
+                defaults.placement()
+                        .withPolicies(
+                                SECONDS.toNanos(config.cluster().replacementDelaySeconds()),
+                                config.cluster().leaderSiteCount()));
+        try {
+            // The directory holds the access keys.
+            Files.createDirectories(
+                    config.dataDirectory(),
+                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+
+            var storage = FileStorage.createEnvironment(
+                    config.dataDirectory(),
+                    config.getMarkerFile(),
+                    settings.storage(),
+                    basePeriod::getNanos,
+                    errorHandler);
+            var witness = WitnessFile.openWitness(
+                    config.getWitnessFile(), config.identity().shardCount() + 1);
+            return new Node(config.identity(), settings, new NodeEnvironment(contexts, network, storage, witness));
+        } catch (IllegalStateException exception) {
+            throw new StartupException(
+                    "cannot open data_directory=" + config.dataDirectory() + ": " + exception.getMessage(), exception);
+        } catch (IOException | StorageException exception) {
+            throw new StartupException(
+                    "cannot open data_directory=" + config.dataDirectory() + ": " + exception, exception);
+        }
+    }
+
+    /** Includes the fingerprint of the creation settings, so that nodes whose cluster files differ refuse to connect. */
+    private static String formatClusterId(NodeConfig config) {
+        return config.cluster().clusterId() + "/"
+                + HexFormat.of()
+                        .toHexDigits(config.identity().createFoundingMap().clusterId());
+    }
+
+    private static InjectedConditions createConditions(NodeConfig config) {
+        var conditions = new InjectedConditions(
+                config.cluster().getDelayNanosBySite(config.identity().self().site()));
+        if (config.cluster().isolationFile() != null) {
+            IsolationWatcher.startWatching(config.cluster().isolationFile(), conditions);
+        }
+        return conditions;
+    }
+}

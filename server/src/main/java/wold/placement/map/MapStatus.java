@@ -1,0 +1,17 @@
+package wold.placement.map;
+
+/**
+ * The result of a read or a change of the cluster map. Except after UNAVAILABLE, the node's cache holds the map from
+ * which the result was computed.
+ */
+public enum MapStatus {
+    OK,
+    ALREADY_EXISTS,
+    NOT_FOUND,
+    /** The table has deletion protection, or the key is the last one with admin rights. */
+    PROTECTED,
+    /** Another table, key or node would exceed the size limit of the cluster map. */
+    LIMIT_EXCEEDED,
+    /** The metadata group did not answer; a change may or may not apply. */
+    UNAVAILABLE
+}
