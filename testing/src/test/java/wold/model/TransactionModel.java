@@ -1,5 +1,6 @@
 package wold.model;
 
+import java.util.Optional;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -1577,34 +1578,12 @@ public class TransactionModel {
         }
     }
 
-    static Counterexample minimizeCounterexample(Counterexample original, Set<Rule> rules) {
-        Counterexample result = original;
-        for (int previousSize = -1; previousSize != result.actions.size(); ) {
-            previousSize = result.actions.size();
-            for (int index = previousSize - 1; index >= 0; index--) {
-                var actions = new ArrayList<>(result.actions);
-                actions.remove(index);
-                String violation = replayActions(result.bounds, rules, actions);
-                if (violation != null) result = new Counterexample(result.bounds, actions, violation, result.seed);
-            }
-        }
-        return result;
-    }
-
     static boolean searchRandomly(String label, Set<Rule> rules, long scheduleCount) {
-        final int batchSize = 20_000;
-        for (long firstSeed = 0; firstSeed < scheduleCount; firstSeed += batchSize) {
-            List<Counterexample> failures = LongStream.range(firstSeed, Math.min(scheduleCount, firstSeed + batchSize))
-                    .parallel()
-                    .mapToObj(seed -> runSchedule(seed, rules))
-                    .filter(Objects::nonNull)
-                    .toList();
-            if (failures.isEmpty()) continue;
-            Counterexample shortest = failures.stream()
-                    .limit(30)
-                    .map(failure -> minimizeCounterexample(failure, rules))
-                    .min(Comparator.comparingInt(failure -> failure.actions.size()))
-                    .orElseThrow();
+        var search = new RandomSearch<Counterexample, Action>(seed -> runSchedule(seed, rules), Counterexample::actions,
+            (failure, actions) -> Optional.ofNullable(replayActions(failure.bounds, rules, actions)).map(violation -> new Counterexample(failure.bounds, actions, violation, failure.seed)));
+        Optional<Counterexample> result = search.findShortestCounterexample(scheduleCount);
+        if (result.isPresent()) {
+            Counterexample shortest = result.get();
             printCounterexample(label + ", seed=" + shortest.seed.orElseThrow(), shortest);
             return false;
         }
