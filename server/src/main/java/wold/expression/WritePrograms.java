@@ -66,7 +66,7 @@ public final class WritePrograms {
         return copy;
     }
 
-    /** Sets the number of actions in the request, from 1 to 255, in a program that nobody has read yet. */
+    /** Sets the number of actions in the request, from 1 to 255, in a program that has not been read yet. */
     public static void setActionCount(byte[] program, int actionCount) {
         program[1] = (byte) actionCount;
     }

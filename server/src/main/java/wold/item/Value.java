@@ -7,7 +7,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.Invariants;
 
-/** A view of one encoded value in an array that nobody modifies. See {@link Encoding}. */
+/** A view of one encoded value in an array that is never modified. See {@link Encoding}. */
 public final class Value {
     private final byte[] array;
     private final int offset;

@@ -12,14 +12,14 @@ import java.util.Arrays;
 public final class AdmissionLevel {
     static final long TARGET_DELAY_NANOS = MILLISECONDS.toNanos(40);
 
-    /** Above every rank. From here, a delay must exceed 250 ms or persist before a first attempt is refused. */
+    /** This level exceeds every rank. From it, a delay must exceed 250 ms or persist before a first attempt is refused. */
     private static final double MAX_LOG_LEVEL = 0.85;
 
     private static final double MIN_LOG_LEVEL = -3.5;
 
-    /** Per second of delay. The feedback takes about 100 ms, and a gain of 5 oscillates. */
+    /** The gain per second of delay. The feedback takes about 100 ms, and a gain of 5 oscillates. */
     private static final double PROPORTIONAL_GAIN = 3;
-    /** Per second, and per second of delay above the target. */
+    /** The gain per second, and per second of delay above the target. */
     private static final double INTEGRAL_GAIN = 5;
     /** An empty queue says nothing about the spare capacity, so the rise accelerates by this much per second squared. */
     private static final double RECOVERY_ACCELERATION = 4;

@@ -8,7 +8,7 @@ import wold.runtime.Clock;
 
 /**
  * Decides when the leaders of one loop start a new write. Work in progress never passes through here, so it goes first.
- * A write starts while both of these have room, and otherwise waits without a log entry or a mark:
+ * A write starts while neither of these limits is reached, and otherwise waits without a log entry or a mark:
  *
  * <ul>
  *   <li>The budget bounds the estimated CPU time of the writes that one iteration starts. Iterations stay short under any
@@ -18,7 +18,7 @@ import wold.runtime.Clock;
  * </ul>
  */
 public final class AdmissionQueue {
-    /** Against 2 ms, its larger batches raise the capacity by a sixth (journal/load-control.md). */
+    /** Allows larger batches, and a sixth more capacity, than a budget of 2 ms (journal/load-control.md). */
     static final long MAX_BUDGET_NANOS = MILLISECONDS.toNanos(8);
 
     private static final long CONTENDED_BUDGET_NANOS = MILLISECONDS.toNanos(1);

@@ -87,7 +87,7 @@ public final class LoadShedder {
         return ownLevel;
     }
 
-    /** Takes this node's level, and forgets the expired reports of other nodes. */
+    /** Sets this node's level, and removes the expired reports of other nodes. */
     public void finishInterval(double newOwnLevel, long nowNanos) {
         ownLevel = Math.min(newOwnLevel, MAX_RANK);
         lowestLevel = ownLevel;

@@ -8,8 +8,8 @@ import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
 
 /**
- * Shortens the replication of a vote whose mark other writers are waiting out. A request travels in the frame of the
- * append, and the follower syncs at once. Its answer travels in the frame of the acknowledgement. Neither carries
+ * Shortens the replication of a vote whose mark blocks other writers. A request is sent in the frame of the
+ * append, and the follower syncs at once. Its answer is sent in the frame of the acknowledgement. Neither carries
  * state, so a lost one costs only time.
  */
 final class PriorityPath {

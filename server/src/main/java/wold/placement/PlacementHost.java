@@ -121,7 +121,7 @@ public final class PlacementHost implements MessageHandler, Membership {
         return expiry.getDeletedCount();
     }
 
-    /** Returns why the cluster refuses this node, or null. Only the control loop knows. */
+    /** Returns why the cluster refuses this node, or null. Always null outside the control loop. */
     public @Nullable String getJoinRefusal() {
         return join == null ? null : join.getRefusal();
     }

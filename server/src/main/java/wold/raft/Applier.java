@@ -21,7 +21,7 @@ public final class Applier {
 
     private static final int CATCH_UP_BATCH_ENTRIES = 512;
     private static final byte[] NO_BYTES = {};
-    /** A leader keeps its tail state until it has applied it, but nothing waits for a follower. */
+    /** A leader keeps its tail state until it has applied it, but no request waits for a follower to apply. */
     private static final int INTERVALS_PER_FOLLOWER_BATCH = 3;
 
     private final RaftLoop loop;
@@ -128,7 +128,7 @@ public final class Applier {
             notifyProgress();
         }
         if (isCatchingUp()) {
-            // Twice the new entries shrinks the backlog even if the loop has no time to spare.
+            // Applying 2 * newEntryCount entries shrinks the backlog even if the loop's budget is exhausted.
             applyEntries(Math.min(2 * newEntryCount, MIN_BATCH_ENTRIES));
         } else if (appliedIndex < Math.max(expeditedIndex, group.getConfigurationIndex())
                 || index - appliedIndex > MAX_DEFERRED_ENTRIES

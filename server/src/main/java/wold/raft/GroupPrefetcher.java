@@ -9,7 +9,7 @@ import wold.raft.log.RaftLog;
  * journal/commit-path-cpu.md.
  */
 public final class GroupPrefetcher {
-    /** Few enough that the first group is still in the cache when the last is visited. */
+    /** The batch is small enough that its first group is still in the cache when the last is visited. */
     private static final int CAPACITY = 128;
 
     private final @Nullable RaftGroup[] groupsByShard;

@@ -157,7 +157,7 @@ public final class RaftGroup implements Replica {
     }
 
     @Override
-    public void announceAppend() {
+    public void queueAppendPrefetch() {
         loop.prefetcher.queuePrefetch(shard, true);
     }
 

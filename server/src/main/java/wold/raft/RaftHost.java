@@ -28,7 +28,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
 
     /** Leaves the rest of an iteration to clients and replication while followers apply a backlog. */
     private static final long MAX_BACKLOG_NANOS_PER_ITERATION = 2_000_000;
-    /** Well below the lag at which admission control starts to refuse requests. */
+    /** This mean lag is well below the lag at which admission control starts to refuse requests. */
     private static final long MAX_MEAN_LAG_NANOS = 4_000_000;
 
     private final RaftLoop loop;
@@ -167,7 +167,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
                 .toList();
     }
 
-    /** Returns the leader that the local replica knows, or {@code PeerStatus.NO_NODE}. Cheap. */
+    /** Returns the leader that the local replica knows, or {@code PeerStatus.NO_NODE}. Takes constant time. */
     public int getLeaderId(int shard) {
         RaftGroup group = groupsByShard[shard];
         return group == null ? PeerStatus.NO_NODE : group.getLeaderId();
@@ -228,7 +228,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     }
 
     @Override
-    public void announceMessage(int address, int type) {
+    public void queueMessagePrefetch(int address, int type) {
         loop.prefetcher.queuePrefetch(address, type == RaftMessage.APPEND);
     }
 

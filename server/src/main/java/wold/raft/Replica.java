@@ -33,7 +33,7 @@ public interface Replica {
     boolean isAcceptingWork();
 
     /** A hint that this replica is about to append, so that the cache misses of several replicas can overlap. */
-    void announceAppend();
+    void queueAppendPrefetch();
 
     /** Starts a command at index {@code getLastIndex() + 1}. Only while serving. */
     ByteWriter beginEntry();

@@ -148,7 +148,7 @@ public final class ForwardingTable implements Routes {
         if (relayNanos < TimeUnit.MILLISECONDS.toNanos(slowMillis) || isSuspected.test(relayIds[1])) {
             return relayId;
         }
-        // If this node is the slow one, the substitute looks no better.
+        // If this node causes the delay, substituteNanos is as high as relayNanos, and the relay is kept.
         long substituteNanos = delayNanos.applyAsLong(relayIds[1]);
         return substituteNanos >= 0 && substituteNanos < relayNanos / 2 ? relayIds[1] : relayId;
     }

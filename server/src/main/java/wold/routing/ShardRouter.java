@@ -28,7 +28,7 @@ public final class ShardRouter implements Router {
     private final int[] hintByShard;
     private final int[] siteReplicaByShard;
 
-    /** A node that the local replica took for the leader when it redirected a request or did not answer. */
+    /** A node that the local replica considered the leader when it redirected a request or did not answer. */
     private final int[] refutedIdByShard;
 
     private final long[] refutedUntilNanosByShard;
@@ -141,7 +141,7 @@ public final class ShardRouter implements Router {
         if (!isSuspected.test(hint)) {
             return hint;
         }
-        // The hint moves on permanently: once the node returns, it needs time before it can serve or even redirect.
+        // The hint changes permanently: once the node returns, it needs time before it can serve or even redirect.
         int successorId = findUnsuspected(shard, 0);
         if (successorId != NO_NODE) {
             hintByShard[shard] = successorId;
@@ -158,7 +158,7 @@ public final class ShardRouter implements Router {
         if (leaderId != NO_NODE && !isSuspected.test(leaderId)) {
             return false;
         }
-        // A replica that the topology does not list is a leftover, and may never hear from a leader again.
+        // A replica that the topology does not list is obsolete, and may never receive a leader's message again.
         if (topology.isCandidate(shard, self.id()) && (leaderId != NO_NODE || localReplicas.hasReplica(shard))) {
             return true;
         }

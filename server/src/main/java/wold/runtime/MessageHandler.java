@@ -9,5 +9,5 @@ public interface MessageHandler {
      * Called for a few dozen messages in a row before they are handled, so that their cache misses can overlap. It is a
      * hint, and accepts any address and type.
      */
-    default void announceMessage(int address, int type) {}
+    default void queueMessagePrefetch(int address, int type) {}
 }

@@ -47,7 +47,7 @@ final class MessagePrefetcher {
                     attemptHashes[reportCount++] = hash;
                 }
                 if (report.durable()) {
-                    leader.announceAppend();
+                    leader.queueAppendPrefetch();
                 }
             } else if (messages[index] instanceof Message.Resolve resolve) {
                 participant.queueVotePrefetch(leader, resolve.attempt());
@@ -59,7 +59,7 @@ final class MessagePrefetcher {
                             leader, prepare.operations().get(position).key());
                 }
             } else if (messages[index] instanceof Message.Call call) {
-                leader.announceAppend();
+                leader.queueAppendPrefetch();
                 if (call.request() instanceof Request.Submit submit) {
                     tokenLows[submitCount] = submit.token().low();
                     submitIndexes[submitCount++] = index;

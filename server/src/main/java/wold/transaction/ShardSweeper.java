@@ -9,7 +9,7 @@ import wold.transaction.replica.ShardLeader;
  * Sweeps the marks and attempts of each leader that has any.
  */
 final class ShardSweeper {
-    /** Two of these are long enough for a transaction's last entries to be committed and applied. */
+    /** Two sweep intervals are long enough for a transaction's last entries to be committed and applied. */
     static final int SWEEP_MILLIS = 100;
 
     private final LoopServices services;

@@ -104,7 +104,7 @@ final class FailureDetector implements PeerStatus {
         long nowNanos = context.clock().getNanos();
         long elapsedNanos = nowNanos - lastTickNanos;
         lastTickNanos = nowNanos;
-        // Silence proves nothing while this node was paused or starved, because the answers may be waiting unread.
+        // Excludes the time for which this node was paused or starved, because pongs may be unread in its sockets.
         // A loop whose every iteration is long has read its sockets in between, so it needs only a few to notice.
         long countedNanos =
                 Math.clamp(previousElapsedNanos, settings.pingIntervalNanos() / 2, 2 * settings.pingIntervalNanos());

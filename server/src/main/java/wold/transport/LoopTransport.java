@@ -27,7 +27,7 @@ public final class LoopTransport implements Outbox {
     private static final Logger LOG = LoggerFactory.getLogger(LoopTransport.class);
     /** Bounds one iteration if handlers keep answering each other. */
     private static final int MAX_LOCAL_ROUNDS = 16;
-    /** Few enough that the state of the first is still in the cache when the last is handled. */
+    /** The batch is small enough that the state of its first message is still in the cache when the last is handled. */
     private static final int PREFETCHED_MESSAGES = 64;
 
     private final Transport transport;
@@ -219,7 +219,7 @@ public final class LoopTransport implements Outbox {
 
         for (int remaining = PREFETCHED_MESSAGES; remaining > 0 && cursor.advanceMessage(); remaining--) {
             if (cursor.getType() > Transport.MAX_TRANSPORT_TYPE && isAddressedHere(cursor)) {
-                handler.announceMessage(cursor.getAddress(), cursor.getType());
+                handler.queueMessagePrefetch(cursor.getAddress(), cursor.getType());
             }
         }
     }

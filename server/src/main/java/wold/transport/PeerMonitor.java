@@ -14,7 +14,7 @@ final class PeerMonitor {
     private static final long NEVER = Long.MIN_VALUE / 2;
     private static final long NOT_WAITING = Long.MAX_VALUE;
     private static final int IDLE_PING_FACTOR = 20;
-    /** While the peer sends data, pings only have to prove that it hears this node. */
+    /** While the peer sends data, pings only have to prove that it receives this node's frames. */
     private static final int BUSY_PING_FACTOR = 3;
     /** A stall of the peer raises the timeout to this multiple of its duration. */
     private static final int STALL_FACTOR = 4;
@@ -45,7 +45,7 @@ final class PeerMonitor {
     private long lastFrameNanos = NEVER;
     private long lastDataNanos = NEVER;
     private long unansweredSinceNanos = NOT_WAITING;
-    /** A pong for a ping sent before this time proves nothing: it is reordered, or precedes a connection failure. */
+    /** A pong for a ping sent before this time is ignored: it is reordered, or precedes a connection failure. */
     private long minEchoNanos = NEVER;
 
     private long windowStartNanos = NEVER;
@@ -132,7 +132,7 @@ final class PeerMonitor {
         return true;
     }
 
-    /** Other frames postpone suspicion only for a while, because they do not prove that the peer hears this node. */
+    /** Other frames postpone suspicion for a limited time, because they do not prove that the peer receives any. */
     private boolean isTimedOut(long nowNanos) {
         long timeoutNanos = Math.max(
                 Math.max(extendedTimeoutNanos, settings.suspicionTimeoutNanos() - settings.pingIntervalNanos()),

@@ -163,7 +163,7 @@ final class RaftCpuBenchmark {
                                 && prefetchReader.hasRemaining();
                         count++) {
                     prefetchReader.readByte();
-                    host.announceMessage(prefetchReader.readVarint(), prefetchReader.readByte());
+                    host.queueMessagePrefetch(prefetchReader.readVarint(), prefetchReader.readByte());
                     prefetchReader.skip(prefetchReader.readInt());
                 }
 
@@ -182,7 +182,7 @@ final class RaftCpuBenchmark {
                                 && entry % BATCH_SIZE == 0
                                 && ahead < Math.min(entry + BATCH_SIZE, shards.length);
                         ahead++) {
-                    replicas[shards[ahead]].announceAppend();
+                    replicas[shards[ahead]].queueAppendPrefetch();
                 }
                 Replica replica = replicas[shards[entry]];
                 replica.beginEntry().writeRaw(COMMAND, 0, COMMAND.length);

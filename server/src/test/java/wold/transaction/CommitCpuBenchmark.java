@@ -408,7 +408,7 @@ final class CommitCpuBenchmark {
         }
 
         @Override
-        public void announceAppend() {}
+        public void queueAppendPrefetch() {}
 
         @Override
         public void expediteEntries() {}

@@ -18,17 +18,26 @@ import java.util.stream.LongStream;
  * @param <C> a counterexample
  * @param <A> an action
  */
-record RandomSearch<C, A>(LongFunction<C> runSchedule, Function<C, List<A>> getActions, BiFunction<C, List<A>, Optional<C>> replayActions) {
+record RandomSearch<C, A>(
+        LongFunction<C> runSchedule,
+        Function<C, List<A>> getActions,
+        BiFunction<C, List<A>, Optional<C>> replayActions) {
     private static final int BATCH_SIZE = 20_000;
     private static final int MAX_MINIMIZED_COUNT = 30;
 
     Optional<C> findShortestCounterexample(long scheduleCount) {
         for (long firstSeed = 0; firstSeed < scheduleCount; firstSeed += BATCH_SIZE) {
             List<C> failures = LongStream.range(firstSeed, Math.min(scheduleCount, firstSeed + BATCH_SIZE))
-                    .parallel().mapToObj(runSchedule).filter(Objects::nonNull).toList();
+                    .parallel()
+                    .mapToObj(runSchedule)
+                    .filter(Objects::nonNull)
+                    .toList();
             if (!failures.isEmpty()) {
-                return failures.stream().limit(MAX_MINIMIZED_COUNT).map(this::minimizeCounterexample)
-                        .min(Comparator.comparingInt(failure -> getActions.apply(failure).size()));
+                return failures.stream()
+                        .limit(MAX_MINIMIZED_COUNT)
+                        .map(this::minimizeCounterexample)
+                        .min(Comparator.comparingInt(
+                                failure -> getActions.apply(failure).size()));
             }
         }
         return Optional.empty();

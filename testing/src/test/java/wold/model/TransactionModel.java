@@ -1,6 +1,5 @@
 package wold.model;
 
-import java.util.Optional;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -12,13 +11,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -1579,8 +1578,11 @@ public class TransactionModel {
     }
 
     static boolean searchRandomly(String label, Set<Rule> rules, long scheduleCount) {
-        var search = new RandomSearch<Counterexample, Action>(seed -> runSchedule(seed, rules), Counterexample::actions,
-            (failure, actions) -> Optional.ofNullable(replayActions(failure.bounds, rules, actions)).map(violation -> new Counterexample(failure.bounds, actions, violation, failure.seed)));
+        var search = new RandomSearch<Counterexample, Action>(
+                seed -> runSchedule(seed, rules),
+                Counterexample::actions,
+                (failure, actions) -> Optional.ofNullable(replayActions(failure.bounds, rules, actions))
+                        .map(violation -> new Counterexample(failure.bounds, actions, violation, failure.seed)));
         Optional<Counterexample> result = search.findShortestCounterexample(scheduleCount);
         if (result.isPresent()) {
             Counterexample shortest = result.get();

@@ -24,7 +24,7 @@ final class LegacyParameters {
     private static final Set<Parameter> LEGACY = EnumSet.range(Parameter.ATTRIBUTES_TO_GET, Parameter.KEY_CONDITIONS);
     private static final Set<Parameter> EXPRESSIONS = EnumSet.range(Parameter.PROJECTION, Parameter.KEY_CONDITION);
 
-    /** No expression has room for many more, so reading stops here. */
+    /** Parsing stops at this count, because many more would exceed the size limit of an expression. */
     private static final int MAX_ATTRIBUTE_COUNT = 1000;
 
     // Attributes are sorted by name, so the program and its digest do not depend on the order of JSON members.

@@ -18,7 +18,7 @@ import wold.item.Value;
  * what was learned.
  */
 final class RequestPatterns<T> {
-    /** Learning costs a few parses, so objects that never repeat pay a few percent. A prime avoids a client's cycles. */
+    /** Learning costs a few parses, which adds a few percent for objects that never repeat. A prime avoids a client's cycles. */
     private static final int MISSES_PER_SAMPLE = 61;
 
     private static final int BUCKET_COUNT = 64;

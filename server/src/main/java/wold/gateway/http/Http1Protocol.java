@@ -153,7 +153,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
         return exchange;
     }
 
-    /** Closes the connection if the budget has no room for a growth of its state to {@code byteCount}. */
+    /** Closes the connection if growing its state to {@code byteCount} would exceed the budget. */
     private void reserveGrownState(int byteCount) {
         if (byteCount <= Math.max(grownStateBytes, HttpConnection.STATE_BYTES / 2)) {
             return;

@@ -11,10 +11,10 @@ interface Protocol {
     /** Closes the connection unless a request is being received or awaits its response. */
     void closeIfIdle();
 
-    /** Asks the client to use this connection no more. Requests that are already on their way are still served. */
+    /** Asks the client to use this connection no more. Requests that are already in flight are still served. */
     void announceShutdown();
 
-    /** Returns whether the connection has room for more requests. */
+    /** Returns whether the connection can accept more requests. */
     boolean canReceive();
 
     /** Releases everything after the channel has closed, and discards further input. Idempotent. */

@@ -134,7 +134,7 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
                 sharesCore ? "-XX:+UseSerialGC" : "-XX:+UseG1GC",
                 // A pause copies the transactions in flight, however large the young generation is. With a pause
                 // goal, G1 shrinks that generation until nearly everything survives.
-                // The range lets it give way when a burst fills the rest of the heap.
+                // The range lets the young generation shrink when a burst fills the old one.
                 "-XX:NewSize=" + heapMib / 4 + "m",
                 "-XX:MaxNewSize=" + heapMib / (sharesCore ? 4 : 2) + "m",
                 "-XX:MaxTenuringThreshold=2",

@@ -9,7 +9,7 @@ import wold.node.config.LoopTiming;
 final class BasePeriod {
     /** The period grows above this utilization. Half of the sustained rate stays below it, at the lowest latency. */
     private static final double UTILIZATION_THRESHOLD = 0.72;
-    /** About what the busy period saves. The threshold falls by as much, or the saving would undo the growth. */
+    /** The utilization that the busy period saves. The threshold is lowered by it, so that the period does not oscillate. */
     private static final double SAVED_UTILIZATION = 0.3;
     /** The change of {@code level} in one update, over the utilization's distance from the threshold. */
     private static final double GAIN = 5;

@@ -7,7 +7,7 @@ import wold.node.config.LoopTiming;
 
 /**
  * Decides whether a loop sleeps for a period between iterations or blocks until the next event. A wake-up costs the same
- * whatever it brings, so pacing pays once events arrive more often than once per period. The period grows while the loop
+ * for any number of events, so pacing saves CPU once events arrive more often than once per period. The period grows while the loop
  * has to wait for a core, because fewer iterations then shorten that wait.
  */
 final class LoopPacer {

@@ -35,7 +35,7 @@ public final class ItemExpiry {
     /** What the read of a page costs, in rows, even if it is empty. */
     private static final int PAGE_OVERHEAD_ROWS = 8;
 
-    /** Older times are taken for values in another unit, and never expire. */
+    /** Older times are interpreted as values in another unit, and never expire. */
     private static final long MAX_AGE_SECONDS = DAYS.toSeconds(5 * 365 + 1);
 
     /** The part of a shard that a pass has not scanned yet. */
@@ -104,7 +104,7 @@ public final class ItemExpiry {
             return;
         }
         List<Operation> deletes = createDeletes(scan, page.rows());
-        // Only fruitless rows are throttled, so a backlog of expired items is deleted as fast as the window allows.
+        // Only unexpired rows are throttled, so a backlog of expired items is deleted as fast as the window allows.
         int chargedRowCount = PAGE_OVERHEAD_ROWS + page.rows().size() - deletes.size();
         nextPageNanos = Math.max(nextPageNanos, context.getNanos())
                 + SECONDS.toNanos(chargedRowCount) / context.settings().expiryRowsPerSecond();

@@ -14,7 +14,7 @@ import wold.placement.map.MetadataClient;
 
 /** The catalog as changes of the cluster map. */
 public final class MapCatalog implements Catalog {
-    /** Tables and keys stop here, so that nodes and moves always fit the 400 KiB item. */
+    /** No table or key is added beyond this map size, so that nodes and moves always fit the 400 KiB item. */
     private static final int MAX_MAP_BYTES = 256 << 10;
 
     private final MapCache cache;

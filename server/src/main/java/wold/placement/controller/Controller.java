@@ -60,7 +60,7 @@ public final class Controller {
         this.liveness = liveness;
         this.shedder = shedder;
         weightBalancer = new WeightBalancer(liveness::getHeartbeat);
-        // A report stands until the next heartbeat, so one report alone must not outlast the delay.
+        // A report is valid until the next heartbeat, so one report alone must not outlast the delay.
         long heartbeatNanos = context.settings()
                 .getHeartbeatIntervalNanos(context.getTopology().getNodes().size());
         siteSelector = new LeaderSiteSelector(context.settings().leaderSiteDelayNanos() + 2 * heartbeatNanos);

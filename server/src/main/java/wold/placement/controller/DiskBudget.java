@@ -13,7 +13,7 @@ import wold.routing.Topology;
 
 /** How many more replicas of the cluster's median size fit each node's disk. */
 final class DiskBudget {
-    /** The rest remains for compaction, the log and growth. */
+    /** The remaining disk space is reserved for compaction, the log and growth. */
     private static final double MAX_USED_FRACTION = 0.8;
 
     private final IntFunction<@Nullable Heartbeat> getHeartbeat;

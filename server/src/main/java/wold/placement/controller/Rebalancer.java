@@ -220,7 +220,7 @@ final class Rebalancer {
         return moves.equals(topology.getMoves()) ? topology : topology.withAssignment(replicas, moves);
     }
 
-    /** Ends a move away from the new target, and invalidates the reports that rest on the slot's old target. */
+    /** Ends a move away from the new target, and invalidates the reports that depend on the slot's old target. */
     private static void retargetMoves(List<Move> moves, Reassignment next, long mapVersion) {
         moves.removeIf(move -> move.shard() == next.shard() && move.sourceId() == next.targetId());
         moves.replaceAll(move -> move.shard() == next.shard() && move.slot() == next.slot()

@@ -77,7 +77,7 @@ public final class HealthMonitor {
         healthByLoopIndex.put(report.loopIndex(), report.health());
     }
 
-    /** Only the control loop knows it. */
+    /** Merges the health of all loops. Valid only on the control loop, which receives their reports. */
     Health getNodeHealth() {
         return healthByLoopIndex.values().stream().reduce(Health.IDLE, Health::mergeWith);
     }

@@ -15,10 +15,10 @@ import wold.routing.NodeEntry;
 import wold.routing.Topology;
 
 /**
- * Carries heartbeats to the metadata group, whose replicas hear from about a hundred nodes however large the cluster is.
+ * Carries heartbeats to the metadata group, whose replicas receive from about a hundred nodes however large the cluster is.
  * A large site is divided into groups. A node sends its heartbeats to its group's three collectors in turn, and each
  * collector forwards what it has with its own heartbeat. A dead collector thus loses one heartbeat in three, which the
- * {@link LivenessTracker} tolerates, and nobody has to monitor it.
+ * {@link LivenessTracker} tolerates, and no node has to monitor it.
  */
 public final class HeartbeatCollector {
     private static final int MAX_DIRECT_NODES = 128;

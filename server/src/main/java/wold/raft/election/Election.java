@@ -70,7 +70,7 @@ public final class Election {
 
     /** Waits one stagger interval for each live voter that is preferred, other than {@code lostLeaderId}. */
     public void scheduleCampaign(int lostLeaderId) {
-        // Every loop is slow while it starts, which is no reason to give up a first election.
+        // Every loop is slow while it starts, so its lag does not cancel a first election.
         int precedingCount = lostLeaderId != NO_NODE && loop.isStarved() ? 2 : 0;
         for (int nodeId : group.getConfiguration().voters()) {
             if (nodeId != loop.nodeId
@@ -175,7 +175,7 @@ public final class Election {
 
     /**
      * A granted pre-vote ends the term. On a slow node it would overtake a vote that waits for its sync, or answer a
-     * request that was queued before the sender learned of this candidate, so that no term would elect anybody.
+     * request that was queued before the sender learned of this candidate, so that no term would elect a leader.
      */
     private boolean isVoteInProgress() {
         return !group.storage.isSynced() || (votes != null && loop.nowNanos < campaignNanos);
@@ -246,7 +246,7 @@ public final class Election {
         });
     }
 
-    /** Extends the timeout by this sync and by the like ones that the election still needs on other nodes. */
+    /** Extends the timeout by the duration of this sync and of the syncs that the election still needs on other nodes. */
     private void runAfterVoteSync(Runnable action) {
         long startNanos = loop.nowNanos;
         long term = group.getTerm();
@@ -286,7 +286,7 @@ public final class Election {
         }
     }
 
-    /** A recovering replica may have lost committed entries, so its vote proves nothing unless every voter agrees. */
+    /** A recovering replica may have lost committed entries, so its vote counts only if every voter agrees. */
     private boolean hasWon(Map<Integer, Ballot> ballots) {
         Configuration configuration = group.getConfiguration();
         int regularWeight = 0;

@@ -104,7 +104,7 @@ public final class Leader {
                         group.getCommitIndex(), log.getLastIndex(), loop.settings.maxUncommittedBytes());
     }
 
-    /** Returns whether nothing was appended recently, so that a transfer disturbs nobody and moves little load. */
+    /** Returns whether nothing was appended recently, so that a transfer delays no request and moves little load. */
     public boolean isIdle() {
         return idleCheckIndex == log.getLastIndex() && loop.nowNanos >= idleFromNanos;
     }

@@ -90,7 +90,7 @@ public final class RowCache {
 
     /**
      * Applies a write. An uncached row is admitted only while that evicts nothing, so that a stream of inserts that
-     * nobody reads cannot displace the rows in use. Returns whether the row was cached.
+     * are never read cannot displace the rows in use. Returns whether the row was cached.
      */
     boolean writeValue(LookupKey key, MemorySegment source, long valueOffset, int valueLength) {
         long entry = findEntry(key);

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * @param reserveBytes writes are refused while the disk has less free space than this plus the write buffers
  * @param trustDisk keeps the identity of an undamaged disk whose marker is missing. That spares the wait for every
  *     other replica after a reboot, but loses acknowledged writes if the disk is an old copy, so it is off unless the
- *     operator knows better (journal/write-ahead-log.md)
+ *     operator has verified that the disk is current (journal/write-ahead-log.md)
  * @param maxReplayBytes how much log the heap can replay; a start that lowers it below the size of the log is refused
  */
 public record StorageSettings(

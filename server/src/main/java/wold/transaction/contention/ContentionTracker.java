@@ -47,7 +47,7 @@ public final class ContentionTracker {
         public final PipelinedItem pipelined = new PipelinedItem();
 
         private final RetrySchedule schedule = new RetrySchedule();
-        /** Its own, since deferrals shorten it and its shard may have a more distant quorum than the loop's others. */
+        /** The hold time is per item, because deferrals shorten it and the distance to a quorum differs by shard. */
         private final HoldEstimate hold = new HoldEstimate();
 
         private long conflictCount;
@@ -61,7 +61,7 @@ public final class ContentionTracker {
     private final Long2LongHashMap conflictMillisByPrefix = new Long2LongHashMap(-1);
     /** A superset of that map's keys, small enough to stay in the CPU cache. */
     private final BitSet prefixFilter = new BitSet();
-    /** The same for the hot items. They are few, so this one stays sparse when chance conflicts fill the other. */
+    /** A superset of the keys of hot items. They are few, so this filter stays sparse under random conflicts. */
     private final BitSet hotPrefixFilter = new BitSet();
 
     private final Clock clock;
@@ -110,7 +110,7 @@ public final class ContentionTracker {
         return true;
     }
 
-    /** Returns whether so many rejected writers are due back that the item's next hold is worth the priority path. */
+    /** Returns whether enough retries are scheduled for the item that its next vote should use the priority path. */
     public boolean hasBacklog(Contention hotItem) {
         return hotItem.schedule.countSlotsAfter(clock.getNanos() / 1e6) >= MIN_BACKLOG_SLOT_COUNT;
     }

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The times at which the rejected writers of one item are expected back. A slot reserves nothing: whoever finds the item
+ * The times at which the rejected writers of one item are expected to retry. A slot reserves nothing: any writer that finds the item
  * free takes it. So each slot is planned from the current mark, and a writer that lost its slot is planned again by its
  * deadline. journal/retry-slots.md has the model that chose the constants.
  */
@@ -39,7 +39,7 @@ final class RetrySchedule {
         double marginMillis = Math.max(
                 Math.min(MARGIN_PER_JITTER * hold.jitterMillis(), MAX_JITTER_MARGIN_MILLIS),
                 MARGIN_PER_DEFERRAL * deferralMillis);
-        // The travel time is a median, so a retry can be a little faster.
+        // The retry latency is a median, so a retry can arrive slightly earlier.
         double earliestMillis = conflict.nowMillis + conflict.travelMillis - hold.jitterMillis();
         double timeMillis = findSlotTime(conflict, hold, marginMillis, earliestMillis, deadlineMillis);
         if (timeMillis > deadlineMillis) {
@@ -90,7 +90,7 @@ final class RetrySchedule {
         double timeMillis = Math.max(earliestMillis, freeMillis + marginMillis);
         for (Slot slot : slots) {
             if (slot.timeMillis < freeMillis) {
-                // Its writer is expected to lose, and will be planned again.
+                // This slot's writer is expected to conflict, and will get a new slot.
                 continue;
             }
             if (timeMillis + holdMillis / 2 <= slot.timeMillis) {

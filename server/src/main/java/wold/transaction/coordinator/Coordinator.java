@@ -74,7 +74,7 @@ public final class Coordinator {
             attempt.restoreDecision(stored.decision());
             finisher.finalizeAttempt(attempt);
             if (attempt.isAbandoned()) {
-                // The ledger has it, or the outcome of a later attempt.
+                // The ledger has the outcome of this attempt or of a later one.
                 attempts.removeToken(attempt);
             }
         }
@@ -192,7 +192,7 @@ public final class Coordinator {
         return attempt;
     }
 
-    /** Gives up on overdue votes, and repeats the messages that went unanswered. */
+    /** Times out overdue votes, and repeats the messages that went unanswered. */
     private void checkAttempt(Attempt attempt) {
         if (attempt.outcome != null || !attempt.leader.isServing()) {
             return;

@@ -107,7 +107,7 @@ final class PrepareSender {
         }
     }
 
-    /** Without a last agent in view, every participant reports its tentative vote; with one, only the hot ones do. */
+    /** If {@code attempt.lastAgent} is null, every participant reports its tentative vote; otherwise only hot ones do. */
     private static boolean awaitsOrderedVote(Attempt attempt) {
         for (Part part : attempt.parts) {
             if (part.voteIndex == 0 && !attempt.isPrepareWithheld(part) && (part.hot || attempt.lastAgent == null)) {

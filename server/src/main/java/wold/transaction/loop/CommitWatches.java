@@ -36,7 +36,7 @@ public final class CommitWatches {
     public @Nullable PendingWatch addWatch(
             Replica replica, @Nullable PendingWatch first, int gatewayId, Message.Watch watch) {
         // The read arrived before this watch. If this voter is still in the leader's term now, the two were a majority
-        // that knew no later term at that time. The leader itself gets the watch if it has not heard of the gateway's
+        // that knew no later term at that time. The leader itself gets the watch if it does not know the gateway's
         // node, and so took it for one of another site.
         if (watch.confirmsTerm()
                 && !(replica.getTerm() == watch.position().term()

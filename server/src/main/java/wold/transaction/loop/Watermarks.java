@@ -9,7 +9,7 @@ import wold.transaction.protocol.Position;
 
 /**
  * What a node knows of every shard's finished work, shared by its loops. A watermark describes committed entries, so it
- * stays true whoever reported it and however late it arrives. Watermarks replace a Finalize and its acknowledgement for
+ * stays true whichever node reported it and however late it arrives. Watermarks replace a Finalize and its acknowledgement for
  * each vote; see journal/commit-path-cpu.md.
  */
 public final class Watermarks {

@@ -63,7 +63,7 @@ public final class Participant {
     }
 
     public void queueVotePrefetch(ShardLeader leader, Position attempt) {
-        leader.announceAppend();
+        leader.queueAppendPrefetch();
         votes.queuePrefetch(leader, attempt);
     }
 

@@ -79,7 +79,7 @@ public final class VoteReporter {
             if (vote.nextTentative == null) {
                 leader.lastTentativeVote = null;
             }
-            // A promoted vote would otherwise keep its successors alive through young collections.
+            // A vote in the old generation would otherwise keep its successors alive through young collections.
             vote.nextTentative = null;
             services.reachFaultPoint("participant.afterVoteCommitted");
             sendReport(vote, true);

@@ -7,7 +7,7 @@ import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Message;
 import wold.transaction.replica.ShardLeader;
 
-/** A participant's cleanup: it forgets applied marks, drops the votes of decided attempts and queries orphan votes. */
+/** A participant's cleanup: it removes applied marks, drops the votes of decided attempts and queries orphan votes. */
 public final class VoteSweeper {
     private final LongArrayList droppedIndexes = new LongArrayList();
     private final LoopServices services;
@@ -20,7 +20,7 @@ public final class VoteSweeper {
         this.votes = votes;
     }
 
-    /** Forgets the marks that the store reflects, and drops the votes of decided attempts with one entry. */
+    /** Removes the marks that the store reflects, and drops the votes of decided attempts with one entry. */
     public void sweepMarks(ShardLeader leader) {
         leader.marks.sweepElements(this::removeIfFinished);
         if (!droppedIndexes.isEmpty()) {

@@ -1,5 +1,5 @@
 package wold.transaction.protocol;
 
-/** The return address of one transmission of a request, and the local time after which nobody waits for its answer. */
+/** The return address of one transmission of a request, and the deadline of its answer in local time. */
 public record Caller(
         int nodeId, int loopIndex, long requestId, int sendCount, long deadlineMillis, long clusterMillis) {}

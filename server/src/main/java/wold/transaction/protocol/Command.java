@@ -19,10 +19,10 @@ public sealed interface Command {
     /** A no vote has reasons; a yes vote has the encoded {@link ItemChange} of every item that it marks. */
     record Vote(Position attempt, List<Reason> reasons, byte[] changes) implements Command {}
 
-    /** Resolves a vote, unless it is resolved already, and with {@code drop} forgets it. */
+    /** Resolves a vote, unless it is resolved already, and with {@code drop} removes it. */
     record Resolve(long voteIndex, Resolution resolution, boolean drop) implements Command {}
 
-    /** Forgets resolved votes. */
+    /** Removes resolved votes. */
     record DropVotes(long[] voteIndexes) implements Command {}
 
     /** A plain write's encoded {@link ItemChange}, if it has one. */

@@ -25,7 +25,7 @@ public record Reason(Code code, byte @Nullable [] detail) {
         CONFLICT,
         INVALID,
         TABLE_DELETED,
-        /** The condition failed, and the ledger has no room for the requested old item. */
+        /** The condition failed, and the requested old item exceeds the ledger's free capacity. */
         THROTTLED
     }
 }

@@ -103,7 +103,7 @@ final class MarkOutcomes {
 
     private void inspectAttempt(Position attempt, Request.Inspect.Awaited awaited) {
         sendRequest(attempt.shard(), new Request.Inspect(attempt, awaited), (result, _) -> {
-            // The mark of an attempt that its coordinator does not know stays for a while, so that is no answer.
+            // Ignores the reply for an unknown attempt, whose mark remains until it is released as an orphan.
             if (!(result instanceof Result.Votes votes)) {
                 return;
             }

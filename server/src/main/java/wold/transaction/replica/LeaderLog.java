@@ -97,8 +97,8 @@ public abstract class LeaderLog {
         return replica.endEntry(true);
     }
 
-    public void announceAppend() {
-        replica.announceAppend();
+    public void queueAppendPrefetch() {
+        replica.queueAppendPrefetch();
     }
 
     public Position getPosition(long index) {
@@ -152,12 +152,12 @@ public abstract class LeaderLog {
         addWaiter(new Waiter(replica.getLastIndex(), replica.requestConfirmation(), null, action));
     }
 
-    /** Sends a result that rests on the tail. */
+    /** Sends a result that depends on the tail. */
     public void replyAfterCommit(Caller caller, Result result) {
         replyLater(caller, result, false);
     }
 
-    /** Sends a result that rests on the tail and on this leader being the current one. */
+    /** Sends a result that depends on the tail and on this leader being the current one. */
     public void replyAfterConfirmation(Caller caller, Result result) {
         replyLater(caller, result, true);
     }

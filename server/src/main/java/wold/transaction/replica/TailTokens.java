@@ -90,7 +90,7 @@ public final class TailTokens {
         return item == null || services.ledgerPages.hasRoomForOutcome(item.length, services.settings.maxLedgerBytes());
     }
 
-    /** Sends a result that rests on the token's ledger entry. */
+    /** Sends a result that depends on the token's ledger entry. */
     public void replyFromEntry(ShardLeader leader, Caller caller, Digest token, Result result) {
         UnappliedRecord unapplied = findUnapplied(leader, token);
         if (unapplied != null && !leader.isCommitted(unapplied.index)) {

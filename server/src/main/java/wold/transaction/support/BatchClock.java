@@ -2,7 +2,7 @@ package wold.transaction.support;
 
 import wold.runtime.Clock;
 
-/** Stands still during a batch of messages, whose votes would otherwise each read the system's clock twice. */
+/** Returns a constant time during a batch of messages, whose votes would otherwise each read the system's clock twice. */
 public final class BatchClock implements Clock {
     private static final long NO_BATCH = -1;
 

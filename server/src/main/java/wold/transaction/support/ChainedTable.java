@@ -50,7 +50,7 @@ public final class ChainedTable<T extends ChainedTable.Entry<T>> {
         }
     }
 
-    /** Reads the announced slots and then their first entries, in loops short enough for the cache misses to overlap. */
+    /** Reads the queued slots and then their first entries, in loops short enough for the cache misses to overlap. */
     public long prefetchQueued() {
         long sum = 0;
         for (int index = 0; index < queuedCount; index++) {
@@ -69,7 +69,7 @@ public final class ChainedTable<T extends ChainedTable.Entry<T>> {
             resizeTable(2 * slots.length);
         }
         peakEntryCount = Math.max(peakEntryCount, entryCount);
-        // After about two lifetimes of an entry.
+        // Checks the capacity after about two lifetimes of an entry.
         if (++additionCount >= Math.max(MIN_ADDITIONS_PER_SHRINK_CHECK, 2 * entryCount)) {
             shrinkToRecentPeak();
         }
