@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `d662eea4ebe9`: the whole system with the sequential form of the commit protocol.
+The baseline is commit `d662eea`: the whole system with the sequential form of the commit protocol.
 
 It sustains **30,000 transactions/s at 181 CPU microseconds each** (174 to 195 in three runs). "Sustained" means that
 99.9% of the ordinary transactions are final within 1 s. The 2% on hot merchants miss that at every rate measured.

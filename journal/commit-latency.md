@@ -8,7 +8,7 @@ the hot transactions miss 1 s. [commit-protocol.md](commit-protocol.md) has the 
 
 | commit | step |
 | --- | --- |
-| `d662eea` | The sequential form (tag `baseline`) |
+| `d662eea` | The sequential form (the [baseline](baseline.md)) |
 | `a0e9c18` | The parallel form, with early release |
 | `9a83b63` | Replies from the client's site, for transactions and reads |
 | `0e9a250` | Retry slots, and hot items prepared in shard order |

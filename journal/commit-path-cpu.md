@@ -89,7 +89,7 @@ attempts now wait without limit once every vote is appended. A timeout that doub
 the other participants' items for longer when one is unreachable. A `Prepare` that always takes over 2.8 s to arrive still
 starves its token.
 
-## The third round
+## Later changes
 
 The stage stood at 27 µs and the ledger at 2.4, and the aim was half again. **It was missed:** the leader gained 7% in the
 microbenchmark and about 14% on a cluster, relative to `item`; a follower gained about 25% in both.
@@ -97,7 +97,7 @@ microbenchmark and about 14% on a cluster, relative to `item`; a follower gained
 Cluster runs cannot resolve such steps, so `CommitCpuBenchmark` runs three hosts on one thread with stand-ins for Raft, the
 stores and the transport, and [`CompareBuilds`](experiments/CompareBuilds.java) alternates several builds of it in one JVM at every
 step. One build then repeats within 1%, while the absolute times move by a third with the host's load. About a fifth
-is the stand-ins and payload digests. Time relative to the round's start (about 10 µs on the leader, 4 on both followers):
+is the stand-ins and payload digests. Time relative to the code before these changes (about 10 µs on the leader, 4 on both followers):
 
 | step | commit | leader | followers | remark |
 | --- | --- | --- | --- | --- |
@@ -139,7 +139,7 @@ that the node's loops share, and a later entry of the same term proves an earlie
 because the answer wakes it; so do reads, which also confirm the term, and gateways whose site replica is on another node.
 In the runs above, the median latency at sites b and c, relative to site a, did not change by more than 0.1 ms.
 
-### Wrong guesses of this round
+### Wrong guesses about these changes
 
 - **Allocation is nearly free.** The leader allocates about 6 KB per transaction, and flyweight messages were planned. Adding
   3 KB of garbage cost 0 to 2%, so they were not built.

@@ -48,17 +48,17 @@ Failures and wrong guesses:
 - **Checkpoint stalls were blamed on the freeze**, which is 0.1% of a profile. The causes were uncompiled code in the first
   checkpoint, and three sites checkpointing at once on cores that the loops needed.
 
-## The second round
+## Tuning up to 1b87b39
 
-At commit d4fc8ff the stages summed to 146.5 µs at 70,000/s. Four pages have each change of the next round, with its own
+At commit d4fc8ff the stages summed to 146.5 µs at 70,000/s. Four pages have each change that followed, with its own
 gain and the failures: [commit-path-cpu.md](commit-path-cpu.md), [gateway.md](gateway.md), [item-store.md](item-store.md)
-and [event-loop.md](event-loop.md). In alternating runs at 70,000/s, the round took the median from 150.6 to 136.5 µs
+and [event-loop.md](event-loop.md). In alternating runs at 70,000/s, these changes took the median from 150.6 to 136.5 µs
 ([measurements.md](measurements.md)). At 100,000/s, for 10 s and with 1,000,000 members, the result is 105 to 107 µs.
 
 A profile of 0ae9309, with 80,000/s offered during a compaction and a goodput of 72,200/s, summed to 133.5 µs. That was
 above the best peer's 97 µs, and the stages that are paid per loop iteration (wake-up, both kinds of sockets, the log) took 34 µs.
 
-## The third round
+## Tuning after 1b87b39
 
 [loop-period.md](loop-period.md), [commit-path-cpu.md](commit-path-cpu.md), [gateway.md](gateway.md) and
 [item-store.md](item-store.md) have each change. The sustained rate for three minutes went from 70,000/s at 139 µs to
@@ -76,7 +76,7 @@ from the stage's own microbenchmark, where there is one. Stages at twice their l
 | stage | site a | site b | site c | total µs | at 0ae9309 | at d4fc8ff | warm limit |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | commit protocol | 15.1 | 2.4 | 2.2 | **19.6** | 27.0 | 32.5 | 5.5 ([commit-path-cpu.md](commit-path-cpu.md#the-warm-limit)) |
-| checkpoint and compaction | 5.3 | 5.7 | 6.2 | 17.2 | 21.7 | 17.5 | none; RocksDB's steady cost is 14 to 20 ([item-store.md](item-store.md#third-round-cpu)) |
+| checkpoint and compaction | 5.3 | 5.7 | 6.2 | 17.2 | 21.7 | 17.5 | none; RocksDB's steady cost is 14 to 20 ([item-store.md](item-store.md#the-remaining-cpu-cost)) |
 | Raft | 4.3 | 2.0 | 1.9 | **8.1** | 10.6 | 15.0 | 3.9 ([raft-core.md](raft-core.md)) |
 | row cache and write buffer | 3.3 | 1.3 | 1.6 | 6.3 | 8.6 | 6.8 | not measured |
 | loop wake-up, poll and socket reads | 1.7 | 2.1 | 2.1 | 5.9 | 15.3 | 14.8 | falls with the batch size |

@@ -65,7 +65,7 @@ its short token window; `ForwarderTest` covers this rule.
 Twelve 8-core machines on default settings, 3 million accounts, 150 s at 150,000/s (6dec15c and a longer loop period):
 goodput 149,687/s, 99.81% within 1 s, 208 µs per transaction. Before, 18 such machines gave 19,873/s on default settings,
 and 22 gave 148,963/s and 99.32% with a period of 4.5 ms. The per-shard watermarks
-([commit-path-cpu.md](commit-path-cpu.md)) landed in the same hour and were not measured apart.
+([commit-path-cpu.md](commit-path-cpu.md)) are in the same build, and were not measured apart.
 
 The limit was then bytes, not packets. Each leader's single tunnel thread was 85% busy with 130 MB/s, and a TCP round
 trip inside the site took 13 to 23 ms. That led to compressing frames. [scaling.md](scaling.md) and

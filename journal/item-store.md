@@ -77,12 +77,12 @@ Whole-file filters are faster, but once they outgrow the block cache each read l
 partitioned. With 100M accounts one loop ran 44,000 transactions/s, the store reopened in 1.2 s, and the process peaked at
 5.3 GiB resident with a 1 GiB heap.
 
-## Second round: CPU
+## CPU of checkpoints
 
 [`StoreBenchmark.java`](experiments/item-store/StoreBenchmark.java) drives the production storage with the workload's
 rows and prints CPU per thread. Figures are µs per transaction on one node, from single runs with 512 to 800 MiB.
 
-A profile of a checkpoint showed LZ4 at 27%, JNI's buffer checks at 12% and the page cache at 8%. The first round had
+A profile of a checkpoint showed LZ4 at 27%, JNI's buffer checks at 12% and the page cache at 8%. The first measurements had
 found LZ4 free, which was wrong.
 
 | checkpoint | µs |
@@ -120,7 +120,7 @@ deletion.
 | resident memory, MiB | 4,405, 4,383, 4,391 | 3,824, 3,855, 3,863 |
 | within 1 s | 98.25%, 99.03%, 99.07% | 99.80%, 99.86%, 99.19% |
 
-## Second round: stalls during compaction
+## Stalls during compaction
 
 Every run of the older commit above was overloaded for some seconds, at about the time of its compaction, and so was one
 of the newer. A rate limit was therefore not enough. The causes were found with a probe that writes 64 KiB and syncs it
@@ -141,7 +141,7 @@ The disk's read-ahead was set to 8 MiB, and the kernel uses it for compaction's 
 CPU was the wrong guess. A busy process at nice 19 beside a four-core cluster moved p50 from 45 to at most 47 ms. Under
 `SCHED_IDLE`, which was meant as the cure, the same process in a session of its own moved it to 54 to 87 ms.
 
-## Second round: data larger than memory
+## Data larger than memory
 
 With 28 million accounts (2.9 GB) in a cgroup of 650 MiB, a load cost 131 to 144 µs. In a profile at twice those sizes,
 43% was the kernel's read of the data block, 28% the filters of the sorted runs, and 9% the index.
@@ -157,7 +157,7 @@ So the trigger now falls from 24 to 8 runs while reads are frequent. The last le
 every new key would cost a disk read until the key filter is rebuilt. The key filter got twice the memory and the block
 cache half as much again, from the write buffers; that change was not measured by itself.
 
-## Third round: resident memory
+## Resident memory
 
 In a 20-minute run the leader rose from 7.47 to 7.92 GB after its ledger was full. No leak was found, but two things grew:
 
@@ -184,7 +184,7 @@ cache is full. The three remedies were not measured apart.
 In the second half, the leader's samples lay between 775 and 802 MiB, without a trend. A follower, whose block cache
 receives few data blocks, still rose from 745 to 764 MiB, at about the rate of its new filter blocks.
 
-## Third round: a smaller heap
+## A smaller heap
 
 A start with a lower `memory_mib` is now refused if the log exceeds 3/8 of the heap. The first limit was half the heap, and
 a log of 320 MiB then exhausted heaps of 646, 740 and 818 MiB. The replay had fitted: the checkpoint that started at once
@@ -192,7 +192,7 @@ copied the unapplied log into one array that doubled. A restart during a checkpo
 without any change of settings. The records now go to the log in exact pieces, and that checkpoint waits (982878c). The same
 log then started in a heap of 880 MiB, with both peers down.
 
-## Third round: CPU
+## The remaining CPU cost
 
 One merge of a checkpoint costs about 2.3 µs per transaction and node, and all later merges add a quarter to a half. The 4 to 6 µs
 in the cluster's profile were a burst: the limit was three times the write rate, and it doubled for every six runs that
@@ -208,7 +208,7 @@ arrived during the merge, although those are no backlog. The steady cost of the 
 | Reading three cache lines of each row before the sort | The sort fell by 0.20 µs, and the reads cost 0.21. |
 | **Only the filter or only the cache for each key**, predicted per table | Store benchmark's loop, with the generator: 2.78, 2.70, 2.69 to 2.65, 2.39, 2.51 µs. In a cluster at 10,000/s: follower 2.7, 2.3 to 2.2, 2.1; leader 4.2, 4.2 to 4.7, 4.3, so no gain there. |
 
-## Third round: items of 2 KB
+## Items of 2 KB
 
 At 23,333/s the loops were congested once, for 0.6 s, without a slow sync or a long pause. On these guests the first touch of
 a 2 MiB page takes 5.4 ms at the median, and write buffers then grow by 65 pages per second, on the loops. A read thread now

@@ -3,7 +3,7 @@
 [The manual](../docs/benchmarks.md) has the current figures. This page has their remaining details, and then the figures
 that they replaced.
 
-## The third round of tuning: sustained rate and twenty minutes
+## Release 0.1.0: sustained rate and twenty minutes
 
 - The warm-up was 34 s, of which 10 s are at the full rate. Each system ran alone, except that the next cluster's start overlapped
   the previous one's audit, and at most the last 3 s of PostgreSQL's measured period.
@@ -53,12 +53,12 @@ that they replaced.
 | 19 | 7,111 | 267 | 6,996 | 254 | 7,083 | 261 | 1,214 |
 | 20 | 7,157 | 280 | 7,071 | 269 | 7,132 | 273 | 1,240 |
 
-## The third round of tuning: failovers
+## Release 0.1.0: failovers
 
 - Six nodes had 99.952%, 99.996% and 99.983% within 1 s at 70,000, 85,000 and 100,000/s, in this order on one cluster, at 101, 101 and 91 µs.
   Hot merchants had 97.6%, 99.8% and 99.2%. Those 10 s had no compaction, so 80,000/s may be more than 80% of what six nodes hold for minutes.
 - A kill and its return took 33 to 83 s, against the expected 28, so the first cluster fitted only five. The other two ran pauses and isolations.
-  No lower rate was run, so these figures do not show whether the round's [changes against throttling](failover.md#throttling-after-a-failover-and-during-a-return)
+  No lower rate was run, so these figures do not show whether the [changes against throttling](failover.md#throttling-after-a-failover-and-during-a-return)
   fixed the returns at 40,000/s.
 - The restarted nodes warmed up in 12 to 18 s, and snapshots took the rest of each return. In the slowest, the count of installed snapshots stayed
   at about 20 for 24 s while the loops of sites a and b did not lag. We did not isolate that pause.
@@ -67,51 +67,51 @@ that they replaced.
 
 ## The final commit against the baseline
 
-`baseline` at 30,000/s and `89e1cd1` at 110,000/s ran alternately on an idle 32-vCPU guest, each run on a new cluster. The warm-up was
-30 s with `--threads 4` for `baseline`, and 27 s with `--threads 12` for `89e1cd1`. Every audit passed.
+`d662eea` at 30,000/s and `89e1cd1` at 110,000/s ran alternately on an idle 32-vCPU guest, each run on a new cluster. The warm-up was
+30 s with `--threads 4` for `d662eea`, and 27 s with `--threads 12` for `89e1cd1`. Every audit passed.
 
     CLIENT_CORES=12-27 scripts/benchmark-one-machine.sh data --members 1000000 --merchants 300000 --seconds 30 \
       --rate 110000 --warmup-seconds 27 --threads 12
 
 | commit | goodput (/s) | within 1 s (%): all; hot | at a, b, c (%) | p99 (ms) | refusals | cores: all, site a | vCPU wait for the host (s) |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| `baseline` | 38 | 0.1; 0.03 | 0.1, 0.2, 0.1 | 5,866 | 1,547,699 | 10.3, 4.4 | 9 |
+| `d662eea` | 38 | 0.1; 0.03 | 0.1, 0.2, 0.1 | 5,866 | 1,547,699 | 10.3, 4.4 | 9 |
 | `89e1cd1` | 101,052 | 92.0; 66.1 | 77.8, 99.1, 99.0 | 5,001 | 670,088 | 9.4, 5.4 | 10 |
-| `baseline` | 29,587 | 98.7; 38.5 | 98.8, 98.7, 98.6 | 1,697 | 0 | 6.2, 3.2 | 0.3 |
+| `d662eea` | 29,587 | 98.7; 38.5 | 98.8, 98.7, 98.6 | 1,697 | 0 | 6.2, 3.2 | 0.3 |
 | `89e1cd1` | 88,840 | 80.8; 49.2 | 45.2, 98.7, 98.5 | 5,001 | 935,384 | 9.9, 5.4 | 76 |
-| `baseline` | 173 | 0.6; 0.04 | 0.6, 0.6, 0.5 | 5,464 | 1,635,302 | 10.6, 4.3 | 1 |
+| `d662eea` | 173 | 0.6; 0.04 | 0.6, 0.6, 0.5 | 5,464 | 1,635,302 | 10.6, 4.3 | 1 |
 | `89e1cd1` | 109,917 | 99.899; 98.3 | 99.76, 99.97, 99.97 | 308 | 25,459 | 7.3, 4.1 | 0.6 |
 
 We expected 110,000/s to hold, as it had for three minutes with 6,000,000 members and a 34 s warm-up. It did not hold in any run. The goodput
 falls with the wait for the host, and 5.4 cores suggest that the leader's five loops were saturated. The effects of the host, the
-smaller data set and the shorter warm-up were not separated. `baseline` had 10 s less warm-up than in the earlier comparison, which may
+smaller data set and the shorter warm-up were not separated. `d662eea` had 10 s less warm-up than in the earlier comparison, which may
 explain its second collapse.
 
-That earlier comparison ran the same way on another guest; [the next section](#the-third-round-of-tuning-comparisons-variants-and-bursts)
-has its details. `baseline` missed 99.9% because only 43% of its hot transactions finished within 1 s.
+That earlier comparison ran the same way on another guest; [the next section](#release-010-comparisons-variants-and-bursts)
+has its details. `d662eea` missed 99.9% because only 43% of its hot transactions finished within 1 s.
 
 | commit | offered per second | seconds | within 1 s (%) | CPU µs | p50 at site a (ms) |
 | --- | --- | --- | --- | --- | --- |
-| `baseline` | 30,000 | 30 | 0.1, 98.8, 98.8 | collapsed, 187, 194 | 5,001, 156, 159 |
+| `d662eea` | 30,000 | 30 | 0.1, 98.8, 98.8 | collapsed, 187, 194 | 5,001, 156, 159 |
 | `6f17da2` | 100,000 | 30 | 99.998, 99.996, 99.998 | 61, 72, 63 | 63, 66, 64 |
 
-## The third round of tuning: comparisons, variants and bursts
+## Release 0.1.0: comparisons, variants and bursts
 
 These are the details of the manual's runs of `c44832f` and `6f17da2`. They used three idle 32-vCPU guests, with the servers on cores
 0-11, the generator on 12-27, 1,000,000 members, 300,000 merchants and `-Xlog:gc`. The warm-up was 27 s, of which 8 s are at the
-full rate; `baseline` had 40 s. Every audit passed, and no node stopped.
+full rate; `d662eea` had 40 s. Every audit passed, and no node stopped.
 
 | commit, rate | server cores | p99 (ms) | hot within 1 s (%) | hot p99 (ms) | leader's median pause (ms) |
 | --- | --- | --- | --- | --- | --- |
 | `1b87b39`, 80,000 | 8.7, 9.7, 10.1 | 5,001, 135, 167 | 71.1, 100, 99.83 | 5,001, 373, 692 | 28, 20, 22 |
 | `c44832f`, 80,000 | 8.2, 7.0, 6.5 | 602, 146, 165 | 98.75, 99.997, 99.80 | 1,085, 416, 665 | 19, 17, 19 |
-| `baseline`, 30,000 | 10.1, 5.6, 5.8 | 5,444, 1,361, 1,387 | 0.01, 43.7, 42.4 | over 5,000 | 24, 24, 24 |
+| `d662eea`, 30,000 | 10.1, 5.6, 5.8 | 5,444, 1,361, 1,387 | 0.01, 43.7, 42.4 | over 5,000 | 24, 24, 24 |
 | `6f17da2`, 100,000 | 6.1, 7.2, 6.3 | 183, 195, 182 | 99.91, 99.79, 99.88 | 657, 736, 663 | 21, 23, 21 |
 
 - At 80,000/s the median CPU fell from 127 to 87 µs, by 31%, and the ranges do not overlap. In the two undisturbed pairs, p50 rose
   by 2 to 4 ms at site a and by 5 ms at sites b and c.
 - The vCPUs waited 251 s for the host in the first run of `1b87b39`, and at most 15 s on any other cluster. The first run of
-  `baseline` collapsed on a quiet host.
+  `d662eea` collapsed on a quiet host.
 - Each cluster of `c44832f` continued with other workloads: 25 items and `operations`; HTTP/1.1, number and binary keys;
   `single-table` and 2 KB items. Each cluster of `6f17da2` at 100,000/s continued with the two bursts.
 - 25 items collapsed at 16,000/s, and again at 13,600/s on the same cluster, with 248,000 and 342,000 refusals, 4.6 to 5.0 cores
@@ -139,19 +139,19 @@ threefold burst. Each cell is one run, over the three nodes:
 Recovery is judged on p90. After a threefold burst, the worst p99 of a 100 ms interval was still 1.4 to 1.5 s in the second
 second, and at most 210 ms in the fourth.
 
-## Comparisons, variants and bursts before the third round
+## Comparisons, variants and bursts before the last tuning for 0.1.0
 
 Commit `1b87b39`, unless another is named.
 
 ### Against the baseline
 
-The first working version, tagged `baseline`, and `0ae9309` ran alternately on another, idle machine of the same kind,
+The first working version, `d662eea`, and `0ae9309` ran alternately on another, idle machine of the same kind,
 three times each. With 1,000,000 members and runs too short for a compaction, rates are higher than above.
 
 | commit | offered per second | seconds | within 1 s | CPU µs | p50 at site a (ms) |
 | --- | --- | --- | --- | --- | --- |
-| `baseline` | 30,000 | 20 | 17.8%, 98.3%, 20.1% | 1,809, 215, 1,598 | 5,001, 165, 5,001 |
-| `baseline`, next on the same cluster | 35,000 | 10 | 98.7%, 98.8%, 98.6% | 182, 184, 189 | 187, 175, 202 |
+| `d662eea` | 30,000 | 20 | 17.8%, 98.3%, 20.1% | 1,809, 215, 1,598 | 5,001, 165, 5,001 |
+| `d662eea`, next on the same cluster | 35,000 | 10 | 98.7%, 98.8%, 98.6% | 182, 184, 189 | 187, 175, 202 |
 | `0ae9309` | 80,000 | 20 | 100% in each | 123, 125, 121 | 47, 48, 47 |
 | `0ae9309`, next on the same cluster | 100,000 | 10 | 100.000% in each | 106, 105, 107 | 51, 51, 51 |
 
@@ -226,9 +226,9 @@ Reads of counters that each get 10 purchases/s at the same time all succeeded, a
 | `Scan` page | 87, 115 |
 | `BatchGetItem` or `TransactGetItems` of 2, 4, 10 | 87, 116; 89, 119; 90, 123 |
 
-## The second round of tuning, in total
+## From 6ad1f28 to 1b87b39
 
-`6ad1f28`, from before that round, and `1b87b39` ran alternately on an idle 32-vCPU guest, three times each: 70,000/s,
+`6ad1f28` and `1b87b39` ran alternately on an idle 32-vCPU guest, three times each: 70,000/s,
 1,000,000 members, a 26 s ramp and 15 s measured, with the servers on cores 0-11. Every audit passed.
 
 | commit | CPU µs | within 1 s (%) | p50 at site a (ms) | p99 (ms) | hot p99 (ms) |
@@ -240,7 +240,7 @@ The median CPU fell by 9%, which is less than the sum of the gains that the sing
 busy iterates more often, so some saved time probably returns as the cost of iterations: the same code takes 137 µs at
 70,000/s, 123 at 80,000/s and 106 at 100,000/s, on 9.6, 9.8 and 10.6 cores.
 
-## Sustained rate, twenty minutes and failovers before the third round
+## Sustained rate, twenty minutes and failovers before the last tuning for 0.1.0
 
 The nodes had six loops.
 
@@ -316,7 +316,7 @@ first two kills overlapped with that cluster's audit and restart.
   for 180 s. The headline therefore rests on one run, and rates between the two were not tried. The failed run had its first
   refusals 10 s before the profiler was attached. Its cluster also had `-XX:+DebugNonSafepoints`.
 - The overloaded runs used only 9.6 and 10.1 of the 12 cores. What limited them was not isolated.
-- In the comparison with `baseline`, that commit reached 99.9% at neither rate, because only about 40% of its hot
+- In the comparison with `d662eea`, that commit reached 99.9% at neither rate, because only about 40% of its hot
   transactions finish within 1 s. Two of its three first steps collapsed, and each cluster recovered for the second step.
   The vCPUs waited under 1 s per run for the host.
 - The variants ran on one cluster in the order standard, `skewed-hot`, `no-jitter`, `single-table`, `single-counter`,
@@ -362,7 +362,7 @@ within 1,015 ms, and their marks were gone within 1,247 ms; the first of them th
 
 ## Earlier sustained rate
 
-Before the second round of tuning. 6,000,000 members and 1,000,000 merchants. The first seven rows ran alternately, in this order, with other work on the
+These runs precede the tuning between 6ad1f28 and 1b87b39. 6,000,000 members and 1,000,000 merchants. The first seven rows ran alternately, in this order, with other work on the
 machine's remaining cores. [PostgreSQL's configuration and driver](peers/README.md) are in the journal.
 
 | system | offered per second | seconds | within 1 s | CPU µs | p50 at sites a, b, c (ms) |
@@ -416,7 +416,7 @@ Before the read rule of [multi-shard-reads.md](multi-shard-reads.md), with 10 pu
 
 ## Earlier variants
 
-All runs below are of commit `8bb4532`, unless marked `baseline`, in the [baseline's conditions](baseline.md#conditions). Every
+All runs below are of commit `8bb4532`, unless marked `d662eea`, in the [baseline's conditions](baseline.md#conditions). Every
 audit passed. Latencies are in milliseconds, and CPU is in microseconds per transaction.
 
 One run each, on an otherwise idle 32-vCPU KVM guest whose vCPUs waited at most 6 s per cluster for the host. Rows with
@@ -469,7 +469,7 @@ At 3 times the generator was saturated, so that row does not measure the servers
 
 These runs alternated on another such guest, but its host was contended. The baseline did not sustain 30,000/s, as it
 does on a quiet host, so the figures show neither commit's capacity. Cells list the three runs in order. The vCPUs waited
-56, 252 and 119 s for the host in the runs of `baseline`, and 455, 334 and 87 s in those of `8bb4532`.
+56, 252 and 119 s for the host in the runs of `d662eea`, and 455, 334 and 87 s in those of `8bb4532`.
 
     data="--members 1000000 --merchants 300000 --seconds 8"
     first="$data --warmup-seconds 24 --rate 30000 --threads 4"
@@ -480,8 +480,8 @@ does on a quiet host, so the figures show neither commit's capacity. Cells list 
 
 | commit | rate | goodput (/s) | within 1 s (%) | CPU |
 | --- | --- | --- | --- | --- |
-| `baseline` | 30,000 | 0; 14,083; 0 | 0; 47.0; 0 | none; 587; none |
-| `baseline` | 35,000 | 34,275; 872; 1 | 98.2; 2.5; 0.003 | 209; 10,725; 9,750,000 |
+| `d662eea` | 30,000 | 0; 14,083; 0 | 0; 47.0; 0 | none; 587; none |
+| `d662eea` | 35,000 | 34,275; 872; 1 | 98.2; 2.5; 0.003 | 209; 10,725; 9,750,000 |
 | `8bb4532` | 30,000 | 25,777; 21,247; 29,964 | 85.7; 70.6; 99.999 | 306; 381; 284 |
 | `8bb4532` | 37,500 | 21,378; 35,029; 34,166 | 57.1; 93.2; 91.1 | 340; 250; 287 |
 | `8bb4532` | 75,000 | 20,879; 53,311; 42,186 | 27.9; 71.1; 56.3 | 306; 175; 222 |
@@ -492,12 +492,12 @@ With too little CPU, the baseline's goodput fell to about 0 in four of six measu
 
 ## Against the baseline on a loaded machine
 
-`baseline` at 30,000/s and 28a7e2f at 70,000/s ran alternately on cores 0-11, three times each (1,000,000 members, a 26 s
+`d662eea` at 30,000/s and 28a7e2f at 70,000/s ran alternately on cores 0-11, three times each (1,000,000 members, a 26 s
 ramp, 10 s measured), while test suites and fault runs loaded cores 16-31. Every audit passed.
 
 | commit | within 1 s (%) | CPU µs per transaction |
 | --- | --- | --- |
-| `baseline` | 0.1, 0.001, 0.000 | no goodput |
+| `d662eea` | 0.1, 0.001, 0.000 | no goodput |
 | 28a7e2f | 85.5, 79.5, 80.0 | 162, 165, 171 |
 
 This shows the overload control, not the speed: the baseline collapses where the later commit still finishes 56,000/s in

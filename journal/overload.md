@@ -54,7 +54,7 @@ oversubscribed item at about 170/s. On a cluster at 25,000/s the hot p99 was 350
 that ignore them (one run each).
 
 No policy in this table reaches a p99 of 300 ms, or 98% at an 82 ms hold. We concluded that both would need a reservation
-or a queue, which the brief rules out. That was wrong: [retry-slots.md](retry-slots.md) has the schedule that replaced this
+or a queue, which a no-wait protocol rules out. That was wrong: [retry-slots.md](retry-slots.md) has the schedule that replaced this
 one. The table's model is in commit `6ad1f28`.
 
 A plain write used to count toward the limit for a fixed 50 ms, so the limit did not see plain writes pile up behind slow
@@ -89,7 +89,7 @@ The following runs used 12 cores for three nodes, 12 generator threads, 1,000,00
 | **941bb2b** | 3 × 80,000 | 108,100; 111,800; 120,200 | 77,000; 68,000; 53,000 | 0.8; 0.9; 1.1 s |
 | 941bb2b with a lag threshold of 20 ms | 3 × 80,000 | 90,700; 92,900; 115,300 | 25,000; 7,000; 33,000 | 1.0 s each |
 
-The two commits ran on different hosts, and 941bb2b also has other changes of that hour. Two faults of the old rule explain its rows:
+The two commits ran on different hosts, and 941bb2b also has other changes. Two faults of the old rule explain its rows:
 
 - **It fell too slowly at the onset.** A tick removed at most 4.8%, and ticks are rare when iterations are long. The
   backlog outlived the clients' timeout, and up to 336,000 requests were resent and settled.

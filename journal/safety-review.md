@@ -1,4 +1,4 @@
-# Independent review of the safety fixes of 0.2.0
+# Review of the safety fixes of 0.2.0
 
 ## Problem
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Checkpoints and compaction cost 17 of 79 CPU µs per transaction, and took up to half a core of a two-core machine in
-bursts. [Three rounds of tuning](item-store.md) had left RocksDB at 0.5 µs per row in a checkpoint and 0.7 µs per row in each
+bursts. [Tuning](item-store.md) had left RocksDB at 0.5 µs per row in a checkpoint and 0.7 µs per row in each
 merge, whatever its options. Each start also scanned every key at a million per second, and a full compaction needed a
 second copy of the store. Neither suits 120 million items on a 32 GiB disk.
 

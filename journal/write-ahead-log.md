@@ -48,7 +48,7 @@ writes were refused and resumed each time, and all 429,800 rows were present aft
 [`file_io.c`](experiments/item-store/file_io.c) measured 78 to 81 µs of CPU for writing and syncing 64 KiB through the page
 cache, 56 to 60 µs with direct I/O, and about 50 µs with `O_DSYNC` as well. A sync of 16 KiB costs nearly the same, so the
 interval between syncs sets the log's CPU. Direct writes came back in 72da41d, and the log threads of three sites went
-from 7.8 to 8.2 µs per transaction to 6.7 to 7.0 at 40,000/s ([item-store.md](item-store.md#second-round-cpu)). The price is
+from 7.8 to 8.2 µs per transaction to 6.7 to 7.0 at 40,000/s ([item-store.md](item-store.md#cpu-of-checkpoints)). The price is
 that a restart reads the log from the disk, at 1.1 to 2.1 GB/s in the same program.
 
 After a restart under load, each of the small first checkpoints wrote the replayed, still unapplied Raft log again, and
