@@ -7,10 +7,12 @@ import wold.raft.RaftLoop;
  * all shards at once would stall every transaction (journal/failover.md).
  */
 public final class TransferPacer {
-    /** All of a loop's groups move within this share of a heartbeat interval. Until then leaders are in two sites. */
-    private static final double HEARTBEATS_PER_HANDOVER = 0.5;
+    /** All of a loop's groups move within this many heartbeat intervals. Until then leaders are in two sites. */
+    private static final double HEARTBEATS_PER_HANDOVER = 2;
+    /** The same for a loop that lags or shuts down, and so must not keep its leaders. */
+    private static final double HEARTBEATS_PER_URGENT_HANDOVER = 0.5;
     /** A lagging peer gets its leaders more slowly, but does get them, because split leaders cost latency. */
-    private static final int LAGGING_SLOWDOWN_FACTOR = 16;
+    private static final double HEARTBEATS_PER_HANDOVER_TO_LAGGING_PEER = 8;
 
     private final RaftLoop loop;
     private long nextTransferNanos;
@@ -24,9 +26,9 @@ public final class TransferPacer {
         if (loop.nowNanos < nextTransferNanos) {
             return false;
         }
-        long handoverNanos = (long) (HEARTBEATS_PER_HANDOVER
-                * loop.settings.heartbeatNanos()
-                * (isPeerLagging ? LAGGING_SLOWDOWN_FACTOR : 1));
+        boolean isUrgent = loop.isLagging() || loop.isShuttingDown;
+ double heartbeatCount = isPeerLagging ? HEARTBEATS_PER_HANDOVER_TO_LAGGING_PEER : isUrgent ? HEARTBEATS_PER_URGENT_HANDOVER : HEARTBEATS_PER_HANDOVER;
+ long handoverNanos = (long) (heartbeatCount * loop.settings.heartbeatNanos());
         // The credit of one retry interval allows several transfers in one tick.
         nextTransferNanos = Math.max(nextTransferNanos, loop.nowNanos - loop.settings.retryNanos())
                 + handoverNanos / loop.groupCount;
