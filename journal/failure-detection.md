@@ -46,3 +46,46 @@ hop in turn. Monitoring those links raised the probes of an idle node from 89 to
 
 The original victims of `LargeClusterTest` and its 45 s are back. At its default size they passed on the old code too, so each
 fault also has a test of its own, which fails there.
+
+## The pace of planned transfers
+
+A transfer stalls its shard for about 200 ms. With all of a loop's shards moving within 0.5 s, four in ten were stalled at once, and with them
+nearly every transaction. Commits fell from 16,000/s to 2,700/s, and the backlog was then partly refused. Transfers now take 2 s, unless the leader
+lags or shuts down. Hot items pay with 1.5 s more of leaders in two sites.
+
+| pace | errors in each return of the leaders |
+| --- | --- |
+| 0.5 s; exploratory, six nodes on four cores of a loaded machine at 16,000/s | 405 to 2,121, in all of seven returns |
+| 2 s, the same setup | 0 in one return; 576 and 45,059 after two first failovers that took 3 s on that machine |
+| 2 s, the runs below | 1 in fourteen returns together |
+
+The two paces were not measured in turn on an idle machine. The simulator's CPU model showed no refusal at either.
+
+## Under load
+
+Commit 8b28b49 with the slower transfers, at 80,000/s. [docs/failover.md](../docs/failover.md) has the setup and the columns, and
+[failover-runs.md](failover-runs.md) the runs of 0.1.0, whose worst took 2,973 ms. The two builds also differ in load control, storage and shard count,
+so only the simulation above isolates the detector's gain. The runs, in order:
+
+| fault | elected | resumed | marks gone (ms) | ordinary | hot (%) | errors: repair | return |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| pause-node, first | 641 | 983 | 1,209 | 99.91 | 56 | 9,263 | 0 |
+| isolate-node | 642 | 1,033 | 1,033 | 99.96 | 62 | 0 | 0 |
+| kill-node | 407 | 728 | 691 | 99.94 | 64 | 0 | 0 |
+| kill-site | 408 | 759 | 769 | 100 | 84 | 0 | 0 |
+| pause-site | 603 | 913 | 956 | 100 | 78 | 52,505 | 0 |
+| isolate-site | 711 | 960 | 981 | 100 | 75 | 0 | 0 |
+| pause-node | 617 | 903 | 1,098 | 99.94 | 58 | 11,179 | 0 |
+| isolate-node | 655 | 908 | 924 | 99.94 | 59 | 0 | 0 |
+| kill-node | 478 | 763 | 761 | 99.95 | 57 | 0 | 0 |
+| kill-site | 422 | 768 | 731 | 100 | 81 | 0 | 0 |
+| pause-site | 644 | 1,031 | 983 | 100 | 78 | 61,595 | 0 |
+| isolate-site | 691 | 975 | 925 | 100 | 70 | 0 | 0 |
+| pause-node | 594 | 922 | 1,070 | 99.79 | 51 | 9,554 | 1 |
+| isolate-node | 663 | 1,013 | 1,043 | 99.96 | 63 | 0 | 0 |
+
+- **Three runs miss 1 s, by 13 to 33 ms.** The figure waits for a commit in each of 1,024 token ranges, and is rounded up to the end of a 100 ms
+  interval. Without any failover it lies 200 to 290 ms after the start of its measurement, at 60,000/s. A base timeout of 200 ms would gain 50 ms, but
+  make pauses of 300 ms cause elections, and was not tried.
+- **A resumed node causes errors for 2 to 3 s**, and one that was isolated causes none. Presumably it refuses clients while it reads the backlog in its
+  sockets. That was not profiled, and neither was the run with 99.79%.

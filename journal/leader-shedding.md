@@ -21,6 +21,13 @@ came from a failure of a simpler one:
 | Return only below 85% busy (88a7727) | Near full load a healthy leader is at 88 to 94%. After 30 s, 221 of 513 leaders had not returned | Up to 95% if the others are as busy. Without that condition, the simulator had 5,397 refusals |
 | Always shed in two halves (88a7727) | A node with half of its CPU needed the second step, which ended 5.4 s after the fault | A starved node sheds all at once |
 
+On real processes, a leader was stopped for 5 ms of every 10:
+
+| setup | leaders shed | within 1 s from 5 s on: ordinary, hot |
+| --- | --- | --- |
+| Six nodes on 12 idle cores, 60,000/s, 8b28b49; two runs | None. Its five loops were 30% busy before, and kept up | 100%, 99.5% |
+| Exploratory: six one-loop nodes on five cores of a loaded machine, 17,000/s, 03c03de; one run | All, after 4.8 s. Until then up to 45% of a second's transactions were late. None returned before the fault ended | 99.98%, 61% |
+
 Shedding does not help hot items: a transaction with leaders in two sites holds its marks for a further round trip. That is why
 mere queueing is tolerated for so long.
 

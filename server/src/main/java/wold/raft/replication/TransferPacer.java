@@ -27,8 +27,10 @@ public final class TransferPacer {
             return false;
         }
         boolean isUrgent = loop.isLagging() || loop.isShuttingDown;
- double heartbeatCount = isPeerLagging ? HEARTBEATS_PER_HANDOVER_TO_LAGGING_PEER : isUrgent ? HEARTBEATS_PER_URGENT_HANDOVER : HEARTBEATS_PER_HANDOVER;
- long handoverNanos = (long) (heartbeatCount * loop.settings.heartbeatNanos());
+        double heartbeatCount = isPeerLagging
+                ? HEARTBEATS_PER_HANDOVER_TO_LAGGING_PEER
+                : isUrgent ? HEARTBEATS_PER_URGENT_HANDOVER : HEARTBEATS_PER_HANDOVER;
+        long handoverNanos = (long) (heartbeatCount * loop.settings.heartbeatNanos());
         // The credit of one retry interval allows several transfers in one tick.
         nextTransferNanos = Math.max(nextTransferNanos, loop.nowNanos - loop.settings.retryNanos())
                 + handoverNanos / loop.groupCount;

@@ -1,0 +1,64 @@
+# Failover runs of version 0.1.0
+
+These runs led to [one failure detector](failure-detection.md) and to [load control](load-control.md).
+
+## At 80,000/s
+
+Commit `6f17da2`. Six nodes share 12 cores of an otherwise idle 32-vCPU KVM guest, with round trips of 40, 60 and 80 ms, 1,024 shards and
+1,000,000 members. They sustained 70,000, 85,000 and 100,000/s for 10 s each; no higher rate was tried. The faults ran at 80,000/s
+and lasted 3 s, and every audit passed. **The kills ran only three and two times instead of ten.** The table has the worst value of
+each column, with the median in parentheses.
+
+| fault | runs | commits resumed (ms) | marks gone (ms) | within 1 s while down: all | hot | leaders back (s) | errors while down | from the repair to the return | during the return |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| target | 10 | 1,000 | 1,500 | 99.9% | 98% | | | | 0 |
+| kill a node | 3 | 1,360 (912) | 2,480 (1,652) | 82.0% (86.7) | 35% (37) | 79 | 176,829 | 127,208 | 264,501 (120,550) |
+| kill the site | 2 | 961 | 2,512 | 89.1% | 51% | 52 | 143,789 | 880,723 | 102,064 |
+| pause a node | 12 | 2,323 (1,034) | 4,621 (1,699) | 18.5% (88.6) | 8% (38) | 6.6 | 411,381 | 99,944 | 22,682 (186) |
+| pause the site | 10 | 2,582 (1,136) | 4,762 (1,757) | 9.7% (89.2) | 2% (38) | 6.4 | 505,483 | 148,997 | 28,305 (29) |
+| isolate a node | 11 | 2,973 (1,225) | 5,488 (1,846) | 2.6% (88.9) | 1% (40) | 6.7 | 436,728 | 147,511 | 31,043 (369) |
+| isolate the site | 10 | 2,808 (1,355) | 4,663 (3,141) | 5.5% (65.9) | 1% (37) | 18 | 532,328 | 228,267 | 28,163 (4,108) |
+| first failovers among these | 3 | 1,423 | 2,954 | 49.2% | 32% | | | | |
+
+**Every target is missed at this rate.** Marks were gone in time in 9 of the 48 runs, no run reached either share within 1 s, and 12 of the
+47 completed returns had no error. "While down" is the period from 1.5 s after the fault to its repair. The last isolation of each kind lasted 9 s.
+From their fifth second, 99.3% of all transactions and 63% of the hot ones were final within 1 s with a node isolated, and 99.2% and 60%
+with the site isolated. The load ended before that node's leaders had returned.
+
+The logs and metrics show these causes:
+
+- **The new leaders' loops stall**, for 100 to 890 ms at a time. In the 22 runs with at most five stalls at site b in the first 3 s, the median
+  share within 1 s was 94%; in the 11 runs with 15 or more, it was 25%. What the loops did meanwhile was not profiled.
+- **Late suspicion.** A paused or isolated node was usually suspected after 270 to 390 ms, but in eight runs after 530 to 1,230 ms. In each of those, loops
+  at site a had stalled in the 10 s before. Faults follow each other 0.7 s after the leaders' return, so only a first failover meets a cluster at rest.
+- **Snapshots after a kill.** Each restarted node, which holds 512 shards, installed 180 to 270 snapshots before it was ready.
+
+![Goodput and p99 of every run](experiments/failover.png)
+
+A transaction that the client gave up counts as 5 s.
+
+## At 40% of the sustained rate
+
+The same six nodes on commit `89e1cd1`, at 40,000/s, with two runs of each fault. Both time targets held in all twelve runs, and no client
+saw an error during a return. The shares within 1 s missed their targets, mostly because of hot merchants.
+
+| worst of | commits resumed (ms) | marks gone (ms) | within 1 s while down: all, hot | leaders back (s) |
+| --- | --- | --- | --- | --- |
+| six faults of a node | 825 | 1,014 | 99.14%, 58% | 20 |
+| six faults of the site | 773 | 983 | 99.65%, 83% | 25 |
+
+## On separate machines
+
+Commit `6f17da2`. Six machines with four cores on a [tunnelled network](peak-on-real-machines.md) sustained 25,000/s, and the faults ran at 20,000/s, once each
+and for 10 to 12 s. The audit passed. A gap is the longest time without a commit on one shard; at this rate it is up to 500 ms without any fault.
+
+| fault | longest gap (ms) | within 1 s while down: all, hot |
+| --- | --- | --- |
+| kill a node | 1,000 | 99.3%, 64% |
+| pause a node | 1,100 | 98.9%, 45% |
+| isolate a node | 1,000 | 99.0%, 65% |
+| kill the site | 1,400 | 99.2%, 59% |
+| pause the site, just after one of its loops had stalled for 2 s | 2,700 | 80.5%, 41% |
+| isolate the site | 900 | 98.9%, 64% |
+
+The shares of a kill or pause start 3 s after the fault. Those of an isolation cover its first 6 s.
