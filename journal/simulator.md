@@ -212,3 +212,9 @@ never commit, so the rule was not needed. The write now goes to the successor di
 
 `MutationTest` checks in CI that every mutation still matches the source, and runs six. With checked transitions in `Attempt`,
 `OUTCOME_AFTER_BEGIN_COMMITS` fails at seed 3 instead of 112, in the step that breaks the rule.
+
+## Seeds 1 to 100,000 on commit 6c7036f
+
+| seeds | symptom | cause and fix | mutation |
+| --- | --- | --- | --- |
+| 12578 | A follower was still catching up after 60 s, at a steady rate | The leader released a sixteenth of the catch-up window per tick, so ticks of 20 ms quartered the rate. A real loop's ticks are late when it is busy, which is when its log grows fastest. The share now follows the elapsed time, up to a quarter of the window | `CATCH_UP_RATE_BY_TIME` |

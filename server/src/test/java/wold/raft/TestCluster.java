@@ -49,6 +49,7 @@ final class TestCluster implements ShardPlacement {
     final Map<Integer, Long> messageCountByType = new HashMap<>();
     long nowNanos;
     long roundTripMillis = 80;
+    long tickIntervalNanos = MILLISECONDS.toNanos(5);
     LongSupplier diskDelayNanos = () -> MILLISECONDS.toNanos(1);
     LongSupplier jitterNanos = () -> 0;
     Predicate<Envelope> isLost = _ -> false;

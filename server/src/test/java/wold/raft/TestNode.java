@@ -153,7 +153,7 @@ final class TestNode implements Outbox, PeerStatus, Clock {
     }
 
     private void tick() {
-        scheduleTask(MILLISECONDS.toNanos(5), this::tick);
+        scheduleTask(cluster.tickIntervalNanos, this::tick);
         host.tick();
     }
 

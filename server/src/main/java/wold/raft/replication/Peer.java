@@ -8,8 +8,10 @@ import wold.runtime.DecodingException;
 
 /** Another node as one loop sees it: its health, and the flow control of catch-up and snapshot traffic to it. */
 public final class Peer {
-    /** The window is released over this many ticks, so that live traffic never queues behind a long burst. */
-    private static final int TICKS_PER_WINDOW = 16;
+    /** The window is released over this time, so that live traffic never queues behind a long burst. */
+    private static final long WINDOW_RELEASE_NANOS = 80_000_000;
+    /** A late tick releases the bytes of the time since the previous one, but of no more than this. */
+    private static final long MAX_BURST_NANOS = WINDOW_RELEASE_NANOS / 4;
     /** A process replays, catches up and compiles for up to this many heartbeat intervals. */
     private static final int STARTUP_HEARTBEATS = 30;
     /** The number of message addresses. */
@@ -33,6 +35,7 @@ public final class Peer {
     private long stampNanos;
     private long inFlightBytes;
     private long creditBytes;
+    private long creditNanos;
 
     public Peer(RaftLoop loop, int nodeId) {
         this.loop = loop;
@@ -147,7 +150,9 @@ public final class Peer {
 
     /** Sends this tick's share. Logs come first, because they are discarded if they wait too long. */
     public void sendBacklog() {
-        long tickBytes = Math.ceilDiv(loop.settings.catchUpWindowBytes(), TICKS_PER_WINDOW);
+        long elapsedNanos = Math.min(loop.nowNanos - creditNanos, MAX_BURST_NANOS);
+        creditNanos = loop.nowNanos;
+        long tickBytes = Math.ceilDiv(loop.settings.catchUpWindowBytes() * elapsedNanos, WINDOW_RELEASE_NANOS);
         creditBytes = Math.min(creditBytes + tickBytes, tickBytes);
         while (!catchUpQueue.isEmpty() && hasWindow()) {
             if (!catchUpQueue.element().sendCatchUp()) {
