@@ -8,5 +8,5 @@ package wold.routing;
  * @param minRelayingNodeCount from this size on, a site without gateway-only nodes uses some of its nodes as relays
  */
 public record ForwardingSettings(int minForwardingNodeCount, int minRelayingNodeCount) {
-    public static final ForwardingSettings DEFAULT = new ForwardingSettings(4, 17);
+    public static final ForwardingSettings DEFAULT = new ForwardingSettings(4, 33);
 }

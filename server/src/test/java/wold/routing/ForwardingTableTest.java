@@ -145,7 +145,7 @@ class ForwardingTableTest {
                     new ForwardingTable(
                             member,
                             topology,
-                            ForwardingSettings.DEFAULT,
+                            new ForwardingSettings(4, 17),
                             clock,
                             nodeId -> nodeId != member.id() && suspectedIds.contains(nodeId),
                             nodeId -> nodeId == member.id()
