@@ -76,3 +76,12 @@ a shard, or sees that no other node serves: 20.8 s.
 **Goodput on such nodes was still under 10% at 17 s after that commit.** They skip the warm-up. In a profile, the compilers took 56% of
 the leader's core, and about half of the loop's remaining time went to connections whose clients had timed out. Compiling ahead of
 time would be the next design.
+
+## Results on 12 cores
+
+[docs/overload.md](../docs/overload.md#measurements) has the table. Its `wold` rows for the standard mix, 25 and 100 items measured 5721c18, and
+the others 70e0f25. Between these commits, stock clients' goodput in a threefold overload rose from 24,700/s to 88,700 and 92,300/s, and
+refusals fell from 3,800,000 to 460,000. The delayed refusals were not measured apart from the other changes, the generator's included.
+
+Two results miss their targets, and neither was profiled: the recovery with 2 KB items in one of two runs, and the restart.
+With 2 KB items, the suspect is the refusal of all writes while checkpoints lag, which bypasses the queue.
