@@ -88,7 +88,7 @@ final class NodeClients implements AutoCloseable {
         Reply reply = invocationId == null
                 ? getClient(node).send(request.operation(), body, false)
                 : getClient(node).sendInvocation(request.operation(), body, invocationId);
-        if (reply.status() == 0) {
+        if (!reply.hasResponse()) {
             unresponsiveNodes.add(node);
         } else {
             unresponsiveNodes.remove(node);

@@ -65,8 +65,8 @@ final class Recorder {
         if (outcome.isFinal()) {
             checkMajority(node, write.tokenCreationNanos(), request, reply);
         } else if (outcome == Status.REFUSED && isolations.isIsolatedSince(node, startNanos)) {
-            findings.addEvidence(Promise.MINORITY_REFUSES, 1);
-        } else if (outcome == Status.UNKNOWN && reply.status() != 0) {
+            findings.addEvidence(Promise.MINORITY_REFUSES, reply.hasResponse() ? 1 : 0);
+        } else if (outcome == Status.UNKNOWN && reply.hasResponse()) {
             checkMajority(node, write.tokenCreationNanos() - DETECTION_NANOS, request, reply);
         }
         if (reply.isSuccess() && request.operation().equals("UpdateItem")) {
@@ -135,7 +135,7 @@ final class Recorder {
 
     @CanIgnoreReturnValue
     private <T> T decodeReply(Node node, Request request, Reply reply, Supplier<T> decoder, T fallback) {
-        findings.addEvidence(Promise.NO_ERROR, reply.status() == 0 ? 0 : 1);
+        findings.addEvidence(Promise.NO_ERROR, reply.hasResponse() ? 1 : 0);
         try {
             return decoder.get();
         } catch (RuntimeException exception) {

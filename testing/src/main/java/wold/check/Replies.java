@@ -49,7 +49,11 @@ final class Replies {
 
     /** Accepts only the failures that a valid request may meet under faults, overload or clock skew. */
     static Status decodeFailure(Reply reply) {
-        if (reply.status() == 503 || reply.status() == 408 || reply.isThrottled() || reply.isClockSkewed()) {
+        if (reply.isUnsent()
+                || reply.status() == 503
+                || reply.status() == 408
+                || reply.isThrottled()
+                || reply.isClockSkewed()) {
             return Status.REFUSED;
         }
         if (reply.status() == 0

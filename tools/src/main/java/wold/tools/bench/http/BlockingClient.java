@@ -68,7 +68,7 @@ public final class BlockingClient implements AutoCloseable {
         long startNanos = System.nanoTime();
         for (int retryCount = 0; ; retryCount++) {
             Reply reply = send(operation, body, false);
-            if (!reply.isIndeterminate() && !reply.isThrottled()) {
+            if (!reply.isTransientFailure()) {
                 return reply;
             }
             waitBeforeRetry(operation, reply, retryCount, startNanos);

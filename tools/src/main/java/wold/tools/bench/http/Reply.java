@@ -33,6 +33,15 @@ public record Reply(int status, byte[] body, int retryAfterMillis) {
         return status == 0 || status >= 500;
     }
 
+    public boolean hasResponse() {
+        return status > 0;
+    }
+
+    /** Returns whether the same request may succeed when it is sent again. */
+    public boolean isTransientFailure() {
+        return isUnsent() || isIndeterminate() || isThrottled();
+    }
+
     /** Compares in place, because most replies are errors under overload. The body starts with {@code __type}. */
     public boolean isError(String errorName) {
         if (status != 400) {
@@ -64,6 +73,6 @@ public record Reply(int status, byte[] body, int retryAfterMillis) {
     }
 
     public String describe() {
-        return status <= 0 ? getText() : "HTTP " + status + " " + getText();
+        return hasResponse() ? "HTTP " + status + " " + getText() : getText();
     }
 }

@@ -87,8 +87,7 @@ final class ClosedLoop {
 
     private static boolean isRetryable(Reply reply) {
         return !reply.isSuccess()
-                && (reply.isIndeterminate()
-                        || reply.isThrottled()
+                && (reply.isTransientFailure()
                         || reply.isError("TransactionInProgressException")
                         || reply.getText().contains("TransactionConflict"));
     }
