@@ -281,6 +281,9 @@ class Http1Test {
     void acceptsSignatureForFiveMinutes() throws IOException {
         String request = formatRequest("Scan", SCAN);
         server.advanceClock(Duration.ofMinutes(5));
+        // That exceeds the idle timeout of the first connection.
+        socket.close();
+        connect();
         assertThat(exchange(request)).endsWith(SCAN_RESULT);
         server.advanceClock(Duration.ofSeconds(1));
         assertThat(exchange(request)).contains("Signature expired");

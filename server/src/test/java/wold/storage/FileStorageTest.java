@@ -11,6 +11,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,6 +72,11 @@ class FileStorageTest implements Clock, LoopStorage.Listener {
                 runIteration(storage);
             }
             assertThat(storage.getStatistics().diskReadCount()).isPositive();
+            // The key filter answers nothing until another thread has loaded it.
+            while (IntStream.range(ROW_COUNT, ROW_COUNT + 100)
+                    .allMatch(row -> loop.getStore(0).get(createKey(row)) != null)) {
+                runIteration(storage);
+            }
             int absentCount = 0;
             for (int row = ROW_COUNT; row < 2 * ROW_COUNT; row++) {
                 absentCount += loop.getStore(0).get(createKey(row)) == null ? 1 : 0;
