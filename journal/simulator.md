@@ -217,4 +217,5 @@ never commit, so the rule was not needed. The write now goes to the successor di
 
 | seeds | symptom | cause and fix | mutation |
 | --- | --- | --- | --- |
-| 12578 | A follower was still catching up after 60 s, at a steady rate | The leader released a sixteenth of the catch-up window per tick, so ticks of 20 ms quartered the rate. A real loop's ticks are late when it is busy, which is when its log grows fastest. The share now follows the elapsed time, up to a quarter of the window | `CATCH_UP_RATE_BY_TIME` |
+| 1304, 5731, 11818, 12578, 15985, 21084, 26027, 36993, 63663, 64684, 78386, 80543, 91027 | A replica was still receiving old entries or a snapshot after 60 s, so votes remained, a removal was unfinished or a shard had no quorum | The leader released a sixteenth of the catch-up window per tick, so ticks of 20 ms quartered the rate. A real loop's ticks are late when it is busy, which is when its log grows fastest. The share now follows the elapsed time, up to a quarter of the window | `CATCH_UP_RATE_BY_TIME` |
+| 36296 | The same, at under half of the allowed rate even with that fix | After reading a spilled span, a shard waited for the next tick although credit remained. It now continues when the read completes | `CATCH_UP_CONTINUES_AFTER_READ` |

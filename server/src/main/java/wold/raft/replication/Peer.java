@@ -154,11 +154,7 @@ public final class Peer {
         creditNanos = loop.nowNanos;
         long tickBytes = Math.ceilDiv(loop.settings.catchUpWindowBytes() * elapsedNanos, WINDOW_RELEASE_NANOS);
         creditBytes = Math.min(creditBytes + tickBytes, tickBytes);
-        while (!catchUpQueue.isEmpty() && hasWindow()) {
-            if (!catchUpQueue.element().sendCatchUp()) {
-                catchUpQueue.remove();
-            }
-        }
+        sendLogBacklog();
         while (!snapshotQueue.isEmpty() && snapshotSenders.size() < loop.settings.maxSnapshotsPerPeer()) {
             snapshotQueue.remove().startSnapshot();
         }
@@ -167,6 +163,15 @@ public final class Peer {
         int firstSender = senderCount < 2 ? 0 : loop.context.random().nextInt(senderCount);
         for (int offset = 0; offset < senderCount; offset++) {
             snapshotSenders.get((firstSender + offset) % senderCount).readNextChunk();
+        }
+    }
+
+    /** Sends old entries until the window or this tick's share is used up. */
+    void sendLogBacklog() {
+        while (!catchUpQueue.isEmpty() && hasWindow()) {
+            if (!catchUpQueue.element().sendCatchUp()) {
+                catchUpQueue.remove();
+            }
         }
     }
 }

@@ -265,6 +265,7 @@ public final class Progress {
             mode = Mode.CATCHING_UP;
             // A shard that finishes first stops adding to the backlog.
             peer.catchUpQueue.addFirst(this);
+            peer.sendLogBacklog();
         });
         peer.acquireWindow(reservedBytes);
     }
