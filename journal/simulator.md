@@ -219,3 +219,8 @@ never commit, so the rule was not needed. The write now goes to the successor di
 | --- | --- | --- | --- |
 | 1304, 5731, 11818, 12578, 15985, 21084, 26027, 36993, 63663, 64684, 78386, 80543, 91027 | A replica was still receiving old entries or a snapshot after 60 s, so votes remained, a removal was unfinished or a shard had no quorum | The leader released a sixteenth of the catch-up window per tick, so ticks of 20 ms quartered the rate. A real loop's ticks are late when it is busy, which is when its log grows fastest. The share now follows the elapsed time, up to a quarter of the window | `CATCH_UP_RATE_BY_TIME` |
 | 36296 | The same, at under half of the allowed rate even with that fix | After reading a spilled span, a shard waited for the next tick although credit remained. It now continues when the read completes | `CATCH_UP_CONTINUES_AFTER_READ` |
+
+A change of pacing gives a seed other faults, so its passing on a later commit shows nothing. Both catch-up fixes were therefore
+patched into 6c7036f and enabled at the start of the liveness phase. All 14 seeds then pass, 15 to 47 s after that start.
+Their windows of 1 to 3 KiB allow 13 to 35 KB/s, so a seed with a larger backlog can still exceed 60 s without a defect.
+The effect on a real cluster was not measured.
