@@ -88,7 +88,6 @@ public final class HttpServer {
         long previousTickMillis = timers.getNowMillis();
         timers.tick();
         tickIntervalMillis = timers.getNowMillis() - previousTickMillis;
-        connectionAdmission.closeExpiredConnections();
         evictConnectionsIfFull();
         responseHeaders.setTime(clock.getWallMillis());
         long nowNanos = clock.getNanos();
@@ -108,6 +107,8 @@ public final class HttpServer {
             connection.flush();
         }
         connectionAdmission.startConnections();
+        // In this order, a pause of the process closes no connection for which the iteration had room.
+        connectionAdmission.closeExpiredConnections();
     }
 
     /** Sends GOAWAY on HTTP/2 connections, and closes each HTTP/1.1 connection with its next response. */
