@@ -46,6 +46,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [failover](failover.md): A warm-up compiles the code of a failover before it is needed.
 - [stable-leadership](stable-leadership.md): Timeouts and the site order adapt to slow machines.
 - [dead-node](dead-node.md): One dead leader node moves all leaders to the second site.
+- [leader-shedding](leader-shedding.md): A saturated node sheds leaders, and a lasting imbalance lowers its weight.
 - [placement](placement.md): The cluster map is one item, and one controller repairs and rebalances.
 - [operations](operations.md): Certificate renewal, read-only keys, a load balancer and repeated deployments.
 
@@ -82,6 +83,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 
 - [simulator](simulator.md): A deterministic simulator runs the production classes, and a checker reads its histories.
 - [measurements](measurements.md): Runs on one machine.
+- [failover-runs](failover-runs.md): Runs of faults under load on one machine.
 - [peak-on-real-machines](peak-on-real-machines.md): Runs at 150,000/s on separate machines.
 - [faults-on-real-machines](faults-on-real-machines.md): Power loss, one-way partitions and clock steps on separate machines.
 - [promise-check](promise-check.md): The guarantees against recorded histories.

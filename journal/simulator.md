@@ -73,7 +73,7 @@ mutation is worth reading.
   run with lower limits below). That is a disk that lies. Linux reports a lost page to the syncs of its own file, so the
   fault now tears only that file.
 
-### Independent review of the changed limits
+### Review of the changed limits
 
 Each change was undone or narrowed, and the seeds were run again.
 
