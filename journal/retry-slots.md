@@ -85,6 +85,34 @@ The target of 98% is not met in these runs. On `far`, which reached it, the hold
 each stall of its disk or process lengthens every hold, and an item that is 87% busy drains such a backlog slowly. A replay
 of the trace with other windows and outlier limits for the estimate saved at most 1 ms per slot, so they are unchanged.
 
+## Shard order and the vote timeout
+
+Six of 100,000 seeds on `6c7036f` ended with "no call returned Committed". All had leaders in two sites, round trips of
+over 100 ms between them, a vote timeout of 300 ms and a request timeout of 1 s. No mark or shard was stuck. The final write
+of all keys had several hot participants, which are prepared in shard order, but its vote timeout ran from `Begin`. So the
+coordinator abandoned attempts in which every Prepare was answered promptly. The second attempt committed after the gateway had
+answered "in progress". The client's next token then conflicted with it, which kept the items hot.
+
+The timeout now restarts with each Prepare that waited for an earlier vote, a deferral or a first SizeReport. Resends and
+further SizeReports do not restart it, so the number of restarts per participant is bounded. The cost is that a silent
+participant holds the other marks longer, by the time that the earlier steps took. A timeout proportional to the number
+of hot participants was not built, because it would lengthen that hold on a fast network too.
+
+The table counts attempts in the liveness phase on `6c7036f`. The new rule was enabled only from the start of that phase, so
+the faults are the same. With it, all six seeds pass.
+
+| seed | abandoned before, until the seed failed | abandoned after, until it passed |
+| --- | --- | --- |
+| 7728 | 79 | 28 |
+| 11664 | 54 | 2 |
+| 13280 | 55 | 3 |
+| 38528 | 61 | 1 |
+| 62411 | 109 | 9 |
+| 96643 | 106 | 16 |
+
+In seed 7728, one remote Prepare and the replication of its vote take about 310 ms, so most first attempts still exceed
+300 ms. `VoteTimeoutTest` shows the defect with the default 700 ms: eleven hot participants, 80 ms each.
+
 ## Preparing the hot item last
 
 On real machines a message inside a site takes 5 to 45 ms, and each hold contained two: the durable vote and `Commit`.

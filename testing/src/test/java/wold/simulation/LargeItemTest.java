@@ -84,6 +84,16 @@ class LargeItemTest {
                 .containsOnly(1L);
     }
 
+    @Test
+    void commitsWhenSizeReportAndVoteTogetherExceedTheVoteTimeout() {
+        List<Integer> ids = putItems(SHARD_COUNT, SHARD_COUNT);
+        scenario.delayPreparesAndAnswers(180 * Scheduler.MILLISECOND);
+
+        assertThat(commitTransaction(ids.stream().map(this::createIncrement).toList()))
+                .isInstanceOf(Result.Committed.class);
+        assertThat(scenario.countAbandonedAttempts()).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, SHARD_COUNT})
     void readsAtMostFourMegabytes(int shardCount) {

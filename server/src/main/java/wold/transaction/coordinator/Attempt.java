@@ -112,6 +112,8 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     final Digest payload;
     final TokenEntry tokenEntry;
     final long startMillis;
+    /** The start of the vote timeout: when the coordinator last sent a Prepare that it had delayed itself. */
+    long voteTimerStartMillis;
     /** In shard order. */
     final Part[] parts;
 
@@ -179,6 +181,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         payload = begin.payload();
         operationShards = begin.operationShards();
         this.startMillis = startMillis;
+        voteTimerStartMillis = startMillis;
         this.check = check;
         phase = term == leader.term ? Phase.VOTING : Phase.RECOVERING;
         tokenEntry = new TokenEntry(tokenHash, begin.token(), this);

@@ -73,11 +73,17 @@ final class AttemptDecider {
             return;
         }
         attempt.setReservedBytes(services.memory, Math.max(attempt.reservedBytes, expectedBytes));
+        boolean isFirstReport = part.allowedBytes == 0;
         part.allowedBytes = report.itemBytes();
         if (attempt.sumAllowedBytes() > RequestMemory.MAX_TRANSACTION_BYTES) {
             part.allowedBytes = Message.Prepare.TOO_LARGE;
         }
-        prepares.sendLaterPrepare(attempt, part);
+        if (isFirstReport) {
+            prepares.sendDelayedPrepare(attempt, part);
+        } else {
+            // An item that keeps growing must not extend the vote timeout without limit.
+            prepares.sendLaterPrepare(attempt, part);
+        }
         services.reachFaultPoint("coordinator.afterSizeReport");
     }
 

@@ -217,10 +217,10 @@ public final class Coordinator {
      * Otherwise a large transaction on slow nodes or links would be abandoned again and again.
      */
     private boolean hasTimedOut(Attempt attempt) {
-        long ageMillis = services.timers.getNowMillis() - attempt.startMillis;
+        long waitMillis = services.timers.getNowMillis() - attempt.voteTimerStartMillis;
         return attempt.abandonedAttempt == null
-                ? ageMillis > services.settings.voteTimeoutMillis()
-                : ageMillis > 4L * services.settings.voteTimeoutMillis()
+                ? waitMillis > services.settings.voteTimeoutMillis()
+                : waitMillis > 4L * services.settings.voteTimeoutMillis()
                         && attempt.listVoteIds().size() < attempt.parts.length;
     }
 

@@ -39,6 +39,19 @@ final class PrepareSender {
     }
 
     /**
+     * Sends a Prepare before which {@code part} could not vote, and restarts the vote timeout. Such round trips are
+     * sequential, so their sum can exceed any fixed timeout. Callers must bound the number of calls per part.
+     */
+    void sendDelayedPrepare(Attempt attempt, Part part) {
+        restartVoteTimer(attempt);
+        sendLaterPrepare(attempt, part);
+    }
+
+    private void restartVoteTimer(Attempt attempt) {
+        attempt.voteTimerStartMillis = services.timers.getNowMillis();
+    }
+
+    /**
      * The hot mark lasts until this coordinator has the other durable votes, and its ConditionalCommit has arrived. The
      * Deferral's round trip covers those two messages, and a further wait of twice that length covers their jitter.
      */
@@ -49,6 +62,7 @@ final class PrepareSender {
             attempt.hasHotPart = true;
             Runnable sendDeferredPrepare = () -> {
                 if (attempt.leader.isServing() && attempt.outcome == null && part.voteIndex == 0) {
+                    restartVoteTimer(attempt);
                     sendPrepare(attempt, part, Message.Prepare.Kind.LATER, deferral.timeMicros());
                 }
             };
@@ -97,7 +111,7 @@ final class PrepareSender {
                     ? attempt.isPrepareWithheld(part)
                     : part.awaitsEarlierVote && !awaitsOrderedVote(attempt)) {
                 part.awaitsEarlierVote = false;
-                sendLaterPrepare(attempt, part);
+                sendDelayedPrepare(attempt, part);
             } else if (attempt.isPrepareWithheld(part) && attempt.hasDurableYesVotesExcept(part)) {
                 attempt.leader.awaitCommit(attempt.index, () -> sendFinalPrepare(attempt, part));
             }
