@@ -78,6 +78,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [scaling](scaling.md): What more nodes and membership changes cost under load.
 - [forwarding](forwarding.md): Messages take indirect paths, so that a node has few links.
 - [thousand-machines](thousand-machines.md): Relays, collectors and small nodes for 1,000 one-core machines.
+- [forty-eight-cores](forty-eight-cores.md): The layouts and settings that were tried for 150,000/s on 48 cores.
 
 ## Runs and checks
 
