@@ -52,7 +52,7 @@ class VoteTimeoutTest {
 
     @Test
     void commitsWhenDeferralAndVoteTogetherExceedTheTimeout() {
-        scenario.delayPreparesAndAnswers(180 * MILLISECOND);
+        scenario.delayPreparesAndAnswers(250 * MILLISECOND);
 
         scenario.commitWrite(SITE_A, scenario.createTransaction(hotKeys[0]));
 
