@@ -224,3 +224,9 @@ A change of pacing gives a seed other faults, so its passing on a later commit s
 patched into 6c7036f and enabled at the start of the liveness phase. All 14 seeds then pass, 15 to 47 s after that start.
 Their windows of 1 to 3 KiB allow 13 to 35 KB/s, so a seed with a larger backlog can still exceed 60 s without a defect.
 The effect on a real cluster was not measured.
+
+## A round trip that spanned a suspension
+
+Of seeds 1 to 100,000 on 8efdfd4, only 55700 failed: one shard had no leader for over 60 s. A restarted node's first answer from a peer came 9 s late, across a
+suspension, and became its estimate of the round trip. Its election timeout was then 36 to 72 s, and the other two voters were recovering and needed its vote. The estimate now
+rises by at most the suspicion timeout in each window.

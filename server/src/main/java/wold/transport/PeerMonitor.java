@@ -154,7 +154,8 @@ final class PeerMonitor {
         long sampleNanos = Math.max(1, nowNanos - echoNanos);
         windowRoundTripNanos = Math.min(windowRoundTripNanos, sampleNanos);
         if (nowNanos - windowStartNanos > settings.monitorDurationNanos()) {
-            roundTripNanos = windowRoundTripNanos;
+            // A window's only sample may span a pause, and election timeouts are multiples of this estimate.
+            roundTripNanos = Math.min(windowRoundTripNanos, roundTripNanos + settings.suspicionTimeoutNanos());
             windowRoundTripNanos = sampleNanos;
             windowStartNanos = nowNanos;
         } else if (sampleNanos < roundTripNanos) {

@@ -25,6 +25,13 @@ class FailureDetectorTest {
     }
 
     @Test
+    void limitsRoundTripWhoseFirstSampleSpansPause() {
+        var monitor = new PeerMonitor(2, TransportSettings.DEFAULT);
+        monitor.recordPong(9_000_000_000L, 0, 1);
+        assertThat(monitor.roundTripNanos).isEqualTo(TransportSettings.DEFAULT.suspicionTimeoutNanos());
+    }
+
+    @Test
     void toleratesGrowingStallsAndIsQuickAgainAfterThem() {
         for (int stallMillis : new int[] {200, 400, 900, 1800}) {
             pair.second.paused = true;
