@@ -118,7 +118,7 @@ destroyed a node and a site, and replayed 2,415 tokens at 300 s.
 
 ## Failovers and bursts on 6f17da2
 
-[failover-runs.md](failover-runs.md#on-separate-machines) and [docs/scale.md](../docs/scale.md#latency-on-separate-machines) have the figures.
+[failover-runs.md](failover-runs.md#on-separate-machines) and [scale-runs.md](scale-runs.md#latency-on-separate-machines) have the figures.
 
 - Four seconds before the leader site was paused, one loop of a node that had just restarted and taken its leaders back stalled for 2 s. No
   collection explains it, and the cause was not isolated. That fault's gap of 2.7 s follows it.

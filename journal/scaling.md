@@ -110,7 +110,7 @@ merchants below 95% on 96 machines.
 
 ## Membership changes
 
-[docs/scale.md](../docs/scale.md#growing-healing-and-shrinking) has the steps. Both clusters ran with the deferred
+[scale-runs.md](scale-runs.md#growing-healing-and-shrinking) has the steps. Both clusters ran with the deferred
 `Finalize`, which was later dropped.
 
 | concurrent moves per target | doubling takes | p50 / p99 ms | later than 1 s | failed |

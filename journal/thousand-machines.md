@@ -209,7 +209,7 @@ Each machine with shards had the full run's load: four shards and 586 transactio
 
 ## The run on 1,000 machines
 
-[docs/scale.md](../docs/scale.md#1000-one-core-machines) has the figures. There was one run, of 89e1cd1. Starting the machines took 10.5 of the run's 26 minutes,
+[scale-runs.md](scale-runs.md#1000-one-core-machines) has the figures. There was one run, of 89e1cd1. Starting the machines took 10.5 of the run's 26 minutes,
 and copying the build 2.6, which left 15 s for filler rows.
 
 - **The rehearsals predicted it.** Five successive minutes had 98.43, 98.69, 98.76, 98.78 and 98.76%, against 98.7% on 183 machines.

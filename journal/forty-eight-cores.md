@@ -1,0 +1,100 @@
+# 150,000 transactions/s on 48 real cores
+
+## Problem
+
+7f39cdd needed 144 cores. The changes are in [link-threads.md](link-threads.md), [shard-count.md](shard-count.md),
+[retry-jitter.md](retry-jitter.md), [priority-path.md](priority-path.md), [compiler-cost.md](compiler-cost.md) and
+[storage-engine.md](storage-engine.md). This page has the layouts. Each figure is one run on KVM guests, and each audit passed.
+
+## Layouts
+
+Four-core machines at a, b and c:
+
+| layout, cores | mode | offered/s, seconds | within 1 s: all, hot | p50 ms |
+| --- | --- | --- | --- | --- |
+| 6, 3, 3: 48 | pipelined | 150,000, 180 | 99.996%, 99.997% | 125 |
+| 6, 3, 3: 48 | exclusive, with traced experiments | 150,000, 120, twice | 99.1%, 81% and 97.8%, 73% | 135 and 156 |
+| 9, 4, 3: 64 | exclusive | 150,000, 120 | 99.74%, 89% | 133 |
+| 5, 4, 3: 48, `leader_sites = 2` | exclusive | 140,000, 20 | 98.5%, 56% | 206 |
+| 5, 4, 3: 48, `leader_sites = 2` | pipelined | 150,000, 20 | 99.3%, 99.0% | 209 |
+
+**One leader site stays the default.** Spread leaders added 50 to 90 ms and lost in both modes. They ran on other machines than the first rows.
+
+On the 64 cores, settings alternated every 8 s, four times each. Hot purchases on time, in two runs:
+
+| loop period, frames/s | percent |
+| --- | --- |
+| **3 ms, 2,000** | 95, 92, 87, 92 and 95, 95, 94, 95 |
+| 1.5 ms, 2,000 | 94, 86, 89, 92 |
+| 1.5 ms, 3,600 | 70, 81, 82, 88 |
+| 0.8 ms, 3,600 | 81, 77, 85, 81 |
+| 4.5 ms, 2,000 (second run) | 94, 94, 91, 91 |
+| 3 ms, 1,300 (second run) | 94, 90, 94, 90 |
+
+The first version of node weights reacted within 20 s. It followed the hosts' noise, put 25 to 48 leaders on equal machines, and saturated the heaviest
+([leader-shedding.md](leader-shedding.md)).
+
+## The 20-minute runs
+
+[The manual](../docs/scale.md#the-peak) has them. The three clusters ran at the same time, at the first attempt, on new machines. No layout between 64 and 80 cores was tried.
+
+| five minutes, within 1 s | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| 80 cores, exclusive | 99.978 | 99.979 | 99.936 | 99.979 |
+| 48 cores, exclusive | 98.215 | 99.373 | 99.028 | 99.323 |
+| 48 cores, pipelined | 99.971 | 99.999 | 99.965 | 99.972 |
+
+A leader of the pipelined cluster had 7,241 MiB resident after 10 minutes and 7,339 after 18; a follower with twice the data had 8,028 and 8,412. So memory was
+not flat yet. Four minutes after the load, a killed leader with 55 million items and 9.7 million tokens was ready again in 8.5 s.
+
+## Where a leader's four cores go
+
+Means of the six leaders over two minutes, at 25,000 transactions/s each:
+
+| use | exclusive | pipelined |
+| --- | --- | --- |
+| Three event loops | 1.30 | 1.10 |
+| The tunnel and other processes | 1.04 | 0.82 |
+| Link thread | 0.39 | 0.36 |
+| Log, checkpoints and merges | 0.15 | 0.15 |
+| Withheld by the host | 0.13 | under 0.05 |
+| Idle | 0.91 | 1.31 |
+| The loops' wait for a core, which overlaps the above | 0.81 | 0.48 |
+
+**Throughput is not the limit; latency is.** At 77% utilization the loops wait for a core for over half as long as they run. In traced runs of this layout, holds then had a median of 55 to 80 ms and
+a p90 of 95 to 150, and a hot item is busy for 10 holds a second. At 60% utilization, on 80 cores, the same code had 98.8%. The loops' profile is flat: no method has over 3%.
+
+After the site cut, three new leaders were offered twice their capacity while they compiled the leader's code. Two of the pipelined cluster's logged over 90 stalls each, and goodput was
+about half of what their cores should give. That was not profiled.
+
+## Relays
+
+96 two-core machines, 20 s per cell: percent within 1 s, and p50 in ms.
+
+| offered/s | relays from 17 nodes per site | **direct links up to 32** |
+| --- | --- | --- |
+| 60,000, exclusive | 99.88, 157 | 99.94, 133 |
+| 120,000, pipelined | 99.69, 244 | 99.99, 155 |
+| 180,000 and 170,000, pipelined | 91.4, 362 | 99.60, 168 |
+
+The cost per transaction was still 265 µs at best, against 119 on six machines, because each node pays for its iterations and its 2,000 frames/s at a quarter of the load.
+
+## Smaller clusters of two-core machines
+
+| machines | offered/s, mode | goodput/s | within 1 s: all, hot |
+| --- | --- | --- | --- |
+| 6 | 15,000, exclusive | 14,973 | 99.99%, 99.6% |
+| | 24,000, exclusive | 22,482 | 93.6%, 71% |
+| | 32,000 and 42,000, pipelined | 30,647 and 36,480 | 95.8% and 86.8% |
+| 24 | 30,000 and 42,000, exclusive | 30,052 and 41,984 | 99.98%, 99.0% and 99.98%, 98.7% |
+| | 65,000, pipelined | 64,997 | 99.97%, 99.97% |
+| 24, other machines | 55,000, exclusive | 54,763 | 99.65%, 83% |
+| | 85,000, 128,000 and 200,000, pipelined | 78,763, 88,671 and 93,010 | 92.8%, 69.3% and 46.5% |
+
+Goodput no longer collapses in overload: on 24 such machines, 7f39cdd gave 30,200/s when 110,000/s were offered, in exclusive mode.
+
+## Power loss
+
+Commit 8efdfd4 on 5, 4 and 3 four-core machines, with `./wold check --cluster cluster.json --rate 400 --seconds 200 --conflict-mode mixed` and stock clients at 9,000/s. All
+servers lost power twice, one leader once more, and another paused for 3 s; markers were deleted before each restart. There was no violation in 112,340 replies, and the
+benchmark's audit passed. After the two full losses, commits stopped for about 20 s, and goodput was back 10 and 4 s later.
