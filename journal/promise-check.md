@@ -2,8 +2,8 @@
 
 ## Problem
 
-The last changes to resends and admission came after most fault runs, and nobody but their authors had compared the
-[guarantees](../docs/guarantees.md) with what the tests verify.
+The last changes to resends and admission came after most fault runs, and the [guarantees](../docs/guarantees.md) had not been
+compared with what the tests verify.
 
 ## Runs
 
@@ -15,7 +15,6 @@ kinds of episode; the three seeds on 28a7e2f also covered all 14. No run had a v
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | seed 731027 | 41e018a | 4 | 300 | 67,215 | 12,676 | 18,666 | 5,836 | passed |
 | seed 731028 | 41e018a | 4 | 300 | 80,075 | 12,015 | 18,042 | 5,686 | passed |
-| seed 731029 | 41e018a | 4 | 300 | | | | | stopped before its load began, to use the next commit |
 | seed 731029 | 28a7e2f | 4 | 300 | 85,956 | 15,191 | 21,578 | 7,046 | passed |
 | seed 842113 | 28a7e2f | 6 | 500 | 100,265 | 17,639 | 28,577 | 9,329 | passed |
 | seed 953771 | 28a7e2f | 6 | 500 | 133,862 | 18,047 | 27,497 | 9,647 | passed |
@@ -45,7 +44,7 @@ A three-node cluster on 41e018a, without faults, passed ten of ten API cases, an
 
 ## Second check: watermarks, the new read rule, forwarding and entries in a pre-vote
 
-A tester who wrote none of these changes (6ad1f28 to 0ae9309) repeated the runs and read the diff. 410433b and 0ae9309 have
+This check repeated the runs and reviewed the diff from 6ad1f28 to 0ae9309. 410433b and 0ae9309 have
 the same source. No run had a violation, and the seeds on 0ae9309 covered all 14 kinds of episode.
 
 | schedule | commit | nodes per site | cores | `--rate` | replies | commits | reads | replayed outcomes |
@@ -69,7 +68,7 @@ The probe transactions of a run's first fault took 10 to 21 s in five runs, whil
 same schedule took 15.6 s on 6ad1f28, so these changes did not cause it. All JVMs were still compiling on shared cores, but the
 cause was not isolated. Later faults took at most 2.4 s.
 
-The ten API cases passed in 14 of 15 runs. In the first run one case failed, and the tester had truncated the output, so the case
+The ten API cases passed in 14 of 15 runs. In the first run one case failed, and the output was truncated, so the case
 and its cause are unknown. The nodes were warming up on cores shared with a build, and logged loop stalls of up to 717 ms; the cases
 never retry. Nine of the later runs followed a restart, with the warm-up enabled and under load, and did not reproduce it.
 
@@ -110,14 +109,14 @@ follower's larger apply batches.
 
 ### On the fixed commit
 
-The maintainers then ran 1b87b39 on otherwise idle 6-core machines. The four named schedules, seed 55101 with four nodes per
+1b87b39 then ran on otherwise idle 6-core machines. The four named schedules, seed 55101 with four nodes per
 site and seed 55102 passed, with 272,695 replies. The slowest probe took 3.2 s, so the 10 to 21 s above were probably the
 shared cores. The API cases passed in 18 of 18 runs right after a first start, six of them during the warm-up and eight with every
 core contended. The one failure above remains unexplained.
 
 ## Third check: conditional commits, retained entries, shared commit positions and the filtered cache
 
-A tester who wrote none of the changes from 30a8e1f to 6f17da2 read their diff and repeated the runs. The reading covered the
+This check repeated the runs and reviewed the diff from 30a8e1f to 6f17da2. The review covered the
 commit protocol, the row cache and its preloader, the checkpoint's rewrite in pieces, Raft, forwarding, the loop's sleep, header
 parsing and signatures. It left out the compaction policy, `RetrySchedule`, `ConcurrencyLimit` and most of the pacing and sizing
 code. It found no bug, and no run had a violation. 6f17da2 differs from c44832f only in the retry hints.
@@ -188,10 +187,10 @@ now also draws an in-site delay, which moves every seed, those in `failed-seeds.
 - 1,500 seeds would not have caught `READ_WAITS_FOR_COMMIT`. It has no scripted test.
 - These runs did not check the token window, power loss, five replicas, TLS, the warm-up under faults or a load near the limit.
 
-## Fourth check: the final commit
+## Fourth check: release 0.1.0
 
-89e1cd1 differs from 6f17da2 by one rule in `Rebalancer`: a site's first replica is not balanced while its second awaits a repair. A tester
-who wrote none of the code read the diff and found no bug. Its new test fails on 6f17da2 and passes on 89e1cd1. The four named schedules and
+89e1cd1 differs from 6f17da2 by one rule in `Rebalancer`: a site's first replica is not balanced while its second awaits a repair. A review
+of the diff found no bug. Its new test fails on 6f17da2 and passes on 89e1cd1. The four named schedules and
 three new seeds of 130 s (541868, 270942 and 334471, with 1, 2 and 4 nodes per site) ran once each, five at a time on 24 busy cores. No run had a
 violation, in 535,044 replies and 77,103 commits. The simulator passed seed 54363 and 1,500 seeds from 8200000. With four nodes per site,
 the probe transactions again were slow in the first fault, 2 s into the load: 14.9 s while one node was isolated, against at most 5.7 s in
