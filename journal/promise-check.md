@@ -187,7 +187,7 @@ now also draws an in-site delay, which moves every seed, those in `failed-seeds.
 - 1,500 seeds would not have caught `READ_WAITS_FOR_COMMIT`. It has no scripted test.
 - These runs did not check the token window, power loss, five replicas, TLS, the warm-up under faults or a load near the limit.
 
-## Fourth check: release 0.1.0
+## Fourth check: a rebalancing rule
 
 89e1cd1 differs from 6f17da2 by one rule in `Rebalancer`: a site's first replica is not balanced while its second awaits a repair. A review
 of the diff found no bug. Its new test fails on 6f17da2 and passes on 89e1cd1. The four named schedules and
@@ -196,3 +196,102 @@ violation, in 535,044 replies and 77,103 commits. The simulator passed seed 5436
 the probe transactions again were slow in the first fault, 2 s into the load: 14.9 s while one node was isolated, against at most 5.7 s in
 later faults. The cause is still not isolated. The runner has three replicas, with which the new rule never applies, so only the unit test and
 the simulator cover it. These runs did not check the token window, power loss, TLS or a load near the limit either.
+
+## Fifth check: pipelined tables, backups, the new storage engine, load control and link threads
+
+No run found a violation by the store. The machine was shared, with a load average of up to 125 on 32 cores, so no time here
+measures speed.
+
+| promise | checked by |
+| --- | --- |
+| The eleven rows of [the guarantees](../docs/guarantees.md), in both conflict modes and during a change of mode | `./wold check` |
+| Under overload, a token applies at most once, a refused request never applies, and no balance is negative | the separate driver |
+| A write conflicts with a pending condition check in a pipelined table | the separate driver |
+| A [backup](../docs/backup.md) has every earlier commit, whole transactions, a prefix of each item's writes, and nothing that started after its snapshot; it continues through faults | the separate driver |
+| A restore resumes, and its tables equal the backup | the separate driver |
+
+### Runs of `./wold check`
+
+| commit | runs | replies | commits | reads | replayed outcomes | replays at 570 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2eae53c | 3 passed; 5 false failures are not counted | 195,044 | 26,294 | 39,690 | 13,036 | 2,850 |
+| f8bd012 with the fix below | 14 passed | 841,376 | 102,146 | 153,212 | 55,840 | |
+| 8ba77f7 | 1 passed | 57,947 | 14,485 | 23,718 | 6,404 | |
+| 8efdfd4 | 16 passed | 1,012,609 | 133,139 | 207,143 | 70,755 | 2,505 |
+| 3737e3b | 7 passed | 349,167 | 46,416 | 71,765 | 24,516 | |
+
+3737e3b differs from 8efdfd4 by one statement in `PeerMonitor`. Link threads carry the traffic from four nodes per site.
+
+| commit | `--seed` | `--seconds` | `--nodes-per-site` | `--conflict-mode` | other options |
+| --- | --- | --- | --- | --- | --- |
+| 2eae53c | 510101 | 240 | 4 | `mixed` | `--rate 300 --replay-age 570` |
+| f8bd012 | 510202 | 150 | 4 | `pipelined` | |
+| f8bd012 | 510303 | 150 | 4 | `exclusive` | `--loops 4` |
+| f8bd012 | 510404 | 130 | 1 | `pipelined` | `--rate 800` |
+| f8bd012 | 510505 | 130 | 2 | `exclusive` | |
+| 8efdfd4 | 620101 | 200 | 4 | `mixed` | `--rate 300 --replay-age 570` |
+| 8efdfd4 | 620202 | 150 | 4 | `pipelined` | `--loops 4` |
+| 8efdfd4 | 620303 | 150 | 4 | `exclusive` | |
+| 8efdfd4 | 620404 | 130 | 1 | `exclusive` | `--rate 800` |
+| 8efdfd4 | 620505 | 130 | 2 | `pipelined` | |
+| 3737e3b | 730101 | 130 | 4 | `pipelined` | |
+| 3737e3b | 730202 | 150 | 2 | `exclusive` | |
+
+The four values of `--schedule` ran in both modes on f8bd012 and 8efdfd4, and in `mixed` on 3737e3b. Five more runs of `old-disk` or
+`coordinator-crash` had four or five nodes per site.
+
+One run each on 8ba77f7 and 8efdfd4 was `./wold check --cluster FILE --seconds 150 --rate 300` against
+`./wold cluster start --nodes-per-site 4 --replicas 5 --tls`. A script killed site a, isolated b, paused a, and killed and wiped b.
+
+### The runner reported false violations
+
+Five of eight runs on 2eae53c failed, with 1,816 violations that all had one cause. A request that timed out while it waited for an
+HTTP/1.1 connection had a new status, which the runner took for a node's malformed reply. `BlockingClient.sendWithRetries` and
+`ClosedLoop` took it for a permanent error. 8ba77f7 retries it, and records it as refused, so the history checker requires that it
+never applies. `UnsentRequestTest` covers both. The five runs then passed with the same options.
+
+### The separate driver
+
+A Node.js program that shares no code with the project, and is not part of it, sent purchases of 4 to 25 items over HTTP/1.1. Its
+clients closed the connection after a timeout of 1 s, or of 20 to 320 ms for a quarter of the requests, and resent at once.
+A fifth of the tokens were not retried. Each run had these steps:
+
+1. 3,000 clients for 35 s, with all nodes pinned to one or two cores for 30 s, and a leader killed.
+2. Four backups under 200 clients: with the leader site killed; with a follower site wiped; with all nodes killed; and with the leader
+   site isolated and then another paused.
+3. A restore during which the leader site and the command were killed, and its repetition with another site killed.
+
+| commit | mode | nodes | requests | commits | timeouts | throttled | replayed outcomes | restored items |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2eae53c | `pipelined` | 1 + 1 + 1 | 322,142 | 156,324 | 44,799 | 12,286 | 57,113 | 208,316 |
+| 2eae53c | `exclusive` | 4 + 1 + 1 | 290,170 | 106,197 | 47,876 | 5,338 | 45,837 | 142,169 |
+| 8efdfd4 | `pipelined` | 4 + 1 + 1 | 481,491 | 163,552 | 76,325 | 77,238 | 59,809 | 277,781 |
+| 8efdfd4 | `exclusive` | 1 + 1 + 1 | 463,174 | 141,094 | 92,816 | 41,111 | 61,978 | 233,766 |
+| 3737e3b | `pipelined` | 1 + 1 + 1 | 516,028 | 188,559 | 68,435 | 94,237 | 69,343 | 312,335 |
+
+In the first run, the restore was killed before it had printed any progress.
+
+### The checkers can fail
+
+Real nodes ran with one rule broken, under `./wold check --schedule coordinator-crash --nodes-per-site 1 --loops 1` or the driver.
+
+| mutation | result |
+| --- | --- |
+| Tokens kept for 1/200 of the window | 1,188 violations, 1,047 of them of "a token applies at most once" |
+| `PAYLOAD_MISMATCH` | 354 violations |
+| `CONFLICT_NAMES_A_MARKED_ITEM` | 161 violations |
+| `READ_WAITS_FOR_MARK` | 1 violation of "reads are atomic and current" |
+| `EXCLUSIVE_MARKS` | A node exited, which the runner reported |
+| `SNAPSHOT_EXCLUSION` | The driver reported 32 violations, such as partial transactions in a backup |
+| `SHARED_MARKS_EXCLUDE_WRITES` | **The runner passed**, also with `--seed 510606 --seconds 100 --conflict-mode pipelined` |
+
+The last mutation allows write skew, which the simulator detects at seed 25. So the driver also sent pairs of transactions that each
+check the item that the other writes. Both committed in 14 of 1,338 pairs with the mutation, and in none of 39,177 on 8efdfd4.
+
+### Gaps
+
+- The runner's own load still does not detect that write skew.
+- The replay at 570 s was not repeated on 3737e3b.
+- In step 1 on 8efdfd4, only 260 to 420 transactions committed per second, against 840 to 1,160 before it. The cores were reduced and
+  shared, and the JVMs were cold, so these runs say nothing about goodput under overload.
+- No run had power loss, one-way partitions, relays, the warm-up, a backup with several workers or a restore into another cluster.
