@@ -3,6 +3,270 @@
 [The manual](../docs/benchmarks.md) has the current figures. This page has their remaining details, and then the figures
 that they replaced.
 
+## `8efdfd4`: five and seven loops
+
+[The manual's command](../docs/benchmarks.md#purchases), alternating on new clusters. Each cluster ran 60,000/s and then the higher rate.
+Every audit passed, and the vCPUs waited under 2 s for the host in each run.
+
+| loops | rate | goodput | within 1 s (%): all, hot | p50 at a, b, c (ms) | p99: all, hot (ms) | CPU µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 | 60,000 | 60,027 | 100, 100 | 44.0, 43.6, 71.0 | 106, 323 | 115.8 |
+| 5 | 60,000 | 59,991 | 100, 100 | 43.8, 43.5, 63.5 | 89, 277 | 139.0 |
+| 5 | 60,000 | 60,048 | 100, 100 | 44.0, 43.6, 63.6 | 89, 275 | 142.1 |
+| 7 | 60,000 | 60,013 | 100, 100 | 55.2, 52.0, 72.1 | 116, 398 | 119.1 |
+| 7 | 60,000 | 60,080 | 100, 100 | 48.9, 50.9, 63.8 | 107, 349 | 140.4 |
+| 7 | 60,000 | 59,971 | 100, 99.995 | 55.5, 52.2, 72.2 | 120, 433 | 120.1 |
+| 5 | 125,000 | 125,066 | 99.983, 99.13 | 72.1, 64.2, 84.5 | 234, 964 | 65.1 |
+| 5 | 125,000 | 125,042 | 99.994, 99.71 | 69.1, 62.7, 82.9 | 193, 786 | 62.5 |
+| 5 | 125,000 | 125,004 | 99.997, 99.85 | 67.3, 61.6, 81.9 | 182, 718 | 58.2 |
+| 7 | 140,000 | 139,935 | 99.995, 99.74 | 67.5, 61.8, 82.2 | 193, 774 | 65.5 |
+| 7 | 140,000 | 139,963 | 99.981, 99.08 | 73.3, 65.4, 85.9 | 226, 975 | 72.8 |
+| 7 | 140,000 | 139,890 | 99.994, 99.70 | 68.9, 62.7, 83.0 | 199, 798 | 69.2 |
+
+The manual's other workloads and operations ran once each on another guest, whose host was contended. The vCPUs waited 217 s (number
+keys, then binary keys on that cluster), 147 s (single table), 60 s (25 items), 15 s (2 KB items), 81 s (HTTP/1.1, then the stock client)
+and 122 s (operations). The warm-up was 17 s, or 6 s for a second step. Every audit passed. In the manual's order, 99.5, 98.1, 72.2, 99.1,
+46.9, 96.7 and 98.0% of the hot transactions were on time. Goodput was 91,107/s with a single table and 18,911/s with 2 KB items.
+
+Worse than in 0.1.0, for causes that were not isolated: 2 KB items (63.0% on time against 99.69%), a small `Scan` (33,800/s against
+66,200), large `TransactWriteItems` (527/s against 686), unsuccessful large writes (3,555 against none) and the p50 of `DescribeTable` (320 ms against 64).
+
+## `0f5cdb6` against `7f39cdd`
+
+Alternating on new clusters with five loops. Every audit passed. Cells list the three runs in order.
+
+    scripts/benchmark-one-machine.sh data --members 3000000 --rate 100000 --warmup-seconds 15 --seconds 15 \
+      -- --members 3000000 --rate 140000 --warmup-seconds 8 --seconds 20 --threads 10
+
+| commit | rate | goodput | within 1 s (%) | p50 (ms) | p99 (ms) | CPU µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| `7f39cdd` | 100,000 | 92,898; 100,073; 99,847 | 92.862; 99.995; 99.999 | 125; 71.0; 64.9 | 5,001; 173; 161 | 97.3; 73.3; 62.6 |
+| `0f5cdb6` | 100,000 | 99,951; 99,912; 100,027 | 99.999 each | 66.5; 65.8; 67.4 | 164; 162; 165 | 61.1; 59.7; 66.1 |
+| `7f39cdd` | 140,000 | 124,312; 124,066; 129,599 | 88.7; 88.6; 92.5 | 127; 137; 137 | 5,001 each | 77.1; 77.8; 73.5 |
+| `0f5cdb6` | 140,000 | 136,351; 127,207; 134,420 | 97.36; 90.9; 96.0 | 92; 113; 97 | 5,001 each | 66.0; 73.6; 68.4 |
+
+## Release 0.1.0: the published figures
+
+On 12 cores shared by all three sites, Wold sustains **110,000 transactions/s for three minutes at 79 to 81 CPU µs each**, with a
+median latency of 70, 62 and 82 ms at the three sites. That rate has no margin: other hosts held 100,000/s but
+[not 110,000/s](#against-the-baseline-010). At 40,000/s the medians are 44, 44 and 64 ms, and a transaction costs 191 µs.
+Pipelined PostgreSQL, in turn on the same cores, did not sustain 40,000/s for three minutes. Its best 30 s run on such a machine was
+70,000/s at 97 µs. The design's targets of 140,000/s and 48 µs are not met; [the journal](cpu-per-transaction.md) has the
+cost of each stage.
+
+[failover.md](../docs/failover.md) has the figures under faults, [scale.md](../docs/scale.md) those of larger clusters, and
+[sizing.md](../docs/sizing.md) what follows from them.
+
+### Method (0.1.0)
+
+[workload.md](../docs/workload.md) defines the purchase workload, goodput, the sustained rate and the audit. Every run here passed
+its audit, except one over HTTP/1.1 that could not be audited. The commit is `6f17da2`, unless a section names `c44832f`, which
+differs only in its retry hints. [The journal](measurements.md) has more columns and older figures.
+
+- The machine is a KVM guest with 32 AMD EPYC vCPUs, 125 GiB and one virtual disk. An access that misses the 1 MiB L2
+  cache takes about 180 ns on it, and identical runs differ by up to 20% with the load of the host.
+- Each site is one node with 12 GiB and otherwise default settings, which give five loops. The nodes share cores 0-11 and the
+  disk, and the generator has other cores. Round trips are 40, 60 and 80 ms. Requests are signed, over HTTP/2 without TLS.
+- CPU per transaction is the user and system time of all three nodes. It includes the loops' fixed cost, so it is higher
+  at low rates. Once the cores are 72% busy, the [loop period](loop-period.md) grows to 3 ms, which lowers that cost and
+  raises the latency.
+- Peer frames are compressed only between machines, so these CPU figures exclude that: 3.6 µs on a leader and 1 µs on a
+  follower.
+
+```sh
+taskset -c 0-11 ./wold cluster start --dir data --nodes-per-site 1 --memory 12288
+taskset -c 12-27 ./wold bench --cluster data/cluster.json --rate 110000 --warmup-seconds 34 --seconds 180 --threads 12 \
+  --timeline sustained.csv
+scripts/plot-timeline sustained.csv sustained.png
+```
+
+`scripts/benchmark-one-machine.sh` starts a cluster, runs the benchmark and removes the cluster in one command.
+
+### Sustained rate (0.1.0)
+
+6,000,000 members and 1,000,000 merchants. The rows ran in this order, each on a new cluster unless it says otherwise, and each of Wold's three-minute
+runs had a compaction of about 70 s at every site. [PostgreSQL's configuration and driver](peers/README.md) are in the journal.
+
+| system | offered per second | seconds | within 1 s: all, hot | CPU µs | p50 at a, b, c (ms) | p99 (ms) |
+| --- | --- | --- | --- | --- | --- | --- |
+| target | 140,000 | | 99.9% | 48 | | |
+| PostgreSQL 18.6, pipelined | 48,000 | 180 | 37.1% | 512 | 2,253, 1,784, 1,128 | over 5,000 |
+| Wold | 95,000 | 180 | 99.998%, 99.89% | 78 | 65, 60, 80 | 159 |
+| PostgreSQL | 40,000 | 180 | 55.8% | 371 | 850, 889, 874 | over 5,000 |
+| **Wold** | **110,000** | 180 | **99.991%**, 99.57% | **79** | 70, 62, 82 | 178 |
+| PostgreSQL, with larger buffers and no checkpoint | 40,000 | 180 | 69.5% | 308 | 616, 682, 679 | up to 2,329 |
+| **Wold**, profiled after its first 180 s | **110,000** | 212 | **99.986%**, 99.31% | **81** | 71, 63, 83 | 185 |
+| Wold, `--http 1.1`, next on that cluster | 110,000 | 60 | collapsed | | | over 5,000 |
+| Wold, `--http 1.1`, too short for a compaction | 85,000 | 28 | 99.995%, 99.76% | 112 | 69, 62, 82 | 170 |
+
+- **No rate above 110,000/s was tried.** At that rate the nodes used 8.7 to 8.9 cores, and the leader's five loops were up to 80% busy.
+- **PostgreSQL's sustained rate for three minutes was not found.** It is below 40,000/s, for a cause that was not isolated, and the
+  CPU figures of its failed runs are no measure of its cost. For 30 s it has held 45,000/s at 189 µs and 52,000/s at 146 to 169 µs
+  on this kind of machine, and once 70,000/s at 97 µs.
+- **HTTP/1.1 does not sustain 110,000/s.** The generator reached its limit of 16,000 connections, requests timed out and were
+  resent, and goodput fell below 10,000/s after 25 s. The generator did not learn every outcome within its 120 s, so that run has no
+  audit. With 1,000,000 members, HTTP/1.1 also held [90,000/s for 15 s](#other-workloads-010).
+
+![Goodput and p99 at 110,000 transactions/s](images/sustained.png)
+
+### Against the baseline (0.1.0)
+
+Each pair ran alternately on an idle machine of the same kind, three times each on new clusters, with 1,000,000 members. The
+runs are too short for compaction in steady state. `baseline` is the first working version, and `1b87b39` precedes the third
+round of tuning. `c44832f` differs from `6f17da2` only in its retry hints.
+
+| commit | offered per second | seconds | within 1 s (%) | CPU µs | p50 at site a (ms) |
+| --- | --- | --- | --- | --- | --- |
+| `baseline` | 30,000 | 30 | 0.1, 98.7, 0.6 | collapsed, 209, collapsed | 5,001, 167, 5,001 |
+| `89e1cd1` | 110,000 | 30 | 92.0, 80.8, 99.899 | 93, 111, 67 | 179, 5,001, 68 |
+| `1b87b39` | 80,000 | 20 | 83.3, 100, 99.997 | 131, 122, 127 | 133, 48, 55 |
+| `c44832f` | 80,000 | 20 | 99.949, 100, 99.996 | 103, 87, 82 | 58, 49, 59 |
+
+- **`89e1cd1` missed 99.9% at 110,000/s in all three runs.** Its goodput was 101,100, 88,800 and 109,900/s, and the failures were
+  mostly at site a, whose node used 5.4 cores in the first two runs. These runs have fewer members, and so more conflicts, than those
+  of the sustained rate; the cause was not isolated. `6f17da2`, which differs by one placement rule for five replicas,
+  [held 100,000/s](measurements.md#the-final-commit-against-the-baseline) three times with the same data set.
+- The goodput of `baseline` was 38, 29,600 and 173/s. In its best run, only 39% of the hot transactions finished within 1 s.
+- The host was contended during the second run of `89e1cd1` and the first of `1b87b39`.
+
+### Twenty minutes at 40,000/s (0.1.0)
+
+Commit `c44832f` on a new cluster with 6,000,000 members, and `--rate 40000 --seconds 1200 --threads 4 --tick-micros 250`. That is
+36% of the sustained rate; the latency targets apply at 50%. Site c kept its files on tmpfs, to save disk space; a commit waits
+only for sites a and b. For part of the run, fault checks used ten other cores and the same disk. Misses are bold.
+
+| measure | result | target |
+| --- | --- | --- |
+| Within 1 s | All but 20 of 48 million, with no refusal or error | 99.9% |
+| CPU per transaction | 191 µs; 192 µs in the last ten minutes, with a full and expiring ledger | |
+| p50 at sites a, b, c: transactions | 43.8, 43.5, 63.7 ms | 45, 45, 65 |
+| p50 at sites a, b, c: strong reads | 42.6, 42.6, 62.8 ms | 45, 45, 65 |
+| p99 | 88 ms | 130 |
+| Hot merchants | 99.998% within 1 s, **p99 312 ms** | 99.9%, 300 |
+| p99.9 | 212 ms; 125 ms for ordinary transactions, whose maximum was 317 ms | no stall |
+| Median p99.9 of the 100 ms intervals | 197 ms during the four compactions, 195 ms outside them | no stall |
+| Resident memory in the last ten minutes | **Rising by 11 to 17 MiB per minute** on each node | flat |
+| Ledger | 24.6 million tokens at 52 bytes each | 64 bytes |
+| Disk | at most 23 to 30 GB per site | |
+| Restart of the leader after `kill -9`, with 21 million tokens | ready in 9.97 s, on shared cores | 10 s |
+
+**Memory is not flat within twenty minutes.** RocksDB's block cache is still filling with the filter and index blocks of the growing
+store, by 10 to 12 MiB per minute. Its limit is 609 MiB on a 12 GiB node, which that rate would reach after about 50 minutes
+(an extrapolation). The remaining 1 to 7 MiB per minute were not attributed.
+
+| minute | resident at a, b, c (MiB of 12,288) | block cache at a, b, c (MiB) | ledger (MiB) |
+| --- | --- | --- | --- |
+| 0 | 5,593, 5,579, 5,539 | 17, 17, 18 | 24 |
+| 5 | 6,272, 6,251, 6,253 | 106, 104, 104 | 610 |
+| 10 | 6,957, 6,933, 6,969 | 171, 165, 166 | 1,209 |
+| 15 | 7,020, 7,001, 7,045 | 225, 223, 224 | 1,210 |
+| 20 | 7,157, 7,071, 7,132 | 280, 269, 273 | 1,240 |
+
+The plot's two periods of higher p99 are those in which the loop period had grown, and p50 rose to about 55 ms. Their share in
+the hot merchants' miss was not measured.
+
+![Goodput and p99 over twenty minutes](images/long-run.png)
+
+### Variants at half the rate (0.1.0)
+
+Commit `6f17da2` at 47,500/s, with 1,000,000 members and `--tick-micros 250`, for 40 s each and in this order. Fewer members
+cause more conflicts than above. Misses are bold.
+
+| variant | within 1 s | p50 at a, b, c (ms) | strong reads (ms) | p99: all, ordinary (ms) | hot within 1 s, p99 (ms) | target for hot | CPU µs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| target for standard | 99.9% | 45, 45, 65 | 45, 45, 65 | 130 | | | |
+| standard | 100% | 43.5, 43.2, **70.5** | 42.4, 42.4, **68.8** | **130.1**, 88 | 100%, **325** | 99.9%, 300 | 149 |
+| `--variant skewed-hot` | 99.14% | 44.6, 44.0, 64.0 | 43.3, 43.0, 63.0 | 506, 97 | 56.7% | | 169 |
+| standard | 100% | **46.4, 45.2, 65.2** | 44.4, 43.6, 63.6 | 127, 104 | 100%, **376** | 99.9%, 300 | 164 |
+| `--variant no-jitter` | 99.999% | 46.3, 45.9, 64.1 | 44.1, 44.3, 63.0 | 127, 100 | 99.94%, 478 | 99% | 174 |
+| `--variant single-table` | 99.997% | 57.8, 53.3, 73.3 | 51.6, 48.1, 68.2 | 153, 121 | 99.85%, 675 | 99% | 165 |
+| new cluster with `--profile far` | 99.83% | 94.1, 91.0, 131.1 | 90.1, 86.9, 126.9 | 482, 261 | **91.5%** | 98% | 135 |
+| the same cluster again | 99.90% | 88.4, 90.5, 123.3 | 86.1, 89.2, 122.4 | 467, 246 | **94.8%** | 98% | 145 |
+
+- The probable cause of the misses is the [loop period](loop-period.md). A node whose cores are 72% busy lengthens it
+  to 3 ms, and these runs are near that threshold. The period was not recorded.
+- `skewed-hot` may move the p99 of ordinary transactions by 10%. Its 97 ms lie between the 88 and 104 ms of the standard runs.
+- `--variant single-counter`, 1,000 clients without jitter on one item, commits 23.5 per second, against a target of 20.
+
+### Other workloads (0.1.0)
+
+One run of 15 s each, with 1,000,000 members. Rows marked * measured `6f17da2`, and the others `c44832f`. A node under less
+load iterates more often, so compare CPU only between rows near their limits.
+
+| options | rate | within 1 s | p50 at a, b, c (ms) | p99 (ms) | CPU µs |
+| --- | --- | --- | --- | --- | --- |
+| standard, HTTP/2, median of three runs of 30 s* | 100,000 | 99.998% | 64, 59, 79 | 183 | 63 |
+| `--http 1.1` | 90,000 | 99.987% | 70, 62, 82 | 210 | 103 |
+| `--key-type number` | 95,000 | 99.996% | 64, 60, 80 | 184 | 67 |
+| `--key-type binary` | 95,000 | 99.998% | 60, 56, 78 | 166 | 66 |
+| `--variant single-table`* | 80,000 | 99.968% | 68, 61, 81 | 226 | 84 |
+| `--variant single-table` | 95,000 | **90.5%** | 181, 107, 126 | 5,001 | 101 |
+| `--items 25`, which is 5.5 times the mean* | 11,666 | 100% | 46, 45, 65 | 194 | 717 |
+| `--items 25`* | 14,000 | 99.976% | 64, 57, 83 | 338 | 476 |
+| `--items 25` | 16,000 | **45.5%** | 5,001, 825, 922 | 5,001 | 1,205 |
+| `--items 25`, next on that cluster | 13,600 | **26.3%** | 5,001 at each | 5,001 | 2,209 |
+| `--item-bytes 2048`, 300,000 members | 23,333 | **99.80%** | 47, 46, 66 | 533 | 392 |
+| `--item-bytes 2048`, 300,000 members | 30,000 | **99.69%** | 63, 59, 79 | 501 | 246 |
+
+The target is 99.9%. With 25 items, goodput fell to half of the sustained rate or less under overload, and the cause was not
+isolated. Each run with 2 KB items had one short period with late transactions, and evacuation failures and a full collection on one
+node, with pauses of up to 87 ms.
+
+[sizing.md](../docs/sizing.md) has a data set of five times the memory.
+
+### Bursts (0.1.0)
+
+Commit `6f17da2` with `--variant burst --rate 90000 --burst-seconds 30 --seconds 40 --threads 14` and 1,000,000 members, three
+runs each.
+
+| factor | goodput during it (1,000/s) | target | refusals (1,000/s) | latency normal after (s) | target |
+| --- | --- | --- | --- | --- | --- |
+| 1.3 | 112.7, 115.5, 116.8 | 81 | 10.9, 3.9, 0 | **2.1, 3.2**, 1.5 | 2 |
+| 3 | 91.1, 101.5, 96.6 | 78 | 282, 289, 285 | 1.0, 1.0, 1.2 | 2 |
+
+- The goodput targets take 90,000/s as the sustained rate, and the second takes 1 µs for a refusal. The cluster sustains more,
+  so the smaller burst barely overloads it. For a sustained rate of 110,000/s they would be 99,000 and 96,000/s, and one
+  threefold burst would miss.
+- After the smaller bursts, refusals ended at once. The cause of the two slow recoveries was not isolated.
+- In the first 3 s of a threefold burst, goodput was only 20,000 to 56,000/s. The longest collector pause was 231 ms, and two of
+  the three runs had a full collection.
+- The generator dropped up to 0.7% of the arrivals in the threefold bursts.
+
+### Other operations (0.1.0)
+
+One run of `--variant operations --rate 2000 --seconds 2 --warmup-seconds 1 --threads 12` on a warm cluster of `c44832f`. Clients
+are added until requests queue, so latencies, which cover all sites, are those near saturation. Small items have 100 bytes, with
+4 in a batch or page. Large items have 16 KB, with 25 in a batch or page. CPU is per request, over three sites.
+
+| operation | small: per second | p50, p99 (ms) | CPU µs | large: per second | p50, p99 (ms) | CPU µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| `GetItem` | 276,000 | 50, 82 | 22 | 61,900 | 63, 350 | 149 |
+| `BatchGetItem` | 83,100 | 120, 224 | 99 | 2,210 | 100, 152 | 2,922 |
+| `TransactGetItems` | 90,300 | 118, 188 | 97 | 93 | 88, 117 | 21,016 |
+| `Query` | 38,500 | 80, 151 | 287 | 1,560 | 107, 209 | 5,489 |
+| `Scan` | 66,200 | 138, 210 | 167 | 1,180 | 118, 204 | 9,038 |
+| `PutItem` | 256,000 | 59, 112 | 35 | 14,500 | 95, 261 | 716 |
+| `UpdateItem` | 241,000 | 65, 141 | 36 | 19,600 | 83, 201 | 412 |
+| `DeleteItem` | 303,000 | 51, 91 | 32 | 232,000 | 50, 82 | 37 |
+| `BatchWriteItem` | 79,600 | 72, 154 | 130 | 600 | 114, 194 | 14,326 |
+| `TransactWriteItems` | 84,800 | 92, 196 | 123 | 686 | 76, 166 | 11,199 |
+| `DescribeTransaction` | 326,000 | 43, 72 | 28 | | | |
+| `CancelTransaction` | 270,000 | 50, 88 | 34 | | | |
+
+- Large `TransactGetItems` stayed far below saturation, at 2 cores, so its rate and CPU show neither its limit nor its cost.
+- A small `Query` costs the most for its size. [The journal](gateway.md#other-operations) traces that to RocksDB's seek
+  through the sorted runs.
+- 1,223 small `TransactWriteItems` requests were unsuccessful, and no others. Most large `DeleteItem` requests find no item.
+- The p50 of `DescribeTable`, `CreateTable` and `DeleteTable` is 64, 92 and 402 ms.
+
+Reads of counters that each get 10 purchases/s at the same time all succeeded, and returned every item:
+
+| read | p50, p99 (ms) |
+| --- | --- |
+| `GetItem`; `Query` | 54, 101; 60, 102 |
+| `Scan` page | 85, 112 |
+| `BatchGetItem` or `TransactGetItems` of 2; of 4 | 82, 106; 83, 107 |
+
 ## Release 0.1.0: sustained rate and twenty minutes
 
 - The warm-up was 34 s, of which 10 s are at the full rate. Each system ran alone, except that the next cluster's start overlapped
