@@ -212,7 +212,7 @@ The target is 99.9%. With 25 items, goodput fell to half of the sustained rate o
 isolated. Each run with 2 KB items had one short period with late transactions, and evacuation failures and a full collection on one
 node, with pauses of up to 87 ms.
 
-[sizing.md](../docs/sizing.md) has a data set of five times the memory.
+[Another run](scale-runs.md#data-five-times-the-memory) has a data set of five times the memory.
 
 ### Bursts (0.1.0)
 
@@ -452,7 +452,7 @@ One run of 8 s each, with 1,000,000 members, on the same cluster.
 | `--items 25`, which is 5.5 times the mean | 11,666 | 100% | 47, 46, 66 | 200 | 735 |
 | `--item-bytes 2048`, 300,000 members | 23,333 | 99.08% | 53, 52, 72 | 965 | 383 |
 
-[sizing.md](../docs/sizing.md#data-five-times-the-memory) has a data set of five times the memory.
+[sizing.md](scale-runs.md#data-five-times-the-memory) has a data set of five times the memory.
 
 ### Bursts
 
