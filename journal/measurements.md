@@ -766,3 +766,13 @@ ramp, 10 s measured), while test suites and fault runs loaded cores 16-31. Every
 
 This shows the overload control, not the speed: the baseline collapses where the later commit still finishes 56,000/s in
 time.
+
+## 2 KB items in turn with 7f39cdd
+
+The run with 63% on time suggested a regression, which three alternating pairs on new clusters did not confirm. They ran
+`--members 300000 --item-bytes 2048 --rate 30000 --warmup-seconds 8 --seconds 15`, and every audit passed.
+
+| commit | within 1 s, % | CPU µs |
+| --- | --- | --- |
+| 7f39cdd | 98.982, 99.999, 100 | 230, 267, 265 |
+| 3737e3b | 100, 100, 100 | 273, 267, 263 |

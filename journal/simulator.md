@@ -229,4 +229,4 @@ The effect on a real cluster was not measured.
 
 Of seeds 1 to 100,000 on 8efdfd4, only 55700 failed: one shard had no leader for over 60 s. A restarted node's first answer from a peer came 9 s late, across a
 suspension, and became its estimate of the round trip. Its election timeout was then 36 to 72 s, and the other two voters were recovering and needed its vote. The estimate now
-rises by at most the suspicion timeout in each window.
+rises by at most the suspicion timeout in each window. With that fix, 3737e3b passes all 100,000 seeds.
