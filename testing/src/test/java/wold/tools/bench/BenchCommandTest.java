@@ -7,9 +7,9 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -25,6 +25,9 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import wold.api.SmallCluster;
 import wold.tools.bench.http.BlockingClient;
+import wold.tools.bench.workload.Dataset;
+import wold.tools.bench.workload.HistoryRow;
+import wold.tools.bench.workload.KeyType;
 import wold.tools.cluster.LocalCluster;
 import wold.tools.cluster.NetworkProfile;
 
@@ -82,8 +85,8 @@ class BenchCommandTest {
     @ParameterizedTest
     @CsvSource({
         "--variant single-table --client stock",
-        "--key-type number --items 25 --rate 20",
-        "--key-type binary --item-bytes 2048",
+        "--key-type number --items 25 --rate 20 --history-rows 3 --statement-rate 20",
+        "--key-type binary --item-bytes 2048 --history-rows 1 --statement-rate 20",
         "--variant single-counter --clients 5"
     })
     void passesTheAuditInEachShape(String options) {
@@ -142,9 +145,8 @@ class BenchCommandTest {
     }
 
     @Test
-    void sumsResultsAndFillerOverATreeOfGenerators() throws IOException {
-        String options =
-                "--table-prefix tree_ --run-id tree --filler-items 3000 --threads 1 --connections 1 --generator ";
+    void sumsResultsAndHistoryOverATreeOfGenerators() {
+        String options = "--table-prefix tree_ --run-id tree --history-rows 6 --threads 1 --connections 1 --generator ";
         List<CompletableFuture<Run>> others = IntStream.range(1, 7)
                 .mapToObj(index -> CompletableFuture.supplyAsync(
                         () -> runBench(options + index + "/7 --site " + (index == 6 ? "c" : "a")),
@@ -153,18 +155,47 @@ class BenchCommandTest {
         JsonNode report = runBench(options + "0/7 --site a").requireReport();
         assertThat(others)
                 .allSatisfy(other -> assertThat(other.join().exitCode()).isZero());
-        long fillerCount = report.at("/conditions/filler_items").asLong();
-        assertThat(fillerCount).isGreaterThanOrEqualTo(3000);
-        useApi(client -> {
-            Map<String, Object> request = new HashMap<>(Map.of("TableName", "tree_event_history", "Select", "COUNT"));
-            long storedCount = 0;
-            do {
-                JsonNode page = client.call("Scan", request);
-                storedCount += page.path("Count").asLong();
-                request.put("ExclusiveStartKey", page.get("LastEvaluatedKey"));
-            } while (request.get("ExclusiveStartKey") != null);
-            assertThat(storedCount).isEqualTo(fillerCount);
-        });
+        assertThat(report.at("/audit/history_rows").asLong()).isEqualTo(3000);
+    }
+
+    @Test
+    void findsAnAlteredAndAMissingHistoryRow() throws IOException {
+        String options = "--table-prefix history_ --history-rows 7";
+        JsonNode report = runBench(options + " --statement-rate 100").requireReport();
+        assertThat(report.at("/statements/count").asLong()).isPositive();
+
+        var dataset = new Dataset("history_", 500, 500, false, KeyType.STRING, 0, 7);
+        Map<String, Object> sampledTime = Map.of("N", Long.toString(HistoryRow.SAMPLE_START_MILLIS));
+        useApi(client -> client.call(
+                "UpdateItem",
+                Map.of(
+                        "TableName",
+                        "history_events",
+                        "Key",
+                        createHistoryKey(dataset, 9),
+                        "UpdateExpression",
+                        "SET created_at = :time",
+                        "ExpressionAttributeValues",
+                        Map.of(":time", sampledTime))));
+        assertThat(runBench(options).output()).contains("member 9 has a history row that was not loaded");
+
+        useApi(client -> Parallel.runTasks(
+                500,
+                32,
+                member -> client.call(
+                        "DeleteItem",
+                        Map.of("TableName", "history_events", "Key", createHistoryKey(dataset, (int) member)))));
+        assertThat(runBench(options + " --statement-rate 100").output())
+                .contains("expected 3500 history rows, found 3000", "has 6 history rows, expected 7");
+    }
+
+    private static Map<String, Object> createHistoryKey(Dataset dataset, int member) {
+        HistoryRow row = HistoryRow.createRow(dataset, member, 0);
+        return Map.of(
+                "member_id",
+                Map.of("S", "member-%010d".formatted(member)),
+                "event_id",
+                Map.of("S", new UUID(row.eventIdHigh(), row.eventIdLow()).toString()));
     }
 
     @ParameterizedTest
@@ -172,6 +203,8 @@ class BenchCommandTest {
         "--phases 5,--phases",
         "--rate 0,--rate must be",
         "--items 3,--items",
+        "--statement-rate 101,--statement-rate",
+        "--variant single-table --history-rows 1,has no event table",
         "--generator 2/2,--generator must be",
         "--generator 0/2,--run-id",
         "--site z,--site must be",

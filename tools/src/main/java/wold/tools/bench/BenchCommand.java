@@ -107,10 +107,7 @@ public final class BenchCommand implements Callable<Integer> {
                 return 1;
             }
             target.addDiskUsage(report.addLine("conditions"));
-            long fillerItemCount = run.countFillerItems();
-            if (fillerItemCount > 0) {
-                report.addLine("conditions").add("filler_items", fillerItemCount);
-            }
+
             if (!generator.phaseEndSeconds.isEmpty()) {
                 Figures.addPhases(report, result.measurements().timeline(), plan.schedule(), generator.phaseEndSeconds);
             }

@@ -51,13 +51,10 @@ final class BenchRun {
 
     /** Joins the other generators and loads the tables. Precedes a run. */
     void loadTables(ConflictMode conflictMode) {
-        rendezvous.joinRun(
-                plan + ", " + conflictMode + ", filler " + options.fillerItemCount + ", load only " + options.loadOnly);
+        rendezvous.joinRun(plan + ", " + conflictMode + ", load only " + options.loadOnly);
         try {
             loader.loadDataset(rendezvous, generator, options.loadConcurrency, conflictMode, progress);
-            if (options.fillerItemCount > 0) {
-                loader.loadFiller(rendezvous, options, progress);
-            }
+
         } catch (BenchException e) {
             rendezvous.reportFailure(e);
             throw e;
@@ -78,10 +75,6 @@ final class BenchRun {
             var readers = new HotReaders(target.getClient(), plan);
             return () -> readers.stopReaders(report);
         });
-    }
-
-    long countFillerItems() {
-        return loader.countFillerItems();
     }
 
     long getStartWallMillis() {

@@ -5,9 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Function;
 import java.util.stream.LongStream;
 import wold.item.KeyLayout;
 import wold.tools.bench.http.BlockingClient;
@@ -19,14 +16,22 @@ import wold.tools.bench.workload.RequestWriter;
 final class BulkWriter {
     private static final int BATCH_ITEMS = 25;
 
+    /** A shard's progress is saved after this many history rows. */
+    private static final int CHUNK_ROW_COUNT = 250_000;
+
     private final ShardClients shards;
     private final Dataset dataset;
     private final int concurrency;
     private final ConcurrentLinkedQueue<RequestWriter> idleWriters = new ConcurrentLinkedQueue<>();
 
-    /** Writes every {@code laneCount}th batch of a shard, whose items have {@code indexes}. */
-    private interface Lane {
-        void writeBatches(BlockingClient client, int[] indexes, int firstBatch, int laneCount);
+    /** Writes the items with {@code indexes}, which belong to {@code shard}. */
+    private interface ShardWriter {
+        void writeShard(int shard, int[] indexes);
+    }
+
+    /** Returns the body of the batch with a shard's items from {@code startOrdinal} to {@code endOrdinal}, exclusive. */
+    private interface BodyWriter {
+        byte[] writeBody(RequestWriter writer, long startOrdinal, long endOrdinal);
     }
 
     BulkWriter(ShardClients shards, Dataset dataset, int concurrency) {
@@ -36,47 +41,63 @@ final class BulkWriter {
     }
 
     void writeOpeningState(Entity entity, ProgressPrinter.Step step) {
-        runLanes(entity, concurrency, (client, indexes, firstBatch, laneCount) -> {
-            for (int start = firstBatch * BATCH_ITEMS; start < indexes.length; start += laneCount * BATCH_ITEMS) {
-                int[] batch = Arrays.copyOfRange(indexes, start, Math.min(start + BATCH_ITEMS, indexes.length));
-                writeBatch(client, writer -> writer.writeOpeningState(entity, batch, ThreadLocalRandom.current()));
-                step.addItems(batch.length);
+        writeShards(
+                entity,
+                (shard, indexes) -> writeBatches(
+                        shard,
+                        0,
+                        indexes.length,
+                        step,
+                        (writer, start, end) -> writer.writeOpeningState(
+                                entity,
+                                Arrays.copyOfRange(indexes, (int) start, (int) end),
+                                ThreadLocalRandom.current())));
+    }
+
+    /** Writes the history rows that {@code controlTable} does not record as written. */
+    void writeHistory(ControlTable controlTable, ProgressPrinter.Step step) {
+        writeShards(Entity.ACCOUNT, (shard, members) -> {
+            String topic = "history/" + shard;
+            String part = dataset.getTable(Entity.EVENT).name();
+            long rowCount = (long) members.length * dataset.historyRowsPerMember();
+            long writtenCount =
+                    controlTable.findValue(topic, part).map(Long::parseLong).orElse(0L);
+            while (writtenCount < rowCount) {
+                long chunkEnd = Math.min(rowCount, writtenCount + CHUNK_ROW_COUNT);
+                writeBatches(
+                        shard,
+                        writtenCount,
+                        chunkEnd,
+                        step,
+                        (writer, start, end) -> writer.writeHistory(members, start, end));
+                controlTable.putValue(topic, part, Long.toString(chunkEnd));
+                writtenCount = chunkEnd;
             }
         });
     }
 
-    /**
-     * Adds this generator's part of {@code totalCount} history rows, spread over the members, and stops early after
-     * {@code timeoutSeconds}. Returns the number of rows written.
-     */
-    long writeHistory(long totalCount, int timeoutSeconds, ProgressPrinter.Step step) {
-        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
-        long batchCount = Math.ceilDiv(totalCount, (long) shards.getShardCount() * BATCH_ITEMS);
-        var writtenCount = new LongAdder();
-        // With a lane for every shard, all have rows when the timeout ends the step.
-        int laneLimit = Math.max(concurrency, shards.getOwnedShards().size());
-        runLanes(Entity.ACCOUNT, laneLimit, (client, members, firstBatch, laneCount) -> {
-            for (long batch = firstBatch;
-                    batch < batchCount && members.length > 0 && System.nanoTime() - deadlineNanos < 0;
-                    batch += laneCount) {
-                int member = members[(int) (batch * members.length / batchCount)];
-                writeBatch(client, writer -> writer.writeHistory(member, BATCH_ITEMS, ThreadLocalRandom.current()));
-                writtenCount.add(BATCH_ITEMS);
-                step.addItems(BATCH_ITEMS);
-            }
-        });
-        return writtenCount.sum();
-    }
-
-    /** A shard has its own lanes, so that a slow node does not hold up the others. */
-    private void runLanes(Entity entity, int laneLimit, Lane lane) {
+    private void writeShards(Entity entity, ShardWriter writer) {
         List<Integer> ownedShards = shards.getOwnedShards();
         int[][] indexesByShard = groupByShard(entity);
-        int laneCount = Math.max(1, laneLimit / Math.max(1, ownedShards.size()));
-        Parallel.runTasks((long) ownedShards.size() * laneCount, laneLimit, task -> {
-            int shard = ownedShards.get((int) (task % ownedShards.size()));
-            lane.writeBatches(
-                    shards.getClient(shard), indexesByShard[shard], (int) (task / ownedShards.size()), laneCount);
+        Parallel.runTasks(ownedShards.size(), concurrency, task -> {
+            int shard = ownedShards.get((int) task);
+            writer.writeShard(shard, indexesByShard[shard]);
+        });
+    }
+
+    /** A shard has its own share of {@code concurrency}, so that a slow node does not delay the others. */
+    private void writeBatches(
+            int shard, long startOrdinal, long endOrdinal, ProgressPrinter.Step step, BodyWriter bodyWriter) {
+        BlockingClient client = shards.getClient(shard);
+        int shardConcurrency = Math.max(1, concurrency / shards.getOwnedShards().size());
+        Parallel.runTasks(Math.ceilDiv(endOrdinal - startOrdinal, BATCH_ITEMS), shardConcurrency, batch -> {
+            long start = startOrdinal + batch * BATCH_ITEMS;
+            long end = Math.min(endOrdinal, start + BATCH_ITEMS);
+            RequestWriter writer = Objects.requireNonNullElseGet(idleWriters.poll(), () -> new RequestWriter(dataset));
+            byte[] body = bodyWriter.writeBody(writer, start, end);
+            idleWriters.add(writer);
+            TableSetup.writeBatch(client, body);
+            step.addItems(end - start);
         });
     }
 
@@ -102,12 +123,5 @@ final class BulkWriter {
                     .toArray();
         }
         return indexesByShard;
-    }
-
-    private void writeBatch(BlockingClient client, Function<RequestWriter, byte[]> writeBody) {
-        RequestWriter writer = Objects.requireNonNullElseGet(idleWriters.poll(), () -> new RequestWriter(dataset));
-        byte[] body = writeBody.apply(writer);
-        idleWriters.add(writer);
-        TableSetup.writeBatch(client, body);
     }
 }

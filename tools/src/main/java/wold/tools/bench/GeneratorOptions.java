@@ -35,15 +35,6 @@ final class GeneratorOptions {
             description = "Batches in flight while loading; the audit scans an eighth as many segments at once.")
     int loadConcurrency = Math.clamp(64L * Runtime.getRuntime().availableProcessors(), 256, 1024);
 
-    @Option(
-            names = "--filler-items",
-            paramLabel = "N",
-            description = "Fill a table that transactions do not touch up to this many rows.")
-    long fillerItemCount;
-
-    @Option(names = "--filler-seconds", paramLabel = "N", description = "Stop adding those rows after this time.")
-    int fillerSeconds = 86_400;
-
     @Option(names = "--load-only", description = "Stop after loading.")
     boolean loadOnly;
 
@@ -93,8 +84,6 @@ final class GeneratorOptions {
         WorkloadOptions.checkRange("--threads", threadCount == null ? 1 : threadCount, 1, 256);
         WorkloadOptions.checkRange("--connections", connectionCount == null ? 1 : connectionCount, 1, 256);
         WorkloadOptions.checkRange("--load-concurrency", loadConcurrency, 1, 16_384);
-        WorkloadOptions.checkRange("--filler-items", fillerItemCount, 0, 1L << 40);
-        WorkloadOptions.checkRange("--filler-seconds", fillerSeconds, 1, 86_400);
         WorkloadOptions.checkRange("--gateways", gatewayCount, 0, 10_000);
         WorkloadOptions.checkRange("--wait-seconds", waitSeconds, 1, 86_400);
         WorkloadOptions.checkRange("--barrier-seconds", barrierSeconds, 1, 86_400);

@@ -12,7 +12,6 @@ final class Loader {
     private static final String TOPIC = "dataset";
     private static final String LOADING = "loading ";
     private static final String LOADED = "loaded ";
-    private static final String FILLER_TOPIC = "filler";
 
     private final Target target;
     private final BlockingClient client;
@@ -27,7 +26,8 @@ final class Loader {
         this.controlTable = controlTable;
         this.dataset = dataset;
         part = dataset.getTable(Entity.ACCOUNT).name();
-        size = "--members %d --merchants %d".formatted(dataset.memberCount(), dataset.merchantCount());
+        size = "--members %d --merchants %d".formatted(dataset.memberCount(), dataset.merchantCount())
+                + (dataset.historyRowsPerMember() == 0 ? "" : " --history-rows " + dataset.historyRowsPerMember());
     }
 
     void loadDataset(
@@ -51,46 +51,14 @@ final class Loader {
             for (Entity entity : List.of(Entity.ACCOUNT, Entity.MERCHANT, Entity.COUNTER)) {
                 writer.writeOpeningState(entity, step);
             }
+            if (dataset.historyRowsPerMember() > 0) {
+                writer.writeHistory(controlTable, step);
+            }
         }
         rendezvous.awaitAll("loaded");
         if (generator.index() == 0) {
             controlTable.putValue(TOPIC, part, LOADED + size);
         }
-    }
-
-    /** Adds rows to the history table until it has {@code options.fillerItemCount}, or {@code fillerSeconds} are over. */
-    void loadFiller(Rendezvous rendezvous, GeneratorOptions options, ProgressPrinter progress) {
-        long oldCount = Long.parseLong(rendezvous.agreeOnValue("filler", "", _ -> Long.toString(prepareFillerTable())));
-        if (oldCount >= options.fillerItemCount) {
-            return;
-        }
-        long addedCount;
-        try (ShardClients shards = target.connectToReplicas(ShardClients.Role.FOLLOWERS);
-                ProgressPrinter.Step step = progress.startStep("filler")) {
-            addedCount = new BulkWriter(shards, dataset, options.loadConcurrency)
-                    .writeHistory(options.fillerItemCount - oldCount, options.fillerSeconds, step);
-        }
-        String newCount = rendezvous.agreeOnValue("filled", Long.toString(addedCount), counts -> {
-            String sum = Long.toString(
-                    oldCount + counts.stream().mapToLong(Long::parseLong).sum());
-            controlTable.putValue(FILLER_TOPIC, part, sum);
-            return sum;
-        });
-        progress.printLine("filler: the table holds " + newCount + " items");
-    }
-
-    /** Returns the acknowledged filler rows of all runs. */
-    long countFillerItems() {
-        return controlTable.findValue(FILLER_TOPIC, part).map(Long::parseLong).orElse(0L);
-    }
-
-    private long prepareFillerTable() {
-        if (controlTable.findValue(FILLER_TOPIC, part).isEmpty()) {
-            checkAbsent(dataset.getHistoryTable());
-            controlTable.putValue(FILLER_TOPIC, part, "0");
-        }
-        createTable(dataset.getHistoryTable());
-        return countFillerItems();
     }
 
     private void prepareTables() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,7 +33,10 @@ public final class ShardClients implements AutoCloseable {
     /** The replicas that receive a shard's requests. */
     enum Role {
         LEADER,
-        /** They have the CPU to parse writes, which is half of a leader's work otherwise. */
+        /**
+         * They have the CPU to parse writes, which is half of a leader's work otherwise. Those in the generator's sites are
+         * preferred.
+         */
         FOLLOWERS
     }
 
@@ -41,6 +45,7 @@ public final class ShardClients implements AutoCloseable {
             BlockingClient gatewayClient,
             List<Endpoint> gateways,
             Generator generator,
+            List<String> generatorSites,
             Role role,
             BiFunction<List<String>, List<Endpoint>, BlockingClient> createClient) {
         ClusterReport placement =
@@ -54,13 +59,17 @@ public final class ShardClients implements AutoCloseable {
         Collections.shuffle(ownedShards, new Random(generator.index()));
         Map<Integer, String> urlByNodeId = placement.nodes().stream()
                 .collect(Collectors.toMap(ClusterReport.Node::id, ClusterReport.Node::endpoint));
+        Set<Integer> localNodeIds = placement.nodes().stream()
+                .filter(node -> generatorSites.contains(node.site()))
+                .map(ClusterReport.Node::id)
+                .collect(Collectors.toSet());
         List<String> sites = new ArrayList<>(List.of(GATEWAYS));
         List<Endpoint> endpoints = new ArrayList<>();
         gateways.forEach(gateway -> endpoints.add(new Endpoint(GATEWAYS, gateway.uri())));
         for (int shard : ownedShards) {
             List<Integer> nodeIds = role == Role.LEADER
                     ? List.of(placement.preferredLeaderIds().get(shard))
-                    : placement.followerIds().get(shard);
+                    : selectPreferred(placement.followerIds().get(shard), localNodeIds);
             List<String> urls = nodeIds.stream().map(urlByNodeId::get).toList();
             for (String url : urls) {
                 if (!sites.contains(url)) {
@@ -71,6 +80,13 @@ public final class ShardClients implements AutoCloseable {
             sitesByShard.put(shard, urls.stream().mapToInt(sites::indexOf).toArray());
         }
         client = createClient.apply(sites, endpoints);
+    }
+
+    /** Returns the {@code nodeIds} that are among {@code preferredIds}, or all if there is none. */
+    private static List<Integer> selectPreferred(List<Integer> nodeIds, Set<Integer> preferredIds) {
+        List<Integer> selectedIds =
+                nodeIds.stream().filter(preferredIds::contains).toList();
+        return selectedIds.isEmpty() ? nodeIds : selectedIds;
     }
 
     /** Returns the number of data shards in the cluster. */

@@ -109,6 +109,7 @@ public final class Target implements AutoCloseable {
                 client,
                 watcher.getEndpoints(),
                 loadSource.generator(),
+                IntStream.of(loadSource.sites()).mapToObj(base.sites()::get).toList(),
                 role,
                 (sites, endpoints) -> new BlockingClient(
                         loops,

@@ -33,6 +33,15 @@ final class WorkloadOptions {
     @Nullable
     Integer merchantCount;
 
+    @Option(names = "--history-rows", paramLabel = "N", description = "Earlier event rows to load for each member.")
+    int historyRowsPerMember;
+
+    @Option(
+            names = "--statement-rate",
+            paramLabel = "N",
+            description = "Queries per second for all event rows of a member, over all generators.")
+    int statementsPerSecond;
+
     @Option(names = "--variant", paramLabel = "NAME", description = "One of: ${COMPLETION-CANDIDATES}.")
     Variant variant = Variant.STANDARD;
 
@@ -79,7 +88,14 @@ final class WorkloadOptions {
                 "--merchants", merchants, TransactionFactory.getFirstOrdinaryMerchant(hotMerchantCount) + 1, 1 << 30);
         boolean isSingleCounter = variant == Variant.SINGLE_COUNTER;
         return new LoadPlan(
-                new Dataset(tablePrefix, memberCount, merchants, variant == Variant.SINGLE_TABLE, keyType, itemBytes),
+                new Dataset(
+                        tablePrefix,
+                        memberCount,
+                        merchants,
+                        variant == Variant.SINGLE_TABLE,
+                        keyType,
+                        itemBytes,
+                        historyRowsPerMember),
                 new TransactionFactory.Mix(
                         hotMerchantCount,
                         variant == Variant.SKEWED_HOT,
@@ -97,6 +113,7 @@ final class WorkloadOptions {
                         !isSingleCounter && variant != Variant.NO_JITTER),
                 clientKind,
                 isSingleCounter ? clientCount : 0,
+                (double) statementsPerSecond / ratePerSecond,
                 tickMicros);
     }
 
@@ -105,6 +122,8 @@ final class WorkloadOptions {
         checkRange("--seconds", seconds, 1, 86_400);
         checkRange("--warmup-seconds", warmupSeconds, 0, 86_400);
         checkRange("--members", memberCount, 500, Integer.MAX_VALUE - 100);
+        checkRange("--history-rows", historyRowsPerMember, 0, 1_000_000);
+        checkRange("--statement-rate, which cannot exceed --rate,", statementsPerSecond, 0, ratePerSecond);
         checkRange("--clients", clientCount, 1, 100_000);
         checkRange("--operation-seconds", operationSeconds, 1, 3600);
         checkRange("--item-bytes", itemBytes, 0, 32_768);
@@ -121,6 +140,14 @@ final class WorkloadOptions {
         }
         if (variant == Variant.SINGLE_TABLE && keyType != KeyType.STRING) {
             throw new BenchException("--variant single-table has string keys, so it cannot have another --key-type");
+        }
+        if (variant == Variant.SINGLE_TABLE && (historyRowsPerMember > 0 || statementsPerSecond > 0)) {
+            throw new BenchException(
+                    "--variant single-table has no event table for --history-rows or --statement-rate");
+        }
+        if (variant == Variant.SINGLE_COUNTER && statementsPerSecond > 0) {
+            throw new BenchException(
+                    "--variant single-counter has no arrival rate, so it cannot have a --statement-rate");
         }
         if (!tablePrefix.matches("[A-Za-z0-9_.-]{0,200}")) {
             throw new BenchException(

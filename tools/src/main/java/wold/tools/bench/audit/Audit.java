@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.List;
 import wold.tools.bench.workload.Dataset;
+import wold.tools.bench.workload.HistoryRow;
 import wold.tools.bench.workload.KeyType;
 import wold.tools.bench.workload.Transaction;
 
@@ -15,7 +16,7 @@ import wold.tools.bench.workload.Transaction;
  * @param purchaseCounts by merchant: the counter, minus the purchases among the event rows
  * @param pointTotals by merchant: the counter, minus the debits among the event rows
  * @param events by member: this run's stored event rows, minus the ones reported committed
- * @param itemCounts the scanned items, by {@link Dataset.Entity} ordinal
+ * @param itemCounts the scanned items, by {@link Dataset.Entity} ordinal, and then the history rows
  * @param violations the first few violations that one reply or one item showed
  */
 public record Audit(
@@ -26,6 +27,7 @@ public record Audit(
         long[] itemCounts,
         List<String> violations) {
     private static final int MAX_MESSAGES = 10;
+    private static final int HISTORY_INDEX = Dataset.Entity.values().length;
 
     public static Audit createEmpty() {
         return new Audit(
@@ -33,7 +35,7 @@ public record Audit(
                 Checksum.createEmpty(),
                 Checksum.createEmpty(),
                 Checksum.createEmpty(),
-                new long[Dataset.Entity.values().length],
+                new long[HISTORY_INDEX + 1],
                 new ArrayList<>());
     }
 
@@ -80,6 +82,21 @@ public record Audit(
         }
     }
 
+    void recordHistoryRow(Dataset dataset, int member, HistoryRow row) {
+        recordHistoryRows(1);
+        int rowIndex = HistoryRow.getRowIndex(row.eventIdLow());
+        if (rowIndex < 0
+                || rowIndex >= dataset.historyRowsPerMember()
+                || !row.maskEventId()
+                        .equals(HistoryRow.createRow(dataset, member, rowIndex).maskEventId())) {
+            recordViolation("member %d has a history row that was not loaded: %s".formatted(member, row));
+        }
+    }
+
+    void recordHistoryRows(long rowCount) {
+        itemCounts[HISTORY_INDEX] += rowCount;
+    }
+
     void recordMerchant(int merchant, String status) {
         itemCounts[Dataset.Entity.MERCHANT.ordinal()]++;
         if (!status.equals(Dataset.isSuspended(merchant) ? "suspended" : "active")) {
@@ -114,12 +131,20 @@ public record Audit(
         return itemCounts[entity.ordinal()];
     }
 
+    public long countHistoryRows() {
+        return itemCounts[HISTORY_INDEX];
+    }
+
     /** Returns the failures, once every generator's replies and the whole scan have been merged. */
     public List<String> listFailures(Dataset dataset) {
         List<String> failures = new ArrayList<>(violations);
         checkCount(failures, Dataset.Entity.ACCOUNT, dataset.memberCount());
         checkCount(failures, Dataset.Entity.MERCHANT, dataset.merchantCount());
         checkCount(failures, Dataset.Entity.COUNTER, dataset.merchantCount());
+        if (countHistoryRows() != dataset.countHistoryRows()) {
+            failures.add(
+                    "expected %d history rows, found %d".formatted(dataset.countHistoryRows(), countHistoryRows()));
+        }
         describeDifferences(failures, balances.listDifferences(false), "member", "balance minus event rows");
         describeDifferences(
                 failures, purchaseCounts.listDifferences(false), "merchant", "purchase_count minus purchases");

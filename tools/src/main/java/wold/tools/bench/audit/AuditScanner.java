@@ -10,6 +10,7 @@ import wold.tools.bench.Parallel;
 import wold.tools.bench.ShardClients;
 import wold.tools.bench.http.BlockingClient;
 import wold.tools.bench.workload.Dataset;
+import wold.tools.bench.workload.HistoryRow;
 
 /** Scans one generator's shards of every table. No transaction may be running on those tables. */
 public final class AuditScanner {
@@ -17,7 +18,7 @@ public final class AuditScanner {
     private static final int MIN_SEGMENT_COUNT = 1024;
 
     private static final String PROJECTION =
-            "member_id, event_id, merchant_id, amount, balance, purchase_count, points_total, #status";
+            "member_id, event_id, merchant_id, amount, created_at, balance, purchase_count, points_total, #status";
 
     private AuditScanner() {}
 
@@ -45,8 +46,15 @@ public final class AuditScanner {
                     PROJECTION,
                     "ExpressionAttributeNames",
                     Map.of("#status", "status")));
+            if (dataset.historyRowsPerMember() > 0) {
+                // The nodes count every history row, and return a sample of them.
+                request.put("FilterExpression", "NOT created_at < :sample_start");
+                request.put(
+                        "ExpressionAttributeValues",
+                        Map.of(":sample_start", Map.of("N", Long.toString(HistoryRow.SAMPLE_START_MILLIS))));
+            }
             Audit audit = Audit.createEmpty();
-            var reader = new PageReader(audit, dataset.keyType(), runTag);
+            var reader = new PageReader(audit, dataset, runTag);
             JsonNode lastKey;
             do {
                 lastKey = reader.readPage(client.callRaw("Scan", BlockingClient.encodeRequest(request))

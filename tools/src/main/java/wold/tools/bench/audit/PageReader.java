@@ -8,24 +8,30 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import wold.tools.bench.workload.Dataset;
+import wold.tools.bench.workload.HistoryRow;
 import wold.tools.bench.workload.KeyType;
 
-/** Streams the items of Scan responses into an {@link Audit}. An item's attributes say what it represents. */
-final class PageReader {
+/**
+ * Streams the items of Scan and Query responses into an {@link Audit}. An item's attributes say what it represents.
+ * Items that were scanned and not returned count as history rows, which are all that {@link AuditScanner} filters out.
+ */
+public final class PageReader {
     private final Audit audit;
+    private final Dataset dataset;
     private final KeyType keyType;
     private final int runTag;
     private final Map<String, String> item = new HashMap<>();
 
-    PageReader(Audit audit, KeyType keyType, int runTag) {
+    public PageReader(Audit audit, Dataset dataset, int runTag) {
         this.audit = audit;
-        this.keyType = keyType;
+        this.dataset = dataset;
+        this.keyType = dataset.keyType();
         this.runTag = runTag;
     }
 
     /** Returns the page's {@code LastEvaluatedKey}, or null after the last page. */
-    @Nullable
-    JsonNode readPage(byte[] body) {
+    public @Nullable JsonNode readPage(byte[] body) {
         JsonNode lastKey = null;
         try (JsonParser parser = JsonMapper.shared().createParser(body)) {
             parser.nextToken();
@@ -34,6 +40,8 @@ final class PageReader {
                 switch (name) {
                     case "Items" -> readItems(parser);
                     case "LastEvaluatedKey" -> lastKey = parser.readValueAsTree();
+                    case "ScannedCount" -> audit.recordHistoryRows(parser.getLongValue());
+                    case "Count" -> audit.recordHistoryRows(-parser.getLongValue());
                     default -> parser.skipChildren();
                 }
             }
@@ -61,20 +69,28 @@ final class PageReader {
 
     private void recordItem() {
         if (item.containsKey("event_id")) {
-            UUID id = keyType.parseEventId(getText("event_id"));
-            audit.recordEvent(
-                    getId("member_id"),
-                    id.getMostSignificantBits(),
-                    id.getLeastSignificantBits(),
-                    getNumber("amount"),
-                    getId("merchant_id"),
-                    runTag);
+            recordEvent();
         } else if (item.containsKey("member_id")) {
             audit.recordAccount(getId("member_id"), getNumber("balance"));
         } else if (item.containsKey("status")) {
             audit.recordMerchant(getId("merchant_id"), getText("status"));
         } else {
             audit.recordCounter(getId("merchant_id"), getNumber("purchase_count"), getNumber("points_total"));
+        }
+    }
+
+    private void recordEvent() {
+        UUID id = keyType.parseEventId(getText("event_id"));
+        long idHigh = id.getMostSignificantBits();
+        long idLow = id.getLeastSignificantBits();
+        int member = getId("member_id");
+        int merchant = getId("merchant_id");
+        int amount = Math.toIntExact(getNumber("amount"));
+        long createdAtMillis = getNumber("created_at");
+        if (HistoryRow.isHistoryTime(createdAtMillis)) {
+            audit.recordHistoryRow(dataset, member, new HistoryRow(idHigh, idLow, amount, merchant, createdAtMillis));
+        } else {
+            audit.recordEvent(member, idHigh, idLow, amount, merchant, runTag);
         }
     }
 

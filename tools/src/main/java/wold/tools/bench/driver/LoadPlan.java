@@ -10,6 +10,7 @@ import wold.tools.bench.workload.TransactionFactory;
  *
  * @param closedLoopClientCount if positive, this many clients send one transaction after another, instead of the
  *     schedule's Poisson arrivals
+ * @param statementProbability the probability that a statement is requested together with an arrival
  * @param tickMicros the period at which a loop starts the arrivals that are due
  */
 public record LoadPlan(
@@ -19,4 +20,5 @@ public record LoadPlan(
         RetryPolicy policy,
         ClientKind clientKind,
         int closedLoopClientCount,
+        double statementProbability,
         int tickMicros) {}

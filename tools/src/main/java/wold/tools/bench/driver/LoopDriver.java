@@ -116,6 +116,10 @@ final class LoopDriver {
                 if (random.nextInt(TRANSACTIONS_PER_READ) == 0) {
                     startCall(new ReadCall(this, drawSite(), nextArrivalNanos, factory.drawMember(random)));
                 }
+                if (random.nextDouble() < plan.statementProbability()) {
+                    startCall(new StatementCall(
+                            this, drawSite(), nextArrivalNanos, plan.dataset(), factory.drawMember(random)));
+                }
                 advanceArrival();
             }
         }

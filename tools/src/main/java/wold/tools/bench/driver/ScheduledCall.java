@@ -12,7 +12,7 @@ import wold.tools.bench.report.Measurements.Kind;
 import wold.tools.bench.report.Series;
 
 /** One arrival, from its scheduled time through its retries to its final outcome. Runs on its driver's loop. */
-abstract sealed class ScheduledCall permits TransactionCall, ReadCall {
+abstract sealed class ScheduledCall permits TransactionCall, ReadCall, StatementCall {
     /** An outcome counts as goodput only within this time of the arrival. */
     static final long GOODPUT_LIMIT_NANOS = MILLISECONDS.toNanos(1000);
 

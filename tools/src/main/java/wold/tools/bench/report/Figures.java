@@ -23,6 +23,10 @@ public final class Figures {
             addSeries(report, "reads_" + sites.get(site), measurements.sumSite(site, Kind.READ));
         }
         addSeries(report, "reads", measurements.sumSites(Kind.READ));
+        for (int site = 0; site < sites.size(); site++) {
+            addSeries(report, "statements_" + sites.get(site), measurements.sumSite(site, Kind.STATEMENT));
+        }
+        addSeries(report, "statements", measurements.sumSites(Kind.STATEMENT));
         addSeries(report, "ordinary", measurements.sumSites(Kind.ORDINARY));
         addSeries(report, "hot", measurements.sumSites(Kind.HOT));
         Report.Line outcomes = report.addLine("outcomes")
@@ -41,7 +45,8 @@ public final class Figures {
         report.addLine("audit")
                 .add("status", "passed")
                 .add("accounts", result.audit().countItems(Entity.ACCOUNT))
-                .add("events", result.audit().countItems(Entity.EVENT));
+                .add("events", result.audit().countItems(Entity.EVENT))
+                .add("history_rows", result.audit().countHistoryRows());
         // By completion time: closed-loop clients commit more easily once the arrivals have stopped.
         Interval ended = measurements.timeline().sumIntervals(schedule.warmupMillis(), schedule.getEndMillis());
         Report.Line summary = report.addLine("result")

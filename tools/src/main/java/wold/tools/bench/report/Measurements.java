@@ -19,7 +19,8 @@ public record Measurements(List<Series> series, long[] counts, Histogram schedul
     public enum Kind {
         ORDINARY,
         HOT,
-        READ
+        READ,
+        STATEMENT
     }
 
     /** Events of the transactions and reads that arrived in the measured period. */

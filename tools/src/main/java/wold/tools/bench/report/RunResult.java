@@ -22,7 +22,7 @@ import wold.tools.bench.audit.Audit;
 /** One generator's part of a run, or the sum of several parts. */
 public record RunResult(Measurements measurements, Audit audit, ResourceUsage usage) {
     /** Generators compare this before they start, since they exchange results in this encoding. */
-    public static final int FORMAT_VERSION = 2;
+    public static final int FORMAT_VERSION = 3;
 
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .addModule(new SimpleModule()

@@ -7,9 +7,16 @@ import java.util.List;
  * The tables of the workload and their opening state, which is a function of each item's index.
  *
  * @param itemBytes the approximate size of accounts and events, or 0 for the standard sizes
+ * @param historyRowsPerMember the number of each member's {@link HistoryRow}s in the event table
  */
 public record Dataset(
-        String tablePrefix, int memberCount, int merchantCount, boolean singleTable, KeyType keyType, int itemBytes) {
+        String tablePrefix,
+        int memberCount,
+        int merchantCount,
+        boolean singleTable,
+        KeyType keyType,
+        int itemBytes,
+        int historyRowsPerMember) {
     /** The largest possible number of debits in a run cannot exhaust this balance. */
     private static final long FUNDED_BALANCE = 1_000_000_000_000L;
 
@@ -46,9 +53,8 @@ public record Dataset(
                 : new Table(qualifyName(entity.tableName), entity.keyNames);
     }
 
-    /** Returns the table of the filler rows, which transactions and the audit do not touch. */
-    public Table getHistoryTable() {
-        return new Table(qualifyName("event_history"), Entity.EVENT.keyNames);
+    public long countHistoryRows() {
+        return (long) memberCount * historyRowsPerMember;
     }
 
     public List<Table> listTables() {

@@ -5,6 +5,8 @@ import static wold.tools.bench.workload.JsonBuffer.createFragment;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import wold.tools.bench.workload.Dataset.Entity;
 
 /** Writes the workload's request bodies as an SDK would serialize them. One thread may use an instance. */
@@ -49,8 +51,6 @@ public final class RequestWriter {
     private static final byte[] ZERO_COUNTER = createFragment(",'purchase_count':{'N':'0'},'points_total':{'N':'0");
     private static final byte[] END_BATCH = createFragment("]}}");
 
-    private static final int MAX_HISTORY_AMOUNT = 1000;
-
     private final Dataset dataset;
     private final KeyType keyType;
     private final JsonBuffer buffer = new JsonBuffer();
@@ -62,6 +62,7 @@ public final class RequestWriter {
     private final byte[] startCounterUpdate;
     private final byte[] startStatusCheck;
     private final byte[] startRead;
+    private final byte[] startStatement;
 
     /** By entity, the start of the {@code pk} attribute of the single table. */
     private final byte[][] startPartitionKey = new byte[Entity.values().length][];
@@ -77,6 +78,9 @@ public final class RequestWriter {
         startCounterUpdate = createFragment(",{'Update':{'TableName':'" + getName(Entity.COUNTER) + "','Key':{");
         startStatusCheck = createFragment(",{'ConditionCheck':{'TableName':'" + getName(Entity.MERCHANT) + "','Key':{");
         startRead = createFragment("{'TableName':'" + getName(Entity.ACCOUNT) + "','Key':{");
+        startStatement = createFragment("{'TableName':'" + getName(Entity.EVENT) + "','ConsistentRead':true,"
+                + "'KeyConditionExpression':'member_id = :member','ExpressionAttributeValues':{':member':{'"
+                + keyType.getAttributeType() + "':'");
         for (Entity entity : Entity.values()) {
             startPartitionKey[entity.ordinal()] = createFragment("'pk':{'S':'" + entity.name() + "#");
         }
@@ -125,17 +129,33 @@ public final class RequestWriter {
             buffer.append(startPartitionKey[Entity.EVENT.ordinal()]);
             buffer.appendUuid(high, low).append(END_VALUE).append(',');
         }
-        appendIdAttribute(Entity.ACCOUNT, transaction.members()[row]);
-        keyType.appendEventId(buffer.append(eventId), high, low).append(END_VALUE);
-        buffer.append(AMOUNT)
-                .appendNumber(transaction.amounts()[row])
+        appendEventKey(transaction.members()[row], high, low);
+        appendEventValues(transaction.amounts()[row], transaction.merchant(), transaction.createdAtMillis(), random);
+        buffer.append(IF_ABSENT);
+    }
+
+    private void appendEventKey(int member, long eventIdHigh, long eventIdLow) {
+        appendIdAttribute(Entity.ACCOUNT, member);
+        keyType.appendEventId(buffer.append(eventId), eventIdHigh, eventIdLow).append(END_VALUE);
+    }
+
+    /** Leaves the string of the last attribute open. */
+    private void appendEventValues(int amount, int merchant, long createdAtMillis, RandomGenerator random) {
+        buffer.append(AMOUNT).appendNumber(amount).append(END_VALUE).append(',');
+        appendIdAttribute(Entity.MERCHANT, merchant);
+        buffer.append(CREATED_AT).appendNumber(createdAtMillis);
+        buffer.append(DETAIL).appendRandomBase64(dataset.getDetailBytes(), random);
+    }
+
+    /** Returns a Query body for the event rows of {@code member} that follow {@code lastKey}. */
+    public byte[] writeStatementQuery(int member, @Nullable JsonNode lastKey) {
+        keyType.appendId(buffer.append(startStatement), MEMBER_PREFIX, member)
                 .append(END_VALUE)
-                .append(',');
-        appendIdAttribute(Entity.MERCHANT, transaction.merchant());
-        buffer.append(CREATED_AT).appendNumber(transaction.createdAtMillis());
-        buffer.append(DETAIL)
-                .appendRandomBase64(dataset.getDetailBytes(), random)
-                .append(IF_ABSENT);
+                .append('}');
+        if (lastKey != null) {
+            buffer.append(createFragment(",'ExclusiveStartKey':" + lastKey));
+        }
+        return buffer.append('}').takeBytes();
     }
 
     /** Returns a GetItem body for the balance of {@code member}. */
@@ -182,27 +202,23 @@ public final class RequestWriter {
         return buffer.append(END_BATCH).takeBytes();
     }
 
-    /** Returns a BatchWriteItem body that puts new rows of {@code member}, shaped like events, into the history table. */
-    public byte[] writeHistory(int member, int rowCount, RandomGenerator random) {
-        buffer.append(
-                createFragment("{'RequestItems':{'" + dataset.getHistoryTable().name() + "':["));
-        for (int row = 0; row < rowCount; row++) {
-            if (row > 0) {
+    /**
+     * Returns a BatchWriteItem body that puts history rows. The rows of all {@code members} are numbered consecutively,
+     * and the batch has those from {@code startOrdinal} to {@code endOrdinal}, exclusive.
+     */
+    public byte[] writeHistory(int[] members, long startOrdinal, long endOrdinal) {
+        buffer.append(createFragment("{'RequestItems':{'" + getName(Entity.EVENT) + "':["));
+        for (long ordinal = startOrdinal; ordinal < endOrdinal; ordinal++) {
+            if (ordinal > startOrdinal) {
                 buffer.append(',');
             }
+            int member = members[(int) (ordinal / dataset.historyRowsPerMember())];
+            HistoryRow row = HistoryRow.createRow(dataset, member, (int) (ordinal % dataset.historyRowsPerMember()));
             buffer.append(START_PUT_REQUEST);
-            appendIdAttribute(Entity.ACCOUNT, member);
-            keyType.appendEventId(buffer.append(eventId), random.nextLong(), random.nextLong())
-                    .append(END_VALUE);
-            buffer.append(AMOUNT)
-                    .appendNumber(random.nextInt(-MAX_HISTORY_AMOUNT, MAX_HISTORY_AMOUNT))
-                    .append(END_VALUE)
-                    .append(',');
-            appendIdAttribute(Entity.MERCHANT, random.nextInt(dataset.merchantCount()));
-            buffer.append(CREATED_AT).appendNumber(System.currentTimeMillis());
-            buffer.append(DETAIL)
-                    .appendRandomBase64(dataset.getDetailBytes(), random)
-                    .append(END_UPDATE);
+            appendEventKey(member, row.eventIdHigh(), row.eventIdLow());
+            appendEventValues(
+                    row.amount(), row.merchant(), row.createdAtMillis(), new SplittableRandom(row.eventIdHigh()));
+            buffer.append(END_UPDATE);
         }
         return buffer.append(END_BATCH).takeBytes();
     }

@@ -7,7 +7,7 @@ import java.util.random.RandomGenerator;
 public final class TransactionFactory {
     private static final double EARN_SHARE = 0.15;
     private static final double HOT_SHARE = 0.02;
-    private static final int MAX_AMOUNT = 100;
+    static final int MAX_AMOUNT = 100;
 
     private final Dataset dataset;
     private final Mix mix;
@@ -57,10 +57,18 @@ public final class TransactionFactory {
         int merchant = hot
                 ? drawHotMerchant(random)
                 : random.nextInt(getFirstOrdinaryMerchant(mix.hotMerchantCount()), dataset.merchantCount());
-        // A version 8 UUID: 90 random bits first, so that ids have no order, then the run tag and the row index.
-        long high = (random.nextLong() & ~0xf000L) | 0x8000L;
-        long low = Long.MIN_VALUE | (random.nextLong(1L << 30) << 32) | ((long) runTag << 8);
+        long high = drawEventIdHigh(random);
+        long low = drawEventIdLow(random) | ((long) runTag << 8);
         return new Transaction(members, amounts, merchant, hot, high, low, wallMillis);
+    }
+
+    /** An event id is a version 8 UUID: 90 random bits first, so that ids have no order, then 32 for tags and indexes. */
+    static long drawEventIdHigh(RandomGenerator random) {
+        return (random.nextLong() & ~0xf000L) | 0x8000L;
+    }
+
+    static long drawEventIdLow(RandomGenerator random) {
+        return Long.MIN_VALUE | (random.nextLong(1L << 30) << 32);
     }
 
     /** The first 20% of the members receive 80% of the draws. */

@@ -34,7 +34,7 @@ class AuditTest {
     private Audit replies;
 
     private void runWorkload(boolean singleTable, KeyType keyType) {
-        dataset = new Dataset("", 600, 300, singleTable, keyType, 0);
+        dataset = new Dataset("", 600, 300, singleTable, keyType, 0, 0);
         var writer = new RequestWriter(dataset);
         for (Entity entity : List.of(Entity.ACCOUNT, Entity.MERCHANT, Entity.COUNTER)) {
             int count = entity == Entity.ACCOUNT ? 600 : 300;
@@ -126,8 +126,9 @@ class AuditTest {
         List<ObjectNode> items = new ArrayList<>(itemByKey.values());
         for (List<ObjectNode> page : List.of(items.subList(0, 700), items.subList(700, items.size()))) {
             Audit part = Audit.createEmpty();
-            new PageReader(part, dataset.keyType(), RUN_TAG)
-                    .readPage(JSON.writeValueAsBytes(Map.of("Items", page, "Count", page.size())));
+            new PageReader(part, dataset, RUN_TAG)
+                    .readPage(JSON.writeValueAsBytes(
+                            Map.of("Items", page, "Count", page.size(), "ScannedCount", page.size())));
             replies.merge(part);
         }
         return replies.listFailures(dataset);

@@ -98,11 +98,12 @@ class StockClientTest {
                 false,
                 1);
         var plan = new LoadPlan(
-                new Dataset("", 1000, 1000, false, KeyType.STRING, 0),
+                new Dataset("", 1000, 1000, false, KeyType.STRING, 0, 0),
                 new TransactionFactory.Mix(1, false, 4, false),
                 new Schedule(1, 0, 0, 0, 1),
                 RetryPolicy.DEFAULT,
                 ClientKind.STOCK,
+                0,
                 0,
                 1000);
         var factory = new TransactionFactory(plan.dataset(), plan.mix(), 1);

@@ -16,7 +16,7 @@ class RequestWriterTest {
     @ParameterizedTest
     @CsvSource({"STRING,false", "NUMBER,false", "BINARY,false", "STRING,true"})
     void predictsTheHashThatNodesGiveAKey(KeyType keyType, boolean singleTable) {
-        var writer = new RequestWriter(new Dataset("", 1000, 1000, singleTable, keyType, 0));
+        var writer = new RequestWriter(new Dataset("", 1000, 1000, singleTable, keyType, 0, 0));
         JsonNode value = JsonMapper.shared()
                 .readTree(writer.writeKey(Dataset.Entity.ACCOUNT, 731))
                 .findValue(keyType.getAttributeType());

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TransactionFactoryTest {
-    private static final Dataset DATASET = new Dataset("", 6_000_000, 1_000_000, false, KeyType.STRING, 0);
+    private static final Dataset DATASET = new Dataset("", 6_000_000, 1_000_000, false, KeyType.STRING, 0, 0);
 
     private static List<Transaction> drawTransactions(TransactionFactory.Mix mix) {
         var factory = new TransactionFactory(DATASET, mix, 0xffffff);
