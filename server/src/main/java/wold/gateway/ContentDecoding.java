@@ -14,6 +14,7 @@ import wold.gateway.header.HeaderName;
 import wold.gateway.http.Exchange;
 import wold.gateway.http.HttpSettings;
 import wold.gateway.http.Response;
+import wold.load.Refusal;
 
 /** Decompresses request bodies. It runs after the signature check, which covers the compressed bytes. */
 final class ContentDecoding {
@@ -38,7 +39,7 @@ final class ContentDecoding {
                         "the decompressed body exceeds the limit of " + HttpSettings.MAX_BODY_BYTES + " bytes");
             }
             if (!exchange.tryReserve((int) length)) {
-                return Failures.OUT_OF_MEMORY;
+                return Failures.describeRefusal(Refusal.HTTP_MEMORY);
             }
             byte[] body = new byte[(int) length];
             new DataInputStream(content).readFully(body);

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import wold.gateway.api.Api;
 import wold.gateway.http.HttpMemory;
 import wold.gateway.http.HttpServer;
-import wold.load.LoadShedder;
+import wold.load.AdmissionPolicy;
 import wold.placement.catalog.Catalog;
 import wold.runtime.LoopContext;
 import wold.transaction.client.Database;
@@ -23,7 +23,7 @@ public final class Gateway {
             LoopContext context,
             Database database,
             Catalog catalog,
-            LoadShedder shedder,
+            AdmissionPolicy policy,
             String region,
             GatewayExtensions extensions,
             GatewaySettings settings,
@@ -33,9 +33,10 @@ public final class Gateway {
                 .adminOperations()
                 .forEach((name, operation) -> api.addAdminOperation(name, false, operation::execute));
         extensions.readOperations().forEach((name, operation) -> api.addAdminOperation(name, true, operation::execute));
-        admission = new GatewayAdmission(shedder, settings);
-        dispatcher = new RequestDispatcher(context, catalog, api, region, admission, extensions.pages());
-        server = new HttpServer(context.clock(), context.random().nextLong(), settings.http(), nodeMemory, dispatcher);
+        admission = new GatewayAdmission(policy, settings);
+        dispatcher = new RequestDispatcher(context, catalog, api, region, policy, admission, extensions.pages());
+        server = new HttpServer(
+                context.clock(), context.random().nextLong(), settings.http(), nodeMemory, policy, dispatcher);
     }
 
     /** Returns the handler for accepted sockets. It serves HTTP/1.1 and HTTP/2, over TLS if there is a context. */

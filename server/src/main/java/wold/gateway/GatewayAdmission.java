@@ -1,5 +1,9 @@
 package wold.gateway;
 
+import static wold.load.AdmissionPolicy.MAX_RETRY_HINT_MILLIS;
+import static wold.load.AdmissionPolicy.RETRY_HINT_STEP_MILLIS;
+
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -7,36 +11,27 @@ import wold.gateway.api.ApiError;
 import wold.gateway.api.Failures;
 import wold.gateway.http.Exchange;
 import wold.gateway.http.Response;
-import wold.load.LoadShedder;
+import wold.load.AdmissionPolicy;
+import wold.load.Refusal;
 
-/** Refuses a request before any work on it: while the node starts or stops, or as the {@link LoadShedder} decides. */
+/** Counts the requests in flight, and answers those that arrive while the node starts or stops, or that the policy refuses. */
 final class GatewayAdmission {
-    private static final int HINT_STEP_MILLIS = 100;
-
-    /** By retry hint, in steps. */
-    private static final List<Response> OVERLOADED = IntStream.rangeClosed(0, 10)
-            .mapToObj(step -> Failures.OVERLOADED.withRetryHint(HINT_STEP_MILLIS * step))
-            .toList();
-
-    /** The hint reaches 1 s when a third of all requests are refused. Earlier retries would be refused again. */
-    private static final int STEPS_PER_REFUSED_SHARE = 30;
-
-    private static final int AVERAGED_RESPONSE_COUNT = 512;
+    /** For the response of each refusal with a retry hint, its variants by the number of steps in the hint. */
+    private static final IdentityHashMap<Response, List<Response>> HINTED_RESPONSES = createHintedResponses();
 
     private static final Response DRAINING =
             ApiError.UNAVAILABLE.toResponse(Failures.NOT_STARTED + "the node is shutting down");
     private static final Response STARTING =
             ApiError.UNAVAILABLE.toResponse(Failures.NOT_STARTED + "the node is catching up after its start");
 
-    private final LoadShedder shedder;
+    private final AdmissionPolicy policy;
     private final int maxInFlightCount;
     private int inFlightCount;
-    private double refusedShare;
     private boolean starting;
     private boolean draining;
 
-    GatewayAdmission(LoadShedder shedder, GatewaySettings settings) {
-        this.shedder = shedder;
+    GatewayAdmission(AdmissionPolicy policy, GatewaySettings settings) {
+        this.policy = policy;
         maxInFlightCount = settings.maxInFlightRequests();
     }
 
@@ -49,18 +44,18 @@ final class GatewayAdmission {
         if (starting) {
             return STARTING;
         }
-        return inFlightCount < maxInFlightCount
-                        && (!shedder.isShedding()
-                                || shedder.beginRequest(RetryHeaders.isRetry(exchange), inFlightCount))
-                ? null
-                : Failures.OVERLOADED;
+        Refusal refusal = policy.checkInFlightCount(inFlightCount, maxInFlightCount);
+        if (refusal == null && policy.isShedding()) {
+            refusal = policy.checkRank(RetryHeaders.isRetry(exchange), inFlightCount);
+        }
+        return refusal == null ? null : Failures.describeRefusal(refusal);
     }
 
     /** Runs {@code dispatch}, which must lead to one call of {@link #finishRequest}. */
     void runRequest(Runnable dispatch) {
         inFlightCount++;
         dispatch.run();
-        shedder.endRequest();
+        policy.clearRank();
     }
 
     void finishRequest() {
@@ -73,17 +68,17 @@ final class GatewayAdmission {
      */
     @SuppressWarnings("ReferenceEquality")
     void sendResponse(Exchange exchange, Response response) {
-        refusedShare -= refusedShare / AVERAGED_RESPONSE_COUNT;
-        if (response != Failures.OVERLOADED) {
+        List<Response> variants = response.status() < 400 ? null : HINTED_RESPONSES.get(response);
+        policy.recordResponse(variants != null);
+        if (variants == null) {
             // A first attempt should move to another node at once, but an SDK that retries has no other node.
             boolean isDelayed = response == STARTING && RetryHeaders.isRetry(exchange);
             exchange.sendResponse(response, isDelayed ? exchange.getMaxDelayMillis() : 0);
             return;
         }
-        refusedShare += 1.0 / AVERAGED_RESPONSE_COUNT;
-        int stepCount = Math.min(1 + (int) (STEPS_PER_REFUSED_SHARE * refusedShare), OVERLOADED.size() - 1);
-        int delayedStepCount = Math.min(stepCount - 1, exchange.getMaxDelayMillis() / HINT_STEP_MILLIS);
-        exchange.sendResponse(OVERLOADED.get(stepCount - delayedStepCount), HINT_STEP_MILLIS * delayedStepCount);
+        int stepCount = policy.getRetryHintMillis() / RETRY_HINT_STEP_MILLIS;
+        int delayedStepCount = Math.min(stepCount - 1, exchange.getMaxDelayMillis() / RETRY_HINT_STEP_MILLIS);
+        exchange.sendResponse(variants.get(stepCount - delayedStepCount), RETRY_HINT_STEP_MILLIS * delayedStepCount);
     }
 
     void setStarting(boolean isStarting) {
@@ -96,5 +91,20 @@ final class GatewayAdmission {
 
     int getInFlightCount() {
         return inFlightCount;
+    }
+
+    private static IdentityHashMap<Response, List<Response>> createHintedResponses() {
+        var responses = new IdentityHashMap<Response, List<Response>>();
+        for (Refusal refusal : Refusal.values()) {
+            if (refusal.getEffect() == Refusal.Effect.THROTTLE_WITH_HINT) {
+                Response response = Failures.describeRefusal(refusal);
+                responses.put(
+                        response,
+                        IntStream.rangeClosed(0, MAX_RETRY_HINT_MILLIS / RETRY_HINT_STEP_MILLIS)
+                                .mapToObj(step -> response.withRetryHint(RETRY_HINT_STEP_MILLIS * step))
+                                .toList());
+            }
+        }
+        return responses;
     }
 }

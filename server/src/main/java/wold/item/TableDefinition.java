@@ -19,27 +19,6 @@ public record TableDefinition(
         boolean deleting,
         ConflictMode conflictMode) {
 
-    public TableDefinition(
-            int id,
-            String name,
-            KeyAttribute partitionKey,
-            @Nullable KeyAttribute sortKey,
-            long creationMillis,
-            boolean deletionProtected,
-            @Nullable String timeToLiveAttribute,
-            boolean deleting) {
-        this(
-                id,
-                name,
-                partitionKey,
-                sortKey,
-                creationMillis,
-                deletionProtected,
-                timeToLiveAttribute,
-                deleting,
-                ConflictMode.EXCLUSIVE);
-    }
-
     public TableDefinition withConflictMode(ConflictMode mode) {
         return new TableDefinition(
                 id,

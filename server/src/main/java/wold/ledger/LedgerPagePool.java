@@ -21,11 +21,6 @@ public final class LedgerPagePool {
         return spilledBytes;
     }
 
-    /** Spilled outcomes may take four times {@code maxLedgerBytes} of disk, and those above 4 KiB half of that. */
-    public boolean hasRoomForOutcome(int byteCount, long maxLedgerBytes) {
-        return byteCount <= TokenLedger.MAX_INLINE_BYTES || spilledBytes < maxLedgerBytes * (byteCount > 4096 ? 2 : 4);
-    }
-
     void addSpilledBytes(long byteCount) {
         spilledBytes += byteCount;
     }

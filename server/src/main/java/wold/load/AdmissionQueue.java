@@ -40,12 +40,14 @@ public final class AdmissionQueue {
         START,
         /** Pass it to {@link #addWrite}. */
         WAIT,
+        /** The policy has refused the queued write with {@link Refusal#WRITE_QUEUE}. */
         REFUSE
     }
 
     private record QueuedWrite(Runnable retry, long costNanos, long arrivalNanos) {}
 
     private final Clock clock;
+    private final AdmissionPolicy policy;
     private final long maxWaitNanos;
     private final ArrayDeque<QueuedWrite> writes = new ArrayDeque<>();
     private final SlidingSum finishedCount = new SlidingSum(HISTORY_INTERVAL_COUNT);
@@ -61,7 +63,8 @@ public final class AdmissionQueue {
     /** The decision for the queued write whose retry is running. */
     private @Nullable Decision retryDecision;
 
-    AdmissionQueue(Clock clock, long maxWaitNanos) {
+    AdmissionQueue(Clock clock, AdmissionPolicy policy, long maxWaitNanos) {
+        this.policy = policy;
         this.clock = clock;
         this.maxWaitNanos = maxWaitNanos;
     }
@@ -107,16 +110,16 @@ public final class AdmissionQueue {
     /** Refuses the writes that have waited too long, spends the rest of the budget on the others, and renews it. */
     public void finishIteration() {
         if (!writes.isEmpty()) {
-            // The cost includes the bytes, so its bound also limits the queue's memory.
-            long cutoffNanos = clock.getNanos() - maxWaitNanos;
+            long nowNanos = clock.getNanos();
             while (!writes.isEmpty()
-                    && (writes.getFirst().arrivalNanos < cutoffNanos || queuedCostNanos > 2 * maxWaitNanos)) {
+                    && policy.checkQueuedWrite(nowNanos - writes.getFirst().arrivalNanos, queuedCostNanos, maxWaitNanos)
+                            != null) {
                 retryWrite(writes.removeFirst(), Decision.REFUSE);
             }
             // FIFO order has the shortest maximum wait. If some writes will expire in any order, they should be the
             // oldest.
             boolean isNewestFirst =
-                    !writes.isEmpty() && estimateDrainNanos() > writes.getLast().arrivalNanos - cutoffNanos;
+                    !writes.isEmpty() && estimateDrainNanos() > writes.getLast().arrivalNanos + maxWaitNanos - nowNanos;
             while (!writes.isEmpty() && hasRoom()) {
                 retryWrite(isNewestFirst ? writes.removeLast() : writes.removeFirst(), Decision.START);
             }

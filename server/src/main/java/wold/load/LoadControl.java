@@ -8,7 +8,7 @@ import wold.runtime.LoopContext;
 /**
  * One loop's load control; docs/overload.md describes it. Leaders start new writes through the {@link AdmissionQueue}.
  * The time that input waits there, for the loop or for the disk is the queueing delay. It steers the node's {@link
- * AdmissionLevel}, by which each gateway's {@link LoadShedder} refuses the excess.
+ * AdmissionLevel}, by which each gateway's {@link AdmissionPolicy} refuses the excess.
  */
 public final class LoadControl {
     private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(25);
@@ -23,7 +23,8 @@ public final class LoadControl {
     private final long maxWaitNanos;
     private final LagMeter lagMeter = new LagMeter();
     private final AdmissionQueue queue;
-    private final LoadShedder shedder;
+    private final NodeLevels levels;
+    private final AdmissionPolicy policy;
 
     /** The gateway loops that have received the level in this interval. */
     private final LongHashSet informedGateways = new LongHashSet();
@@ -33,12 +34,13 @@ public final class LoadControl {
     private boolean isSaturated;
 
     /** A write that has been queued for {@code maxWaitNanos} is refused. */
-    public LoadControl(LoopContext context, AdmissionLevel level, LoadShedder shedder, long maxWaitNanos) {
+    public LoadControl(LoopContext context, AdmissionLevel level, NodeLevels levels, long maxWaitNanos) {
         this.context = context;
         this.level = level;
-        this.shedder = shedder;
+        this.levels = levels;
         this.maxWaitNanos = maxWaitNanos;
-        queue = new AdmissionQueue(context.clock(), maxWaitNanos);
+        policy = new AdmissionPolicy(context, levels);
+        queue = new AdmissionQueue(context.clock(), policy, maxWaitNanos);
         intervalStartNanos = context.clock().getNanos();
     }
 
@@ -46,8 +48,12 @@ public final class LoadControl {
         return queue;
     }
 
-    public LoadShedder getShedder() {
-        return shedder;
+    public AdmissionPolicy getPolicy() {
+        return policy;
+    }
+
+    public NodeLevels getLevels() {
+        return levels;
     }
 
     /** Returns how late the ticks of about the last 150 ms ran, at most 250 ms. Any thread may call it. */
@@ -65,13 +71,13 @@ public final class LoadControl {
 
     /** Returns whether the gateway loop that has just sent a request must be told {@link #getLevel}. */
     public boolean isReportDue(int nodeId, int loopIndex) {
-        return getLevel() < LoadShedder.MAX_RANK
+        return getLevel() < AdmissionPolicy.MAX_RANK
                 && nodeId != context.nodeId()
                 && informedGateways.add((long) nodeId << Integer.SIZE | loopIndex);
     }
 
     public double getLevel() {
-        return shedder.getOwnLevel();
+        return levels.getOwnLevel();
     }
 
     /**
@@ -92,7 +98,7 @@ public final class LoadControl {
         queue.finishInterval(elapsedNanos);
         long inputDelayNanos = Math.max(lagMeter.getMeanNanos(), readDelayNanos);
         long delayNanos = Math.min(inputDelayNanos + queue.getDelayNanos(), maxWaitNanos);
-        shedder.finishInterval(level.updateLevel(context.loopIndex(), delayNanos, elapsedNanos), nowNanos);
+        levels.finishInterval(level.updateLevel(context.loopIndex(), delayNanos, elapsedNanos), nowNanos);
         informedGateways.clear();
         long ownDelayNanos = queue.hasRunnableWrites() ? delayNanos : inputDelayNanos;
         boolean isDelayed = ownDelayNanos > AdmissionLevel.TARGET_DELAY_NANOS / 2;

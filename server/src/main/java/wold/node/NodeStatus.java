@@ -1,7 +1,9 @@
 package wold.node;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import wold.load.Refusal;
 import wold.placement.map.ClusterMap;
 import wold.raft.RaftStatistics;
 import wold.raft.ReplicaStatus;
@@ -38,6 +40,7 @@ public record NodeStatus(
             @Nullable String joinRefusal,
             LoopStorage.Pressure pressure,
             double admissionLevel,
+            Map<Refusal, Long> refusalCounts,
             long expiredItemCount,
             RaftStatistics raft,
             TransactionStatistics transactions) {}

@@ -79,9 +79,8 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
         // The hold ends before the sender's resend, so that a plain write can be told that it was not appended.
         if (electing
                 && !closed
-                && services.memory.canStartWrite(PayloadSizes.getMessageBytes(message))
-                && services.heldMessageCount < services.settings.maxAttempts()
-                && services.timers.getNowMillis() - arrivalMillis < services.settings.resendMillis() / 2) {
+                && services.timers.getNowMillis() - arrivalMillis < services.settings.resendMillis() / 2
+                && services.admission.checkWriteMemory(PayloadSizes.getMessageBytes(message)) == null) {
             holdMessage(new HeldMessage(senderId, message, arrivalMillis));
         } else {
             services.sender.redirectMessage(
@@ -165,7 +164,6 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
 
     private void holdMessage(HeldMessage held) {
         heldMessages.add(held);
-        services.heldMessageCount++;
         services.memory.reserveWrite(PayloadSizes.getMessageBytes(held.message));
         if (!holdCheckScheduled) {
             holdCheckScheduled = true;
@@ -179,7 +177,6 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
     private void releaseHeldMessages() {
         List<HeldMessage> messages = heldMessages;
         heldMessages = new ArrayList<>();
-        services.heldMessageCount -= messages.size();
         messages.forEach(held -> services.memory.releaseWrite(PayloadSizes.getMessageBytes(held.message)));
         messages.forEach(held -> handleMessage(held.senderId, held.message, held.arrivalMillis));
     }

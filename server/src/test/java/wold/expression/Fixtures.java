@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import wold.item.ConflictMode;
 import wold.item.Items;
 import wold.item.KeySchema;
 import wold.item.TableDefinition;
@@ -54,8 +55,16 @@ final class Fixtures {
 
     static KeySchema createSchema(KeyType sortType) {
         KeyAttribute partitionKey = new KeyAttribute("pk", KeyType.S);
-        return new KeySchema(
-                new TableDefinition(2, "table", partitionKey, new KeyAttribute("sk", sortType), 0, false, null, false));
+        return new KeySchema(new TableDefinition(
+                2,
+                "table",
+                partitionKey,
+                new KeyAttribute("sk", sortType),
+                0,
+                false,
+                null,
+                false,
+                ConflictMode.EXCLUSIVE));
     }
 
     /** Returns the entries of {@link #VALUES} that {@code expression} uses, or null if there are none. */

@@ -15,10 +15,12 @@ import wold.gateway.api.Api;
 import wold.gateway.api.ApiRequest;
 import wold.gateway.http.HttpMemory;
 import wold.gateway.http.Response;
+import wold.item.ConflictMode;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.item.TableDefinition.KeyType;
-import wold.load.LoadShedder;
+import wold.load.AdmissionPolicy;
+import wold.load.NodeLevels;
 import wold.placement.map.AccessKey;
 import wold.runtime.Clock;
 import wold.runtime.LoopContext;
@@ -37,7 +39,7 @@ final class GatewayFixture implements Clock {
     int maxResponseBytes = Integer.MAX_VALUE;
     long httpBytes = DEFAULT_HTTP_BYTES;
 
-    final LoadShedder shedder = new LoadShedder(createContext(Runnable::run), 1, _ -> 1);
+    final NodeLevels levels = new NodeLevels(createContext(Runnable::run), 1, _ -> 1);
     private final Api api;
 
     record Reply(Response response) {
@@ -77,7 +79,8 @@ final class GatewayFixture implements Clock {
                 0,
                 false,
                 null,
-                false);
+                false,
+                ConflictMode.EXCLUSIVE);
     }
 
     static byte[] readPurchase() {
@@ -105,7 +108,7 @@ final class GatewayFixture implements Clock {
                 createContext(executor),
                 database,
                 catalog,
-                shedder,
+                new AdmissionPolicy(createContext(executor), levels),
                 REGION,
                 extensions,
                 settings,

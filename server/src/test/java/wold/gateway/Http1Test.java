@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wold.gateway.http.HttpSettings;
 import wold.gateway.signature.RequestSigner;
-import wold.load.LoadShedder;
+import wold.load.AdmissionPolicy;
 import wold.placement.map.AccessKey;
 
 @Timeout(30)
@@ -207,10 +207,10 @@ class Http1Test {
     @Test
     void throttlesWhileEveryLeaderReportsLevelZero() throws IOException {
         server.runOnLoop(() -> {
-            server.fixture.shedder.recordLevel(1, 0);
-            server.fixture.shedder.finishInterval(LoadShedder.MAX_RANK, 0);
+            server.fixture.levels.recordLevel(1, 0);
+            server.fixture.levels.finishInterval(AdmissionPolicy.MAX_RANK, 0);
         });
-        assertThrottledAfter(LoadShedder.MIN_IN_FLIGHT_COUNT);
+        assertThrottledAfter(AdmissionPolicy.MIN_IN_FLIGHT_COUNT);
     }
 
     private void assertThrottledAfter(int admittedCount) throws IOException {

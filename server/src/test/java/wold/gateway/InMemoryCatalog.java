@@ -34,7 +34,8 @@ final class InMemoryCatalog implements Catalog {
                         table.creationMillis(),
                         table.deletionProtected(),
                         null,
-                        false));
+                        false,
+                        table.conflictMode()));
     }
 
     @Override

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import wold.gateway.GatewayFixture.Reply;
+import wold.load.Refusal;
 import wold.placement.map.AccessKey;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
@@ -110,10 +111,10 @@ class ItemApiTest {
 
     @Test
     void saysWhetherFailedRequestMayHaveApplied() {
-        assertFailure(new Result.Refused(Result.Cause.OVERLOADED), 400, "ThrottlingException");
+        assertFailure(new Result.Refused(Refusal.WRITE_QUEUE), 400, "ThrottlingException");
         assertFailure(
                 new Result.Refused(Result.Cause.NO_MAJORITY), 503, "not started: this node cannot reach a majority");
-        assertFailure(new Result.Refused(Result.Cause.DISK_FULL), 503, "disk is full");
+        assertFailure(new Result.Refused(Refusal.DISK_FULL), 503, "disk is full");
         assertFailure(new Result.Unknown(), 500, "may or may not apply");
         assertFailure(new Result.InProgress(), 400, "TransactionInProgressException");
         assertFailure(new Result.Mismatch(), 400, "IdempotentParameterMismatchException");
@@ -252,7 +253,7 @@ class ItemApiTest {
                 .isEqualTo(parseJson("{'UnprocessedItems':{'accounts':[" + delete + "]}}"));
         fixture.database.scriptedResults.addAll(List.of(new Result.Unknown(), CONFLICT));
         assertThat(fixture.call("BatchWriteItem", batch).response().status()).isEqualTo(500);
-        var refused = new Result.Refused(Result.Cause.OVERLOADED);
+        var refused = new Result.Refused(Refusal.WRITE_QUEUE);
         fixture.database.scriptedResults.addAll(List.of(refused, refused));
         assertThat(fixture.call("BatchWriteItem", batch).getErrorType()).isEqualTo("ThrottlingException");
     }

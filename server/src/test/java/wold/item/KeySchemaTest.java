@@ -87,7 +87,8 @@ class KeySchemaTest {
     private static KeySchema createSchema(int tableId, KeyType partitionType, KeyType sortType) {
         KeyAttribute partitionKey = new KeyAttribute("p", partitionType);
         KeyAttribute sortKey = new KeyAttribute("s", sortType);
-        return new KeySchema(new TableDefinition(tableId, "table", partitionKey, sortKey, 0, false, null, false));
+        return new KeySchema(new TableDefinition(
+                tableId, "table", partitionKey, sortKey, 0, false, null, false, ConflictMode.EXCLUSIVE));
     }
 
     private static byte[] encodeKey(KeySchema keySchema, Object partitionValue, Object sortValue) {

@@ -102,9 +102,6 @@ class TokenLedgerTest {
         }
         assertThat(pool.getUsedBytes()).isEqualTo(LedgerPagePool.PAGE_BYTES);
         assertThat(pool.getSpilledBytes()).isEqualTo(10_000_000);
-        assertThat(pool.hasRoomForOutcome(100_000, 4_000_000)).isFalse();
-        assertThat(pool.hasRoomForOutcome(1_000, 4_000_000)).isTrue();
-        assertThat(pool.hasRoomForOutcome(100, 1_000_000)).isTrue();
     }
 
     private byte[] readOutcome(Digest token) {

@@ -21,9 +21,10 @@ class LoadControlTest {
     private final ManualClock clock = new ManualClock();
     private final LoopContext context =
             new LoopContext(1, 0, 1, clock, new SplittableRandom(1), Runnable::run, FaultInjector.NONE);
-    private final LoadShedder shedder = new LoadShedder(context, SHARD_COUNT, shard -> FIRST_LEADER_ID + shard);
+    private final NodeLevels levels = new NodeLevels(context, SHARD_COUNT, shard -> FIRST_LEADER_ID + shard);
     private final LoadControl control =
-            new LoadControl(context, new AdmissionLevel(1), shedder, MILLISECONDS.toNanos(MAX_WAIT_MILLIS));
+            new LoadControl(context, new AdmissionLevel(1), levels, MILLISECONDS.toNanos(MAX_WAIT_MILLIS));
+    private final AdmissionPolicy policy = control.getPolicy();
     private final AdmissionQueue queue = control.getQueue();
     private final List<Integer> startedIds = new ArrayList<>();
     private final List<Integer> refusedIds = new ArrayList<>();
@@ -53,6 +54,9 @@ class LoadControlTest {
         assertThat(control.isSaturated()).isTrue();
         runTicks(MAX_WAIT_MILLIS / 5, 0, 0);
         assertThat(refusedIds).startsWith(1, 2).hasSize(70 - startedIds.size());
+        assertThat(policy.getRefusalCounts())
+                .containsEntry(Refusal.WRITE_QUEUE, (long) refusedIds.size())
+                .containsEntry(Refusal.ADMISSION_LEVEL, 0L);
     }
 
     @Test
@@ -99,7 +103,7 @@ class LoadControlTest {
         runTicks(30, 100, 0);
         assertThat(control.getLevel()).isLessThan(1);
         runTicks(400, 0, 0);
-        assertThat(shedder.isShedding()).isFalse();
+        assertThat(policy.isShedding()).isFalse();
         runTicks(600, 0, 100);
         assertThat(control.getLevel()).isLessThan(1);
         assertThat(control.isReportDue(5, 0)).isTrue();
@@ -108,23 +112,30 @@ class LoadControlTest {
 
     @Test
     void refusesBeforeParsingOnlyWhatEveryLeaderWouldRefuse() {
-        shedder.recordLevel(FIRST_LEADER_ID, 0.2);
-        shedder.recordLevel(FIRST_LEADER_ID + 1, 0.6);
+        levels.recordLevel(FIRST_LEADER_ID, 0.2);
+        levels.recordLevel(FIRST_LEADER_ID + 1, 0.6);
         runTicks(5, 0, 0);
         assertThat(countAdmitted(false, SHARD_COUNT)).isBetween(550L, 650L);
         assertThat(countAdmitted(false, 1)).isBetween(550L, 650L);
         assertThat(countAdmitted(false, 0)).isBetween(150L, 250L);
         assertThat(countAdmitted(true, 1)).isZero();
-        assertThat(shedder.beginRequest(true, LoadShedder.MIN_IN_FLIGHT_COUNT - 1))
-                .isTrue();
+        assertThat(policy.checkRank(true, AdmissionPolicy.MIN_IN_FLIGHT_COUNT - 1))
+                .isNull();
         runTicks(100, 0, 0);
         assertThat(countAdmitted(true, 0)).isEqualTo(1_000);
     }
 
+    @Test
+    void refusesLargeSpilledOutcomesBeforeSmallOnes() {
+        assertThat(policy.checkSpilledOutcome(100_000, 10_000_000, 4_000_000)).isEqualTo(Refusal.OUTCOME_STORAGE);
+        assertThat(policy.checkSpilledOutcome(1_000, 10_000_000, 4_000_000)).isNull();
+        assertThat(policy.checkSpilledOutcome(1_000, 16_000_000, 4_000_000)).isEqualTo(Refusal.OUTCOME_STORAGE);
+    }
+
     private long countAdmitted(boolean isRetry, int shard) {
         return IntStream.range(0, 1_000)
-                .filter(_ ->
-                        shedder.beginRequest(isRetry, LoadShedder.MIN_IN_FLIGHT_COUNT) && shedder.admitsShard(shard))
+                .filter(_ -> policy.checkRank(isRetry, AdmissionPolicy.MIN_IN_FLIGHT_COUNT) == null
+                        && policy.checkShard(shard) == null)
                 .count();
     }
 

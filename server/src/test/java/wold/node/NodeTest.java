@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wold.expression.ExpressionCompiler;
 import wold.expression.WriteAction;
+import wold.item.ConflictMode;
 import wold.item.Digest;
 import wold.item.Items;
 import wold.item.KeySchema;
@@ -38,7 +39,8 @@ class NodeTest {
         cluster = new InProcessCluster(directory);
         waitUntilLeading(1, SHARD_COUNT + 1);
         var partitionKey = new TableDefinition.KeyAttribute("id", TableDefinition.KeyType.N);
-        var table = new TableDefinition(0, "counters", partitionKey, null, 0, false, "expires", false);
+        var table = new TableDefinition(
+                0, "counters", partitionKey, null, 0, false, "expires", false, ConflictMode.EXCLUSIVE);
         MapStatus status =
                 cluster.awaitAnswer(2, (loop, callback) -> loop.getCatalog().createTable(table, callback));
         assertThat(status).isEqualTo(MapStatus.OK);

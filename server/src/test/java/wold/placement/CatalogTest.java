@@ -7,6 +7,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import wold.item.ConflictMode;
 import wold.item.TableDefinition;
 import wold.placement.catalog.Catalog;
 import wold.placement.map.AccessKey;
@@ -21,7 +22,8 @@ class CatalogTest {
 
     static TableDefinition createDefinition(String name, boolean deletionProtected, String timeToLiveAttribute) {
         var partitionKey = new TableDefinition.KeyAttribute("id", TableDefinition.KeyType.S);
-        return new TableDefinition(0, name, partitionKey, null, 1, deletionProtected, timeToLiveAttribute, false);
+        return new TableDefinition(
+                0, name, partitionKey, null, 1, deletionProtected, timeToLiveAttribute, false, ConflictMode.EXCLUSIVE);
     }
 
     @Test

@@ -51,9 +51,9 @@ class ClusterMapTest {
     void decodesWhatItEncoded() {
         KeyAttribute id = new KeyAttribute("id", KeyType.S);
         ClusterMap changed = map.withVersion(9)
-                .withTable(new TableDefinition(2, "plain", id, null, 5, false, null, true))
-                .withTable(new TableDefinition(7, "full", id, new KeyAttribute("é", KeyType.B), 6, true, "ttl", false)
-                        .withConflictMode(ConflictMode.PIPELINED))
+                .withTable(new TableDefinition(2, "plain", id, null, 5, false, null, true, ConflictMode.EXCLUSIVE))
+                .withTable(new TableDefinition(
+                        7, "full", id, new KeyAttribute("é", KeyType.B), 6, true, "ttl", false, ConflictMode.PIPELINED))
                 .withTopology(Topologies.setState(map.topology(), 5, State.DRAINING)
                         .withMoves(List.of(new Move(0, 1, 5, 8)))
                         .withNode(map.topology().getNode(1).withWeight(700))

@@ -11,7 +11,7 @@ import wold.item.KeyLayout;
 import wold.item.Value;
 import wold.load.AdmissionLevel;
 import wold.load.LoadControl;
-import wold.load.LoadShedder;
+import wold.load.NodeLevels;
 import wold.node.process.Listener;
 import wold.raft.Replica;
 import wold.raft.StateMachine;
@@ -162,7 +162,7 @@ final class CommitCpuBenchmark {
             loadControl = new LoadControl(
                     context,
                     new AdmissionLevel(1),
-                    new LoadShedder(context, SHARD_COUNT, this::getTarget),
+                    new NodeLevels(context, SHARD_COUNT, this::getTarget),
                     TransactionSettings.DEFAULT.getMaxQueueNanos());
             host = new TransactionHost(
                     context,

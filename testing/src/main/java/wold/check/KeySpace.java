@@ -10,6 +10,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import wold.item.ConflictMode;
 import wold.item.Items;
 import wold.item.KeyLayout;
 import wold.item.KeySchema;
@@ -38,7 +39,8 @@ final class KeySpace {
             0,
             false,
             null,
-            false));
+            false,
+            ConflictMode.EXCLUSIVE));
 
     private final long startNanos = System.nanoTime();
     private final AtomicLong lastFreshIndex = new AtomicLong();

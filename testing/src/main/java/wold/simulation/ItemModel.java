@@ -15,6 +15,7 @@ import wold.expression.WriteAction;
 import wold.history.Condition;
 import wold.history.ItemState;
 import wold.history.Mutation;
+import wold.item.ConflictMode;
 import wold.item.Items;
 import wold.item.KeyLayout;
 import wold.item.KeySchema;
@@ -40,7 +41,15 @@ final class ItemModel {
 
     static TableDefinition createDefinition(String name) {
         return new TableDefinition(
-                0, name, new KeyAttribute("pk", KeyType.S), new KeyAttribute("sk", KeyType.S), 0, false, null, false);
+                0,
+                name,
+                new KeyAttribute("pk", KeyType.S),
+                new KeyAttribute("sk", KeyType.S),
+                0,
+                false,
+                null,
+                false,
+                ConflictMode.EXCLUSIVE);
     }
 
     static KeyRange createTableRange(int tableId) {

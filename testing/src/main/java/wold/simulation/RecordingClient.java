@@ -188,8 +188,8 @@ final class RecordingClient {
         long startNanos = scheduler.getNanos();
         scheduler.printTrace(() -> "client " + loop + " starts " + operationName + " " + subject);
         loop.startCall(answer -> call.accept(loop.getDatabase(), answer), (Result) new Result.Unknown(), result -> {
-            String resultName = result instanceof Result.Refused(var cause)
-                    ? cause.name()
+            String resultName = result instanceof Result.Refused(var cause, var refusal)
+                    ? (refusal == null ? cause : refusal).name()
                     : result.getClass().getSimpleName();
             scheduler.recordEvent("result." + operationName + "." + resultName, subject);
             recorder.recordResult(startNanos, result);

@@ -181,9 +181,18 @@ record SimulationSettings(
                 scheduler.drawElement(List.of(60, 200, standard.resendMillis())),
                 scheduler.drawElement(List.of(300, standard.voteTimeoutMillis(), 5_000)),
                 scheduler.drawElement(List.of(20, standard.markWaitMillis())),
-                scheduler.drawChance(0.1) ? 8 : standard.maxAttempts(),
                 standard.maxLedgerBytes(),
-                scheduler.drawChance(0.25) ? scheduler.drawLogUniform(32 << 10, 1 << 20) : standard.maxRequestBytes());
+                drawRequestBytes(scheduler));
+    }
+
+    /** The minimum admits only a few concurrent writes, so that leaders often refuse. */
+    private static long drawRequestBytes(Scheduler scheduler) {
+        int minBytes = 32 << 10;
+        boolean isMinimal = scheduler.drawChance(0.1);
+        long drawnBytes = scheduler.drawChance(0.25)
+                ? scheduler.drawLogUniform(minBytes, 1 << 20)
+                : TransactionSettings.DEFAULT.maxRequestBytes();
+        return isMinimal ? minBytes : drawnBytes;
     }
 
     private static StorageSettings drawStorageSettings(Scheduler scheduler) {

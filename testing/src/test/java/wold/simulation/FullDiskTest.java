@@ -10,6 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wold.load.Refusal;
 import wold.runtime.LoopStorage;
 import wold.transaction.protocol.Result;
 
@@ -54,7 +55,7 @@ class FullDiskTest {
         scenario.cluster.listMachines(_ -> true).forEach(machine -> machine.disk.space = SimulatedDisk.Space.LOW);
         scenario.scheduler.runFor(3 * SECOND);
         assertThat(scenario.sendOnce(SITE_B, scenario.createTransaction(key)))
-                .isEqualTo(new Result.Refused(Result.Cause.DISK_FULL));
+                .isEqualTo(new Result.Refused(Refusal.DISK_FULL));
         scenario.assertApplied(key, write);
     }
 }

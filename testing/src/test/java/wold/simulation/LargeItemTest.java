@@ -18,11 +18,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wold.expression.ExpressionCompiler;
 import wold.expression.WriteAction;
+import wold.item.ConflictMode;
 import wold.item.Digest;
 import wold.item.Items;
 import wold.item.KeyLayout;
 import wold.item.KeySchema;
 import wold.item.TableDefinition;
+import wold.load.Refusal;
 import wold.runtime.KeyRange;
 import wold.transaction.client.Database;
 import wold.transaction.protocol.Operation;
@@ -253,7 +255,8 @@ class LargeItemTest {
                 0,
                 false,
                 null,
-                false));
+                false,
+                ConflictMode.EXCLUSIVE));
     }
 
     private byte[] encodeKey(int id) {
@@ -296,7 +299,9 @@ class LargeItemTest {
                         selectSite(SITE_A),
                         (loop, answer) -> call.accept(loop.getNodeLoop().getDatabase(), answer),
                         result -> !(result instanceof Result.InProgress
-                                || result.equals(new Result.Refused(Result.Cause.OVERLOADED))),
+                                || (result instanceof Result.Refused(var _, Refusal refusal)
+                                        && refusal != null
+                                        && refusal.getEffect() == Refusal.Effect.THROTTLE_WITH_HINT)),
                         callback));
     }
 }

@@ -12,14 +12,15 @@ import wold.history.Mutation;
 import wold.item.Digest;
 import wold.item.KeyLayout;
 import wold.item.TableDefinition;
-import wold.load.LoadShedder;
+import wold.load.AdmissionPolicy;
+import wold.load.Refusal;
 import wold.node.NodeSettings;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Result;
 
 /**
  * Poisson transactions from stock clients, on machines whose CPU is the bottleneck. It stands in for the HTTP gateway: it asks
- * the {@link LoadShedder} first, and charges the loop for each refused or parsed request.
+ * the {@link AdmissionPolicy} first, and charges the loop for each refused or parsed request.
  */
 final class OpenLoad {
     static final long STEP_COST_NANOS = 15 * MICROSECOND;
@@ -120,10 +121,11 @@ final class OpenLoad {
     private void sendRequest(Transaction transaction, Digest token, int retryCount) {
         int loopIndex = transaction.loopIndex;
         SimulatedLoop loop = loops.get(loopIndex);
-        LoadShedder shedder = loop.getNodeLoop().getLoadControl().getShedder();
+        AdmissionPolicy policy = loop.getNodeLoop().getLoadControl().getPolicy();
         loop.chargeCpu(REFUSAL_COST_NANOS);
-        if (!shedder.beginRequest(retryCount > 0, inFlightCountByLoop[loopIndex])) {
-            handleResult(transaction, token, retryCount, new Result.Refused(Result.Cause.OVERLOADED));
+        Refusal refusal = policy.checkRank(retryCount > 0, inFlightCountByLoop[loopIndex]);
+        if (refusal != null) {
+            handleResult(transaction, token, retryCount, new Result.Refused(refusal));
             return;
         }
         loop.chargeCpu(STEP_COST_NANOS / 2 * itemCount);
@@ -135,7 +137,7 @@ final class OpenLoad {
                     inFlightCountByLoop[loopIndex]--;
                     handleResult(transaction, token, retryCount, result);
                 });
-        shedder.endRequest();
+        policy.clearRank();
     }
 
     private void handleResult(Transaction transaction, Digest token, int retryCount, Result result) {

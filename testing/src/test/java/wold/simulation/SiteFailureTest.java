@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wold.load.Refusal;
 import wold.simulation.RecordingClient.Write;
 import wold.transaction.protocol.Result;
 
@@ -117,7 +118,7 @@ class SiteFailureTest {
     void refusesWritesOnFullDisksAndResumesWhenSpaceReturns() {
         cluster.machines.forEach(machine -> machine.disk.space = SimulatedDisk.Space.LOW);
         scenario.scheduler.runFor(3 * SECOND);
-        assertThat(scenario.sendOnce(SITE_B, write)).isEqualTo(new Result.Refused(Result.Cause.DISK_FULL));
+        assertThat(scenario.sendOnce(SITE_B, write)).isEqualTo(new Result.Refused(Refusal.DISK_FULL));
         scenario.assertApplied(key);
         cluster.machines.forEach(machine -> machine.disk.space = SimulatedDisk.Space.AMPLE);
         scenario.commitWrite(SITE_B, write);

@@ -10,15 +10,13 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import wold.gateway.http.Response;
 import wold.gateway.json.Json;
+import wold.load.Refusal;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
 
 /** Describes why a write applied nothing. Clients compare DynamoDB's texts, so they come first and unchanged. */
 final class Cancellations {
     static final String REVOKED = "Transaction cancelled by a CancelTransaction request for its token";
-
-    static final String THROTTLED =
-            "the items that writes returned in the last ten minutes fill their disk budget. Retry later, or without ALL_OLD and ALL_NEW";
 
     private static final String CONDITION_FAILED = "The conditional request failed";
     private static final String CONFLICT = "Transaction is ongoing for the item";
@@ -114,7 +112,7 @@ final class Cancellations {
         return switch (reason.code()) {
             case CONDITION_FAILED -> CONDITION_FAILED;
             case CONFLICT, NONE -> CONFLICT;
-            case THROTTLED -> THROTTLED;
+            case THROTTLED -> Refusal.OUTCOME_STORAGE.getMessage();
             case INVALID -> detail == null ? "The update is invalid" : new String(detail, UTF_8);
             case TABLE_DELETED -> "The table was deleted";
         };

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import wold.gateway.json.JsonReader;
 import wold.gateway.json.Violations;
+import wold.item.ConflictMode;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.item.TableDefinition.KeyType;
@@ -69,8 +70,8 @@ final class CreateTableRequest implements Runnable {
                     "Both the Hash Key and the Range Key element in the KeySchema have the same name");
         }
         long nowMillis = call.getContext().loop().clock().getWallMillis();
-        definition =
-                new TableDefinition(0, tableName, partitionKey, sortKey, nowMillis, deletionProtected, null, false);
+        definition = new TableDefinition(
+                0, tableName, partitionKey, sortKey, nowMillis, deletionProtected, null, false, ConflictMode.EXCLUSIVE);
     }
 
     /** Reads the name of a key attribute or of the time-to-live attribute. */

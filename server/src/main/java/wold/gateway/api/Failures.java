@@ -1,6 +1,10 @@
 package wold.gateway.api;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import wold.gateway.http.Response;
+import wold.load.Refusal;
 import wold.placement.map.MapStatus;
 import wold.runtime.Invariants;
 import wold.transaction.protocol.Result;
@@ -10,9 +14,6 @@ import wold.transaction.support.RequestMemory;
 public final class Failures {
     public static final String NOT_STARTED = "This request was not started: ";
 
-    public static final Response OVERLOADED = ApiError.THROTTLING.toResponse(NOT_STARTED + "the cluster is overloaded");
-    public static final Response OUT_OF_MEMORY = ApiError.THROTTLING.toResponse(
-            "This request had no effect: the node's request and response buffers are full");
     public static final Response CATALOG_UNREADABLE = ApiError.UNAVAILABLE.toResponse(
             NOT_STARTED + "it needs the current tables or access keys, and the metadata group did not answer");
     static final Response TABLE_DELETED = ApiError.RESOURCE_NOT_FOUND.toResponse(
@@ -22,7 +23,8 @@ public final class Failures {
 
     private static final Response NO_MAJORITY =
             ApiError.UNAVAILABLE.toResponse(NOT_STARTED + "this node cannot reach a majority of the sites");
-    private static final Response DISK_FULL = ApiError.UNAVAILABLE.toResponse(NOT_STARTED + "a node's disk is full");
+    private static final List<Response> REFUSALS =
+            Arrays.stream(Refusal.values()).map(Failures::createResponse).toList();
     private static final Response STALE =
             ApiError.UNAVAILABLE.toResponse(NOT_STARTED + "it may have waited too long in a paused or starting node");
     private static final Response IN_PROGRESS = ApiError.TRANSACTION_IN_PROGRESS.toResponse(
@@ -32,13 +34,25 @@ public final class Failures {
 
     private Failures() {}
 
+    /** Returns the same instance for each call with {@code refusal}. */
+    public static Response describeRefusal(Refusal refusal) {
+        return REFUSALS.get(refusal.ordinal());
+    }
+
+    private static Response createResponse(Refusal refusal) {
+        ApiError error = refusal.getEffect() == Refusal.Effect.UNAVAILABLE ? ApiError.UNAVAILABLE : ApiError.THROTTLING;
+        // A read can lack the buffer for its response after it has run.
+        String prefix = refusal == Refusal.HTTP_MEMORY ? "This request had no effect: " : NOT_STARTED;
+        return error.toResponse(prefix + refusal.getMessage());
+    }
+
     static Response describeResult(Result result) {
         return switch (result) {
-            case Result.Refused(Result.Cause cause) ->
+            case Result.Refused(Result.Cause cause, Refusal refusal) ->
                 switch (cause) {
-                    case OVERLOADED -> OVERLOADED;
+                    case CAPACITY -> describeRefusal(Objects.requireNonNull(refusal));
                     case NO_MAJORITY -> NO_MAJORITY;
-                    case DISK_FULL -> DISK_FULL;
+
                     case STALE -> STALE;
                     case TABLE_DELETED -> TABLE_DELETED;
                     case TOO_LARGE -> ApiError.VALIDATION.toResponse(RequestMemory.TRANSACTION_TOO_LARGE);

@@ -118,7 +118,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Charges {@code byteCount} until the connection closes. Returns false if the budget is exhausted. */
     boolean tryReserveState(int byteCount) {
         ByteBudget budget = server.getMemory().getConnectionBudget();
-        if (budget.isExhausted()) {
+        if (server.getPolicy().checkConnectionMemory(budget) != null) {
             return false;
         }
         stateBytes += byteCount;

@@ -4,11 +4,6 @@ import wold.runtime.ByteBudget;
 
 /** One loop's view of the memory budgets of a node's client connections. */
 public final class HttpMemory {
-    /** A larger buffer may fill only three quarters of the budget, so that bulk transfers cannot starve small requests. */
-    private static final int SMALL_BUFFER_BYTES = 64 << 10;
-
-    /** Requests without a body may exceed the budget by this much. */
-    private static final int PAGE_RESERVE_BYTES = 128 << 10;
 
     /** Requests from their first byte until their response, and responses until they are sent. */
     private final ByteBudget buffers;
@@ -38,17 +33,11 @@ public final class HttpMemory {
         return new HttpMemory(this);
     }
 
-    boolean canBuffer(int byteCount) {
-        long maxBytes = buffers.getMaxBytes();
-        return buffers.getUsedBytes() + byteCount <= (byteCount <= SMALL_BUFFER_BYTES ? maxBytes : maxBytes / 4 * 3);
-    }
-
-    boolean canBufferPage() {
-        return buffers.getUsedBytes() <= buffers.getMaxBytes() + PAGE_RESERVE_BYTES;
+    ByteBudget getBufferBudget() {
+        return buffers;
     }
 
     void addBufferedBytes(long deltaBytes) {
-
         buffers.addBytes(deltaBytes);
     }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import wold.load.AdmissionPolicy;
 import wold.runtime.Clock;
 import wold.runtime.TimerWheel;
 
@@ -27,6 +28,7 @@ public final class HttpServer {
     private final Clock clock;
     private final HttpSettings settings;
     private final HttpMemory memory;
+    private final AdmissionPolicy policy;
     private final RequestHandler handler;
     private final ConnectionAdmission connectionAdmission;
     private final TimerWheel timers;
@@ -46,10 +48,16 @@ public final class HttpServer {
     private boolean isShutdownAnnounced;
 
     public HttpServer(
-            Clock clock, long firstRequestId, HttpSettings settings, HttpMemory nodeMemory, RequestHandler handler) {
+            Clock clock,
+            long firstRequestId,
+            HttpSettings settings,
+            HttpMemory nodeMemory,
+            AdmissionPolicy policy,
+            RequestHandler handler) {
         memory = nodeMemory.createView();
         this.clock = clock;
         this.settings = settings;
+        this.policy = policy;
         this.handler = handler;
         connectionAdmission = new ConnectionAdmission(clock, settings);
         timers = new TimerWheel(clock);
@@ -63,7 +71,7 @@ public final class HttpServer {
             @Override
             protected void initChannel(Channel channel) {
                 var connection = new HttpConnection(HttpServer.this, channel);
-                boolean hasRoom = connections.size() < settings.maxConnections()
+                boolean hasRoom = policy.checkConnection(connections.size(), settings.maxConnections()) == null
                         && connection.tryReserveState(HttpConnection.STATE_BYTES);
                 if (!hasRoom && !connectionAdmission.tryReserveConnection(connection)) {
                     connection.close();
@@ -146,6 +154,10 @@ public final class HttpServer {
     /** Passes a failure to the thread's handler, which stops the node. Netty would only close the connection. */
     static void reportFatal(Throwable cause) {
         Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), cause);
+    }
+
+    AdmissionPolicy getPolicy() {
+        return policy;
     }
 
     HttpMemory getMemory() {

@@ -15,6 +15,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
 import wold.gateway.GatewayStatistics;
 import wold.gateway.http.Response;
@@ -72,6 +73,14 @@ final class Metrics {
                         "client_error", snapshot.sumGateways(GatewayStatistics::clientErrorTotal),
                         "server_error", snapshot.sumGateways(GatewayStatistics::serverErrorTotal),
                         "throttled", snapshot.sumGateways(GatewayStatistics::throttledTotal)));
+        addCounters(
+                "refusals",
+                "Decisions to refuse work for load or capacity, by reason",
+                "reason",
+                snapshot.status().loops().stream()
+                        .flatMap(loop -> loop.refusalCounts().entrySet().stream())
+                        .collect(Collectors.toMap(
+                                entry -> entry.getKey().getMetricLabel(), Map.Entry::getValue, Long::sum)));
         addGauge(
                 "requests_in_flight",
                 "Admitted requests without a response",

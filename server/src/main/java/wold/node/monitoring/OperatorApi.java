@@ -2,10 +2,8 @@ package wold.node.monitoring;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -31,18 +29,14 @@ public final class OperatorApi {
             .build();
 
     private static final String TEXT = "text/plain; charset=utf-8";
-    private static final int MAX_QUEUED_REQUESTS = 64;
     /** Bounds the work that unsigned requests can cause on the loops. */
     private static final long SNAPSHOT_MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final Supplier<ProcessSnapshot> collector;
-    private final Executor executor = new ThreadPoolExecutor(
-            1,
-            1,
-            0,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(MAX_QUEUED_REQUESTS),
+    /** The gateways' limits on waiting requests bound its queue. */
+    private final Executor executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("monitoring").daemon().factory());
+
     private @Nullable ProcessSnapshot snapshot;
     private long snapshotNanos;
 
@@ -52,8 +46,11 @@ public final class OperatorApi {
     }
 
     public GatewayExtensions createExtensions(Node node, NodeLoop loop) {
-        var readOperations = new HashMap<>(
-                new SnapshotApi(loop.getTransactions().getSnapshots(), loop.getCatalog()).createOperations());
+        var readOperations = new HashMap<>(new SnapshotApi(
+                        loop.getTransactions().getSnapshots(),
+                        loop.getCatalog(),
+                        loop.getLoadControl().getPolicy())
+                .createOperations());
         readOperations.put("DescribeNode", (_, callback) -> renderJson(NodeReport::createFrom, callback));
         readOperations.put(
                 "DescribeCluster",
@@ -83,12 +80,7 @@ public final class OperatorApi {
     }
 
     private void renderSnapshot(Function<ProcessSnapshot, Response> render, Consumer<Response> callback) {
-        try {
-            executor.execute(() -> callback.accept(render.apply(getSnapshot())));
-        } catch (RejectedExecutionException exception) {
-            callback.accept(
-                    ApiError.THROTTLING.toResponse("More than " + MAX_QUEUED_REQUESTS + " status requests wait"));
-        }
+        executor.execute(() -> callback.accept(render.apply(getSnapshot())));
     }
 
     private ProcessSnapshot getSnapshot() {

@@ -19,6 +19,8 @@ import wold.item.Digest;
 import wold.item.KeyLayout;
 import wold.item.TableDefinition;
 import wold.item.ValidationException;
+import wold.load.AdmissionPolicy;
+import wold.load.Refusal;
 import wold.placement.catalog.Catalog;
 import wold.placement.map.MapStatus;
 import wold.runtime.Invariants;
@@ -32,9 +34,6 @@ public final class SnapshotApi {
     public static final int MAX_LEASE_SECONDS = 3600;
 
     private static final int MAX_PAGE_ROWS = 1024;
-
-    /** Admin operations bypass admission control, so this bounds the memory and the scans of a loop's pages. */
-    private static final int MAX_CONCURRENT_READS = 32;
 
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.UPPER_CAMEL_CASE)
@@ -55,10 +54,12 @@ public final class SnapshotApi {
 
     private final SnapshotClient client;
     private final Catalog catalog;
+    private final AdmissionPolicy policy;
     private final RequestDigests digests = new RequestDigests();
     private int runningReadCount;
 
-    public SnapshotApi(SnapshotClient client, Catalog catalog) {
+    public SnapshotApi(SnapshotClient client, Catalog catalog, AdmissionPolicy policy) {
+        this.policy = policy;
         this.client = client;
         this.catalog = catalog;
     }
@@ -131,9 +132,11 @@ public final class SnapshotApi {
         if (nextKey != null && (nextKey.length < KeyLayout.PREFIX_BYTES || !range.contains(nextKey))) {
             callback.accept(ApiError.VALIDATION.toResponse(
                     "NextToken does not belong to TableName=" + table.name() + " and Shard=" + shard));
-        } else if (runningReadCount == MAX_CONCURRENT_READS) {
-            callback.accept(ApiError.THROTTLING.toResponse(
-                    "An event loop reads at most " + MAX_CONCURRENT_READS + " snapshot pages at a time"));
+            return;
+        }
+        Refusal refusal = policy.checkSnapshotRead(runningReadCount);
+        if (refusal != null) {
+            callback.accept(Failures.describeRefusal(refusal));
         } else {
             runningReadCount++;
             client.readPage(

@@ -30,7 +30,7 @@ final class ShadowCluster implements Clock, AutoCloseable {
             NodeSettings.DEFAULT.forwarding(),
             new StorageSettings(4 << 20, 1 << 20, MILLISECONDS.toNanos(4000), 256 << 10, 512, 0, false),
             NodeSettings.DEFAULT.raft().withMaxLogBytes(4 << 20),
-            NodeSettings.DEFAULT.transaction().withRetentionAndAttempts(4000, 128),
+            NodeSettings.DEFAULT.transaction().withTokenRetentionMillis(4000),
             NodeSettings.DEFAULT.placement());
 
     private static final int STEPS_PER_TICK = 2;

@@ -2,6 +2,7 @@ package wold.node.warmup;
 
 import java.util.stream.IntStream;
 import wold.item.Digest;
+import wold.load.Refusal;
 import wold.node.NodeLoop;
 import wold.runtime.Invariants;
 
@@ -14,7 +15,9 @@ final class ShadowScenario implements AutoCloseable {
     private static final int RETURN_TIMEOUT_MILLIS = 10_000;
     private static final int MISSED_MILLIS = 50;
     private static final int POLL_MILLIS = 300;
-    private static final int CONGESTION_MILLIS = 300;
+    /** Exceeds the longest wait in the admission queue, so that leaders refuse writes. */
+    private static final int CONGESTION_MILLIS = 350;
+
     private static final int TABLE_TIMEOUT_MILLIS = 3000;
     private static final int BACKUP_TIMEOUT_MILLIS = 10_000;
 
@@ -49,6 +52,17 @@ final class ShadowScenario implements AutoCloseable {
     long countElections() {
         return IntStream.range(ShadowCluster.NODES_PER_SITE, ShadowCluster.SHADOW_NODE_TOTAL)
                 .mapToLong(nodeIndex -> cluster.getNode(nodeIndex).countElections())
+                .sum();
+    }
+
+    long countRefusals(Refusal refusal) {
+        return IntStream.range(0, ShadowCluster.SHADOW_NODE_TOTAL)
+                .mapToObj(nodeIndex -> cluster.getNode(nodeIndex)
+                        .node
+                        .getLoop(0)
+                        .getLoadControl()
+                        .getPolicy())
+                .mapToLong(policy -> policy.getRefusalCounts().getOrDefault(refusal, 0L))
                 .sum();
     }
 

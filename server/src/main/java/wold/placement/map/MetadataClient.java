@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import wold.expression.ExpressionCompiler;
 import wold.expression.WriteAction;
+import wold.item.ConflictMode;
 import wold.item.Digest;
 import wold.item.Items;
 import wold.item.KeyLayout;
@@ -34,7 +35,8 @@ public final class MetadataClient {
             0,
             true,
             null,
-            false));
+            false,
+            ConflictMode.EXCLUSIVE));
     private static final String ITEM_ID = "cluster-map";
     private static final byte[] KEY = SCHEMA.encodeKey(Items.encode(Map.of("id", ITEM_ID)));
     private static final long MAX_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);

@@ -7,12 +7,11 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.item.KeyLayout;
-import wold.load.LoadShedder;
+import wold.load.Refusal;
 import wold.routing.Router;
 import wold.runtime.PeerStatus;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Message;
-import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Request;
@@ -108,9 +107,8 @@ public final class RequestRouter {
 
     /** Like {@link #sendRequest}; the reply to a first pass also has the position at which it was evaluated. */
     public void startRequest(int shard, Request request, BiConsumer<Result, @Nullable Position> callback) {
-        if (!router.canReachMajority() || !isAdmitted(shard, request)) {
-            var refusal =
-                    new Result.Refused(router.canReachMajority() ? Result.Cause.OVERLOADED : Result.Cause.NO_MAJORITY);
+        Result refusal = findRefusal(shard, request);
+        if (refusal != null) {
             services.context.executor().execute(() -> callback.accept(refusal, null));
             return;
         }
@@ -216,20 +214,22 @@ public final class RequestRouter {
         }
     }
 
-    /** Returns false if {@code shard} or a participant is on a node that sheds this request. */
-    private boolean isAdmitted(int shard, Request request) {
-        LoadShedder shedder = services.loadControl.getShedder();
-        if (shedder.admitsAllShards()) {
-            return true;
+    /** Returns null if a majority is reachable, and the policy admits the request to {@code shard} and each participant. */
+    private @Nullable Result findRefusal(int shard, Request request) {
+        if (!router.canReachMajority()) {
+            return new Result.Refused(Result.Cause.NO_MAJORITY);
         }
+        if (services.policy.admitsAllShards()) {
+            return null;
+        }
+        Refusal refusal = services.policy.checkShard(shard);
         if (request instanceof Request.Submit submit) {
-            for (Operation operation : submit.operations()) {
-                if (!shedder.admitsShard(KeyLayout.getShard(operation.key(), router.getShardCount()))) {
-                    return false;
-                }
+            for (int index = 0; refusal == null && index < submit.operations().size(); index++) {
+                byte[] key = submit.operations().get(index).key();
+                refusal = services.policy.checkShard(KeyLayout.getShard(key, router.getShardCount()));
             }
         }
-        return shedder.admitsShard(shard);
+        return refusal == null ? null : new Result.Refused(refusal);
     }
 
     /** Counts a notice, and returns the count of the tick just before this one. */

@@ -67,7 +67,7 @@ final class AttemptDecider {
         // The other participants are assumed to have items of this size too, so that an attempt is admitted as a whole.
         int expectedBytes = Math.min(RequestMemory.MAX_TRANSACTION_BYTES, report.itemBytes() * attempt.parts.length);
         boolean needsAdmission = attempt.sumAllowedBytes() == 0 && expectedBytes > 2 * attempt.reservedBytes;
-        if (needsAdmission && attempt.mayTimeOut() && !services.memory.canStartWrite(expectedBytes)) {
+        if (needsAdmission && attempt.mayTimeOut() && services.admission.checkWriteMemory(expectedBytes) != null) {
             attempt.isThrottled = true;
             handleTimeout(attempt);
             return;

@@ -5,6 +5,7 @@ import wold.item.Digest;
 import wold.item.KeyLayout;
 import wold.ledger.LedgerEntry;
 import wold.load.AdmissionQueue;
+import wold.load.Refusal;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.ItemChange;
@@ -69,7 +70,7 @@ public final class TokenRequests {
 
     public void handleRevoke(ShardLeader leader, Caller caller, Digest token) {
         if (!answerIfKnown(leader, caller, token)) {
-            Result result = findRefusal(caller);
+            Result result = services.admission.findRefusal(caller);
             if (result == null) {
                 result = new Result.Revoked();
                 coordinator.forgetAbandonedAttempt(leader, token);
@@ -115,14 +116,15 @@ public final class TokenRequests {
             leader.requestRetry(caller, false);
             return;
         }
-        Result refusal = findRefusal(caller);
+        Result refusal = services.admission.findRefusal(caller);
         if (refusal != null) {
             leader.sendReply(caller, refusal);
             return;
         }
         OperationList operations = OperationList.encodeOperations(submit.operations(), services.scratch);
-        if (!services.memory.canStartWrite(operations.getByteCount())) {
-            leader.sendReply(caller, new Result.Refused(Result.Cause.OVERLOADED));
+        Refusal memoryRefusal = services.admission.checkWriteMemory(operations.getByteCount());
+        if (memoryRefusal != null) {
+            leader.sendReply(caller, new Result.Refused(memoryRefusal));
             return;
         }
         int[] operationShards = new int[operations.size()];
@@ -142,10 +144,6 @@ public final class TokenRequests {
             case WAIT -> services.admission.queueWrite(costNanos, () -> resumeSubmit(leader, caller, submit));
             case REFUSE -> {}
         }
-    }
-
-    private @Nullable Result findRefusal(Caller caller) {
-        return services.isStale(caller) ? new Result.Refused(Result.Cause.STALE) : services.admission.findRefusal();
     }
 
     private void postponeSubmit(ShardLeader leader, Caller caller, Request.Submit submit) {

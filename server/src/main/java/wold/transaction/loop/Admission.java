@@ -2,15 +2,14 @@ package wold.transaction.loop;
 
 import org.jspecify.annotations.Nullable;
 import wold.load.AdmissionQueue;
+import wold.load.Refusal;
+import wold.runtime.ByteBudget;
 import wold.runtime.LoopStorage;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Result;
 
-/**
- * Applies {@link wold.load.LoadControl} and the limits of storage and memory to the new writes of one loop's leaders. Work
- * that has started is never refused.
- */
+/** Passes the measurements of one loop's leaders to the {@link wold.load.AdmissionPolicy}, and their new writes to the queue. */
 public final class Admission {
     private final LoopServices services;
     private final LoopStorage storage;
@@ -29,10 +28,10 @@ public final class Admission {
     public AdmissionQueue.Decision admitWrite(Caller caller, long costNanos) {
         AdmissionQueue.Decision decision = queue.admitWrite(costNanos);
         if (decision == AdmissionQueue.Decision.START
-                || (decision == AdmissionQueue.Decision.WAIT && isClientWaiting(caller))) {
+                || (decision == AdmissionQueue.Decision.WAIT && checkQueueEntry(caller) == null)) {
             return decision;
         }
-        Result refusal = createRefusal(Result.Cause.OVERLOADED);
+        Result refusal = createResult(Refusal.WRITE_QUEUE);
         services.sender.sendMessage(
                 caller.nodeId(), caller.loopIndex(), new Message.Reply(caller.requestId(), refusal));
         return AdmissionQueue.Decision.REFUSE;
@@ -43,13 +42,22 @@ public final class Admission {
         queue.addWrite(costNanos, retry);
     }
 
-    /** Returns the refusal of a write for which there is no disk space or memory, or null. */
-    public @Nullable Result findRefusal() {
-        return switch (storage.getPressure()) {
-            case DISK_FULL -> createRefusal(Result.Cause.DISK_FULL);
-            case CHECKPOINT_BACKLOG -> createRefusal(Result.Cause.OVERLOADED);
-            case NONE -> isMemoryFull() ? createRefusal(Result.Cause.OVERLOADED) : null;
-        };
+    /** Returns the refusal of a write that is stale, or for which the disk or the ledger has no space; otherwise null. */
+    public @Nullable Result findRefusal(Caller caller) {
+        if (services.isStale(caller)) {
+            return new Result.Refused(Result.Cause.STALE);
+        }
+        Refusal refusal = services.policy.checkStorage(
+                storage.getPressure(), services.ledgerPages.getUsedBytes(), services.settings.maxLedgerBytes());
+        return refusal == null ? null : createResult(refusal);
+    }
+
+    public @Nullable Refusal checkWriteMemory(long byteCount) {
+        return services.policy.checkWriteMemory(services.memory.getWriteBudget(byteCount));
+    }
+
+    public @Nullable Refusal checkVoteMemory(ByteBudget budget) {
+        return services.policy.checkVoteMemory(budget, services.memory.getOverdraftBytes(budget));
     }
 
     /** Tells the gateway of {@code caller} how much of this node's load to refuse, if it must refuse any. */
@@ -60,12 +68,8 @@ public final class Admission {
         }
     }
 
-    /**
-     * Returns whether a load would finish before its request is sent again. This bounds the queue of loads, which reads
-     * and other loops' transactions also fill.
-     */
-    public boolean acceptsLoad() {
-        return storage.getLoadDelayNanos() < services.settings.resendMillis() * 1_000_000L;
+    public @Nullable Refusal checkDiskRead() {
+        return services.policy.checkDiskRead(storage.getLoadDelayNanos(), services.settings.resendMillis());
     }
 
     /** Counts writes that start, or with a negative {@code count}, writes that have their outcome. */
@@ -93,18 +97,14 @@ public final class Admission {
         return refusedCount;
     }
 
-    private boolean isClientWaiting(Caller caller) {
+    private @Nullable Refusal checkQueueEntry(Caller caller) {
         long arrivalMillis = caller.deadlineMillis() - services.settings.requestTimeoutMillis();
-        return services.timers.getNowMillis() - arrivalMillis < services.settings.clientTimeoutMillis();
+        return services.policy.checkQueueEntry(
+                services.timers.getNowMillis() - arrivalMillis, services.settings.clientTimeoutMillis());
     }
 
-    private boolean isMemoryFull() {
-        return queue.getUnfinishedCount() + postponedCount >= services.settings.maxAttempts()
-                || services.ledgerPages.getUsedBytes() > services.settings.maxLedgerBytes();
-    }
-
-    private Result createRefusal(Result.Cause cause) {
+    private Result createResult(Refusal refusal) {
         refusedCount++;
-        return new Result.Refused(cause);
+        return new Result.Refused(refusal);
     }
 }

@@ -2,6 +2,7 @@ package wold.transaction.loop;
 
 import java.util.function.IntConsumer;
 import wold.ledger.LedgerPagePool;
+import wold.load.AdmissionPolicy;
 import wold.load.LoadControl;
 import wold.routing.Router;
 import wold.runtime.ArrivalClock;
@@ -32,6 +33,7 @@ public final class LoopServices {
 
     public final ContentionTracker contention;
     public final LoadControl loadControl;
+    public final AdmissionPolicy policy;
     public final Admission admission;
     public final Watermarks watermarks;
     public final RequestMemory memory;
@@ -51,8 +53,6 @@ public final class LoopServices {
     public boolean hasRelays;
     /** Receives the sums of prefetching reads, which keeps the compiler from removing them. */
     public long prefetchSum;
-
-    public int heldMessageCount;
 
     public LoopServices(
             LoopContext context,
@@ -76,6 +76,7 @@ public final class LoopServices {
         markClock = new BatchClock(context.clock());
         contention = new ContentionTracker(timers, markClock, context.random(), settings.clientTimeoutMillis());
         this.loadControl = loadControl;
+        policy = loadControl.getPolicy();
         admission = new Admission(this, storage);
         sender = new MessageSender(outbox, router);
         resends = new ResendPolicy(router, timers, () -> this.settings);

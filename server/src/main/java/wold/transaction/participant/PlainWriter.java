@@ -7,6 +7,7 @@ import wold.expression.WritePrograms;
 import wold.item.Digest;
 import wold.ledger.LedgerEntry;
 import wold.load.AdmissionQueue;
+import wold.load.Refusal;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
@@ -138,7 +139,7 @@ public final class PlainWriter {
         if (leader.shard == services.router.getShardCount()) {
             return null;
         }
-        return services.isStale(caller) ? new Result.Refused(Result.Cause.STALE) : services.admission.findRefusal();
+        return services.admission.findRefusal(caller);
     }
 
     /** Returns false if the write was queued or refused. */
@@ -215,11 +216,11 @@ public final class PlainWriter {
 
     /** Returns whether the write was refused. The metadata group is exempt. */
     private boolean refuseWithoutMemory(ShardLeader leader, Caller caller, int byteCount) {
-        boolean isRefused =
-                leader.shard != services.router.getShardCount() && !services.memory.canStartWrite(byteCount);
-        if (isRefused) {
-            leader.sendReply(caller, new Result.Refused(Result.Cause.OVERLOADED));
+        Refusal refusal =
+                leader.shard == services.router.getShardCount() ? null : services.admission.checkWriteMemory(byteCount);
+        if (refusal != null) {
+            leader.sendReply(caller, new Result.Refused(refusal));
         }
-        return isRefused;
+        return refusal != null;
     }
 }

@@ -215,7 +215,7 @@ public final class TailItems {
     }
 
     void loadItems(ShardLeader leader, List<byte[]> keys, int requestBytes, ByteBudget budget, Runnable action) {
-        if (!admission.acceptsLoad()) {
+        if (admission.checkDiskRead() != null) {
             return;
         }
         // The limit on the load delay bounds the small requests.
@@ -225,7 +225,7 @@ public final class TailItems {
             reservedBytes[0] = 0;
         };
         if (reservedBytes[0] > 0) {
-            if (!memory.canContinue(budget)) {
+            if (admission.checkVoteMemory(budget) != null) {
                 return;
             }
             budget.addBytes(requestBytes);

@@ -45,10 +45,7 @@ final class Voter {
 
     void handlePrepare(ShardLeader leader, int senderId, Message.Prepare prepare) {
         CollectedReads reads = leader.collectedReads;
-        if (reads != null
-                && prepare.delegation() != null
-                && reads.wouldFailRead(prepare)
-                && !services.memory.getFinalVoteBudget().isExhausted()) {
+        if (reads != null && prepare.delegation() != null && reads.wouldFailRead(prepare) && hasFinalVoteMemory()) {
             int requestBytes = PayloadSizes.getOperationBytes(prepare.operations());
             services.memory.getFinalVoteBudget().addBytes(requestBytes);
             reads.postponePrepare(prepare, () -> {
@@ -259,11 +256,15 @@ final class Voter {
             return false;
         }
         if (prepare.delegation() != null) {
-            return !services.memory.getFinalVoteBudget().isExhausted();
+            return hasFinalVoteMemory();
         }
+        int budgetedBytes = prepare.allowedBytes() > 0 ? RequestMemory.MAX_TRANSACTION_BYTES : itemBytes;
         // An earlier leader admitted the lost vote, and its attempt may hold the budget without a timeout.
         return prepare.replacesVote()
-                || services.memory.canContinueWrite(
-                        prepare.allowedBytes() > 0 ? RequestMemory.MAX_TRANSACTION_BYTES : itemBytes);
+                || services.admission.checkVoteMemory(services.memory.getWriteBudget(budgetedBytes)) == null;
+    }
+
+    private boolean hasFinalVoteMemory() {
+        return services.policy.checkVoteMemory(services.memory.getFinalVoteBudget(), 0) == null;
     }
 }

@@ -3,6 +3,7 @@ package wold.transaction.protocol;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wold.load.Refusal;
 import wold.runtime.Row;
 
 /** The answer to a {@link Database} request. Any request can end in {@link Refused}. */
@@ -65,8 +66,20 @@ public sealed interface Result {
      */
     record Page(List<Row> rows, boolean exhausted) implements Result {}
 
-    /** This request started nothing. It says nothing about an earlier request with the same token. */
-    record Refused(Cause cause) implements Result {}
+    /**
+     * This request started nothing. It says nothing about an earlier request with the same token.
+     *
+     * @param refusal present exactly if {@code cause} is {@link Cause#CAPACITY}
+     */
+    record Refused(Cause cause, @Nullable Refusal refusal) implements Result {
+        public Refused(Cause cause) {
+            this(cause, null);
+        }
+
+        public Refused(Refusal refusal) {
+            this(Cause.CAPACITY, refusal);
+        }
+    }
 
     /** A write was sent and no answer arrived before the deadline. It may or may not apply. */
     record Unknown() implements Result {}
@@ -94,9 +107,9 @@ public sealed interface Result {
 
     /** Why a request was refused. */
     enum Cause {
-        OVERLOADED,
+        /** A decision of {@link wold.load.AdmissionPolicy}. */
+        CAPACITY,
         NO_MAJORITY,
-        DISK_FULL,
         TABLE_DELETED,
         /** The items of an atomic read exceed the limit of a transaction. */
         TOO_LARGE,

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wold.load.Refusal;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.DecodingException;
@@ -32,6 +33,7 @@ final class ResultCodec {
 
     private static final Type[] TYPES = Type.values();
     private static final Result.Cause[] CAUSES = Result.Cause.values();
+    private static final Refusal[] REFUSALS = Refusal.values();
 
     private ResultCodec() {}
 
@@ -68,8 +70,12 @@ final class ResultCodec {
                         writeType(writer, Type.PAGE).writeBoolean(page.exhausted()),
                         page.rows(),
                         (target, row) -> target.writeBytes(row.key()).writeBytes(row.value()));
-            case Result.Refused refused ->
-                writeType(writer, Type.REFUSED).writeByte(refused.cause().ordinal());
+            case Result.Refused(Result.Cause cause, Refusal refusal) -> {
+                writeType(writer, Type.REFUSED).writeByte(cause.ordinal());
+                if (refusal != null) {
+                    writer.writeByte(refusal.ordinal());
+                }
+            }
             case Result.Unknown _ -> writeType(writer, Type.UNKNOWN);
             case Result.Versions versions ->
                 FieldCodec.writeList(writeType(writer, Type.VERSIONS), versions.items(), ItemVersions::writeVersions);
@@ -106,7 +112,10 @@ final class ResultCodec {
                         FieldCodec.readList(reader, source -> new Row(source.readBytes(), source.readBytes())),
                         exhausted);
             }
-            case REFUSED -> new Result.Refused(reader.readEnum(CAUSES));
+            case REFUSED -> {
+                Result.Cause cause = reader.readEnum(CAUSES);
+                yield new Result.Refused(cause, cause == Result.Cause.CAPACITY ? reader.readEnum(REFUSALS) : null);
+            }
             case UNKNOWN -> new Result.Unknown();
             case VERSIONS -> new Result.Versions(FieldCodec.readList(reader, ItemVersions::readVersions));
             case SIZES -> new Result.Sizes(FieldCodec.readList(reader, ByteReader::readVarint));

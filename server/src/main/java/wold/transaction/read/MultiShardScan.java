@@ -2,6 +2,7 @@ package wold.transaction.read;
 
 import java.util.ArrayList;
 import java.util.List;
+import wold.load.Refusal;
 import wold.runtime.Row;
 import wold.transaction.client.RangeShards;
 import wold.transaction.client.RequestRouter;
@@ -139,12 +140,15 @@ public final class MultiShardScan {
                 && !shards.continuesAfter(lastPart.shard);
         if (exhausted || !rows.isEmpty()) {
             reservation.finishRead(new Result.Page(rows, exhausted));
-        } else if (services.timers.getNowMillis() < deadlineMillis) {
+            return;
+        }
+        Refusal refusal = services.policy.checkScanRetry(deadlineMillis - services.timers.getNowMillis());
+        if (refusal != null) {
+            reservation.finishRead(new Result.Refused(refusal));
+        } else {
             separateIndex = validParts.size();
             sufficientRowCount = 1;
             startRound();
-        } else {
-            reservation.finishRead(new Result.Refused(Result.Cause.OVERLOADED));
         }
     }
 }

@@ -1,6 +1,8 @@
 package wold.transaction.read;
 
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import wold.load.Refusal;
 import wold.runtime.ByteBudget;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Request;
@@ -9,7 +11,7 @@ import wold.transaction.protocol.Request;
 final class ReadMemoryQueue {
     private static final int POLL_MILLIS = 5;
 
-    private record WaitingRead(int requestBytes, long timeoutMillis, Runnable onRoom, Runnable onRefusal) {}
+    private record WaitingRead(int requestBytes, long timeoutMillis, Runnable onRoom, Consumer<Refusal> onRefusal) {}
 
     private final LoopServices services;
     private final SizeClass smallReads;
@@ -30,7 +32,12 @@ final class ReadMemoryQueue {
      * Runs {@code onRoom} at a time when {@link #hasRoom} is true, or else {@code onRefusal} after {@code waitMillis}
      * or at once if the queue is full. The caller must hold nothing but {@code selection} until then.
      */
-    void awaitRoom(long byteCount, Request.Selection selection, long waitMillis, Runnable onRoom, Runnable onRefusal) {
+    void awaitRoom(
+            long byteCount,
+            Request.Selection selection,
+            long waitMillis,
+            Runnable onRoom,
+            Consumer<Refusal> onRefusal) {
         if (hasRoom(byteCount)) {
             onRoom.run();
             return;
@@ -62,8 +69,9 @@ final class ReadMemoryQueue {
         }
 
         void addRead(WaitingRead read) {
-            if (waitingBytes > budget.getMaxBytes() / 8 / services.context.loopCount()) {
-                read.onRefusal.run();
+            Refusal refusal = services.policy.checkReadQueueEntry(budget, waitingBytes);
+            if (refusal != null) {
+                read.onRefusal.accept(refusal);
                 return;
             }
             if (reads.isEmpty() && !isResuming) {
@@ -78,12 +86,20 @@ final class ReadMemoryQueue {
             isResuming = true;
             for (int remaining = reads.size(); remaining > 0; remaining--) {
                 boolean hasRoom = hasRoom();
-                if (!hasRoom && services.timers.getNowMillis() < reads.getFirst().timeoutMillis) {
+                Refusal refusal = hasRoom
+                        ? null
+                        : services.policy.checkQueuedRead(
+                                reads.getFirst().timeoutMillis - services.timers.getNowMillis());
+                if (!hasRoom && refusal == null) {
                     break;
                 }
                 WaitingRead read = reads.removeFirst();
                 waitingBytes -= read.requestBytes;
-                (hasRoom ? read.onRoom : read.onRefusal).run();
+                if (refusal == null) {
+                    read.onRoom.run();
+                } else {
+                    read.onRefusal.accept(refusal);
+                }
             }
             isResuming = false;
             return reads.isEmpty();

@@ -38,7 +38,7 @@ final class ReadReservation {
                     setBytes(byteCount);
                     onReserved.run();
                 },
-                () -> finishRead(new Result.Refused(Result.Cause.OVERLOADED)));
+                refusal -> finishRead(new Result.Refused(refusal)));
     }
 
     /** Replaces the reservation by the actual size of the results of {@code parts}. */

@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import wold.load.Refusal;
 import wold.runtime.ByteBudget;
 import wold.runtime.Row;
 import wold.runtime.ShardStore;
@@ -211,17 +212,17 @@ public final class ShardReader {
         }
         // The read is refused before its gateway resends it.
         long waitMillis = read.startMillis + services.settings.resendMillis() / 2 - services.timers.getNowMillis();
-        memoryQueue.awaitRoom(
-                resultBytes, read.selection, waitMillis, retry, () -> refuseRead(read, Result.Cause.OVERLOADED));
+        memoryQueue.awaitRoom(resultBytes, read.selection, waitMillis, retry, refusal -> refuseRead(read, refusal));
         return true;
     }
 
-    /** A mark can be pending for as long as its coordinator is unavailable, so the reads that wait for it are charged. */
+    /** Charges the read until {@code mark} is resolved. */
     private void awaitMark(Read read, Mark mark, Runnable retry) {
         int byteCount = getWaitingBytes(read.selection);
         ByteBudget budget = services.memory.getReadBudget(byteCount);
-        if (budget.isExhausted()) {
-            refuseRead(read, Result.Cause.OVERLOADED);
+        Refusal refusal = services.policy.checkMarkWait(budget);
+        if (refusal != null) {
+            refuseRead(read, refusal);
             return;
         }
         budget.addBytes(byteCount);
@@ -229,6 +230,10 @@ public final class ShardReader {
             budget.addBytes(-byteCount);
             retry.run();
         });
+    }
+
+    private static void refuseRead(Read read, Refusal refusal) {
+        read.leader.sendReply(read.caller, new Result.Refused(refusal));
     }
 
     private static void refuseRead(Read read, Result.Cause cause) {

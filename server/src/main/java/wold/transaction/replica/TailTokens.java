@@ -6,6 +6,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.ledger.LedgerEntry;
+import wold.ledger.TokenLedger;
+import wold.load.AdmissionPolicy;
+import wold.load.Refusal;
 import wold.runtime.TimerWheel;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Caller;
@@ -18,9 +21,6 @@ import wold.transaction.protocol.Result;
 public final class TailTokens {
     public static final Digest NO_PAYLOAD = new Digest(0, 0);
 
-    /** Bounds the heap that replays of spilled outcomes take. */
-    private static final int MAX_LOADING_BYTES = 2 << 20;
-
     private static final int LOAD_TIMEOUT_MILLIS = 10_000;
 
     private record UnappliedRecord(ShardLeader leader, long index, LedgerEntry entry) {}
@@ -29,12 +29,14 @@ public final class TailTokens {
     private record ShardToken(int shard, Digest token) {}
 
     private final TimerWheel timers;
+    private final AdmissionPolicy policy;
     private final Map<ShardToken, UnappliedRecord> unappliedByToken = new HashMap<>();
     private final Map<Caller, Integer> loadingBytesByCaller = new HashMap<>();
     private int loadingBytes;
 
     public TailTokens(LoopServices services) {
         timers = services.timers;
+        policy = services.policy;
     }
 
     public @Nullable LedgerEntry findEntry(ShardLeader leader, Digest token) {
@@ -64,8 +66,11 @@ public final class TailTokens {
     public void replayEntry(ShardLeader leader, Caller caller, Digest token, LedgerEntry entry) {
         if (entry.outcome() != null) {
             replyFromEntry(leader, caller, token, decodeResult(entry.outcome()));
-        } else if (loadingBytes >= MAX_LOADING_BYTES) {
-            leader.sendReply(caller, new Result.Refused(Result.Cause.OVERLOADED));
+            return;
+        }
+        Refusal refusal = policy.checkOutcomeRead(loadingBytes);
+        if (refusal != null) {
+            leader.sendReply(caller, new Result.Refused(refusal));
         } else if (loadingBytesByCaller.putIfAbsent(caller, entry.outcomeLength()) == null) {
             loadingBytes += entry.outcomeLength();
             // A store that installs a snapshot drops its callbacks.
@@ -87,7 +92,11 @@ public final class TailTokens {
 
     /** Returns whether an outcome may include {@code item}. Tokens spread evenly, so this loop's ledgers are typical. */
     public static boolean canRecordItem(LoopServices services, byte @Nullable [] item) {
-        return item == null || services.ledgerPages.hasRoomForOutcome(item.length, services.settings.maxLedgerBytes());
+        return item == null
+                || item.length <= TokenLedger.MAX_INLINE_BYTES
+                || services.policy.checkSpilledOutcome(
+                                item.length, services.ledgerPages.getSpilledBytes(), services.settings.maxLedgerBytes())
+                        == null;
     }
 
     /** Sends a result that depends on the token's ledger entry. */

@@ -78,19 +78,11 @@ public final class RequestMemory {
         return byteCount <= getSmallReadBytes() ? smallReads : largeReads;
     }
 
-    public boolean canStartWrite(long byteCount) {
-        return !getWriteBudget(byteCount).isExhausted();
-    }
-
-    /** An attempt that has started may use twice the budget, since its abort would waste the other votes. */
-    public boolean canContinueWrite(long byteCount) {
-        return canContinue(getWriteBudget(byteCount));
-    }
-
-    public boolean canContinue(ByteBudget budget) {
+    /** Returns by how much the attempts that have started may exceed {@code budget}. */
+    public long getOverdraftBytes(ByteBudget budget) {
         // One transaction is charged at its coordinator and in its votes, and must be able to finish alone.
         long minOverdraftBytes = budget.equals(largeWrites) ? 2L * MAX_TRANSACTION_BYTES : 0;
-        return budget.getUsedBytes() < budget.getMaxBytes() + Math.max(budget.getMaxBytes(), minOverdraftBytes);
+        return Math.max(budget.getMaxBytes(), minOverdraftBytes);
     }
 
     /** Must be followed by {@link #releaseWrite} with the same {@code byteCount}. */

@@ -12,7 +12,6 @@ import java.util.concurrent.TimeUnit;
  * @param resendMillis the silence after which a message is sent again, although its target has not changed
  * @param voteTimeoutMillis how long a coordinator waits for votes before it releases the items and abandons the attempt
  * @param markWaitMillis how long a resent token waits for its outcome, and a read for all its items to be unmarked
- * @param maxAttempts the bound on undecided attempts, and separately on requests that wait for a leader
  * @param maxLedgerBytes the off-heap ledger memory above which new writes are refused
  * @param maxRequestBytes for the whole node, the size from which the {@link RequestMemory} budgets follow
  */
@@ -23,12 +22,12 @@ public record TransactionSettings(
         int resendMillis,
         int voteTimeoutMillis,
         int markWaitMillis,
-        int maxAttempts,
+
         long maxLedgerBytes,
         long maxRequestBytes) {
 
     public static final TransactionSettings DEFAULT =
-            new TransactionSettings(615_000, 1_000, 2_000, 400, 700, 200, 30_000, 1L << 30, 48L << 20);
+            new TransactionSettings(615_000, 1_000, 2_000, 400, 700, 200, 1L << 30, 48L << 20);
 
     /** Returns the longest wait for admission. It ends before the gateway sends the request again. */
     public long getMaxQueueNanos() {
@@ -65,12 +64,11 @@ public record TransactionSettings(
                         newResendMillis,
                         voteTimeoutMillis * newResendMillis / resendMillis,
                         markWaitMillis,
-                        maxAttempts,
                         maxLedgerBytes,
                         maxRequestBytes);
     }
 
-    public TransactionSettings withRetentionAndAttempts(long newTokenRetentionMillis, int newMaxAttempts) {
+    public TransactionSettings withTokenRetentionMillis(long newTokenRetentionMillis) {
         return new TransactionSettings(
                 newTokenRetentionMillis,
                 clientTimeoutMillis,
@@ -78,7 +76,6 @@ public record TransactionSettings(
                 resendMillis,
                 voteTimeoutMillis,
                 markWaitMillis,
-                newMaxAttempts,
                 maxLedgerBytes,
                 maxRequestBytes);
     }
@@ -91,7 +88,6 @@ public record TransactionSettings(
                 resendMillis,
                 voteTimeoutMillis,
                 markWaitMillis,
-                maxAttempts,
                 maxLedgerBytes,
                 maxRequestBytes);
     }
@@ -104,7 +100,6 @@ public record TransactionSettings(
                 resendMillis,
                 voteTimeoutMillis,
                 markWaitMillis,
-                maxAttempts,
                 newMaxLedgerBytes,
                 newMaxRequestBytes);
     }

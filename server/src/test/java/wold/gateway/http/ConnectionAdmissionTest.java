@@ -8,11 +8,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import wold.load.PolicyFixture;
 import wold.runtime.ManualClock;
 
 class ConnectionAdmissionTest {
     private final ManualClock clock = new ManualClock();
-    private final HttpServer server = new HttpServer(clock, 0, HttpSettings.DEFAULT, new HttpMemory(1 << 20, 1), null);
+    private final HttpServer server = new HttpServer(
+            clock, 0, HttpSettings.DEFAULT, new HttpMemory(1 << 20, 1), PolicyFixture.createPolicy(), null);
     private final ConnectionAdmission admission = new ConnectionAdmission(clock, HttpSettings.DEFAULT);
     private final List<HttpConnection> connections = Stream.generate(
                     () -> new HttpConnection(server, new EmbeddedChannel()))

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wold.load.Refusal;
 
 class ShadowScenarioTest {
     /** Rejected requests or a fault that moves no leader would leave the code of a failover uncompiled. */
@@ -17,6 +18,7 @@ class ShadowScenarioTest {
                 long electionCount = scenario.countElections();
                 long backupCount = scenario.getBackupCount();
                 scenario.runRound(fault);
+                assertThat(scenario.countRefusals(Refusal.WRITE_QUEUE)).isPositive();
                 assertThat(scenario.getBackupCount())
                         .as("backups, fault=%s", fault)
                         .isGreaterThan(backupCount);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import wold.item.Digest;
+import wold.load.Refusal;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.DecodingException;
@@ -43,7 +44,7 @@ class CodecTest {
             new Message.Reply(1, new Result.Cancelled(REASONS, -1)),
             new Message.Reply(1, new Result.Written(null, VALUE)),
             new Message.Reply(1, new Result.Written(VALUE, null, 400)),
-            new Message.Reply(1, new Result.Refused(Result.Cause.DISK_FULL)),
+            new Message.Reply(1, new Result.Refused(Refusal.DISK_FULL)),
             new Message.Reply(1, new Result.Items(Arrays.asList(null, VALUE), BitSet.valueOf(new byte[] {1}))),
             new Message.Reply(1, new Result.Votes(List.of(VOTE), true, VOTE)),
             new Message.Reply(

@@ -7,6 +7,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import wold.item.ConflictMode;
 import wold.item.Items;
 import wold.item.KeyLayout;
 import wold.item.KeySchema;
@@ -27,7 +28,8 @@ class RequestWriterTest {
         };
         var attribute =
                 new TableDefinition.KeyAttribute("id", TableDefinition.KeyType.valueOf(keyType.getAttributeType()));
-        byte[] key = new KeySchema(new TableDefinition(2, "table", attribute, null, 0, false, null, false))
+        byte[] key = new KeySchema(
+                        new TableDefinition(2, "table", attribute, null, 0, false, null, false, ConflictMode.EXCLUSIVE))
                 .encodeKey(Items.encode(Map.of("id", id)));
         assertThat(writer.hashPartitionKey(Dataset.Entity.ACCOUNT, 731)).isEqualTo((int) KeyLayout.getPrefix(key));
     }

@@ -1,0 +1,75 @@
+package wold.load;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static wold.load.AdmissionPolicy.MAX_RANK;
+
+import java.util.function.IntUnaryOperator;
+import org.agrona.collections.Int2ObjectHashMap;
+import wold.runtime.LoopContext;
+
+/** The {@link AdmissionLevel}s that one loop knows: that of its own node, and those that other nodes have reported. */
+public final class NodeLevels {
+
+    private static final long REPORT_VALIDITY_NANOS = MILLISECONDS.toNanos(400);
+
+    private record Report(double level, long expiryNanos) {}
+
+    private final LoopContext context;
+    private final int shardCount;
+    private final IntUnaryOperator getLeaderId;
+    private final Int2ObjectHashMap<Report> reportsByNodeId = new Int2ObjectHashMap<>();
+    private double ownLevel = MAX_RANK;
+
+    /** No request with this rank is admitted, whatever its keys are, so it is refused without being parsed. */
+    private double commonLevel = MAX_RANK;
+
+    private double lowestLevel = MAX_RANK;
+
+    public NodeLevels(LoopContext context, int shardCount, IntUnaryOperator getLeaderId) {
+        this.context = context;
+        this.shardCount = shardCount;
+        this.getLeaderId = getLeaderId;
+    }
+
+    public void recordLevel(int nodeId, double level) {
+        reportsByNodeId.put(nodeId, new Report(level, context.clock().getNanos() + REPORT_VALIDITY_NANOS));
+        lowestLevel = Math.min(lowestLevel, level);
+    }
+
+    double getCommonLevel() {
+        return commonLevel;
+    }
+
+    double getLowestLevel() {
+        return lowestLevel;
+    }
+
+    double getOwnLevel() {
+        return ownLevel;
+    }
+
+    /** Sets this node's level, and removes the expired reports of other nodes. */
+    public void finishInterval(double newOwnLevel, long nowNanos) {
+        ownLevel = Math.min(newOwnLevel, MAX_RANK);
+        lowestLevel = ownLevel;
+        commonLevel = ownLevel;
+        reportsByNodeId.values().removeIf(report -> report.expiryNanos < nowNanos);
+        if (reportsByNodeId.isEmpty()) {
+            return;
+        }
+        for (Report report : reportsByNodeId.values()) {
+            lowestLevel = Math.min(lowestLevel, report.level);
+        }
+        double highestLevel = 0;
+        for (int shard = 0; shard < shardCount && highestLevel < ownLevel; shard++) {
+            highestLevel = Math.max(highestLevel, getShardLevel(shard));
+        }
+        commonLevel = Math.min(ownLevel, highestLevel);
+    }
+
+    /** The metadata group is exempt. */
+    double getShardLevel(int shard) {
+        Report report = shard == shardCount ? null : reportsByNodeId.get(getLeaderId.applyAsInt(shard));
+        return report == null ? MAX_RANK : report.level;
+    }
+}
