@@ -71,14 +71,8 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private int runBenchmark(PrintWriter output, ProgressPrinter progress) throws IOException {
-        LoadPlan plan = workload.createPlan(generator.clientKind);
+        LoadPlan plan = workload.createPlan(generator.clientKind, generator.phaseEndSeconds);
         generator.checkOptions();
-        int previousSeconds = 0;
-        for (int seconds : generator.phaseEndSeconds) {
-            WorkloadOptions.checkRange(
-                    "each of --phases, in ascending order,", seconds, previousSeconds + 1, workload.seconds - 1);
-            previousSeconds = seconds;
-        }
         if (workload.variant == Variant.OPERATIONS && generator.getGenerator().count() > 1) {
             throw new BenchException("--variant operations runs on one generator");
         }

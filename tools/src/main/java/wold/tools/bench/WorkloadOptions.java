@@ -1,5 +1,7 @@
 package wold.tools.bench;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import wold.client.RetryPolicy;
@@ -13,6 +15,7 @@ import wold.tools.bench.workload.TransactionFactory;
 /** The options that define the load. All generators of a run must agree on them. */
 final class WorkloadOptions {
     private static final int TRANSACTIONS_PER_HOT_MERCHANT = 500;
+    private static final double LOAD_AFTER_BURST = 0.8;
 
     @Option(names = "--rate", paramLabel = "N", description = "Transactions per second, over all generators.")
     int ratePerSecond = 10_000;
@@ -52,6 +55,13 @@ final class WorkloadOptions {
     int burstSeconds = 30;
 
     @Option(
+            names = "--phase-factors",
+            split = ",",
+            paramLabel = "X",
+            description = "The multiple of --rate in each part of --phases.")
+    List<Double> phaseFactors = new ArrayList<>();
+
+    @Option(
             names = "--clients",
             paramLabel = "N",
             description = "single-counter: closed-loop clients; operations: their initial number.")
@@ -79,8 +89,9 @@ final class WorkloadOptions {
     int tickMicros = 1000;
 
     /** Throws a {@link BenchException} that names the option if one is out of range. */
-    LoadPlan createPlan(ClientKind clientKind) {
+    LoadPlan createPlan(ClientKind clientKind, List<Integer> phaseEndSeconds) {
         checkOptions();
+        checkPhases(phaseEndSeconds);
         int hotMerchantCount =
                 variant == Variant.SINGLE_COUNTER ? 1 : Math.max(1, ratePerSecond / TRANSACTIONS_PER_HOT_MERCHANT);
         int merchants = merchantCount != null ? merchantCount : Math.min(memberCount, 1_000_000);
@@ -101,12 +112,7 @@ final class WorkloadOptions {
                         variant == Variant.SKEWED_HOT,
                         isSingleCounter && fixedItemCount == 0 ? 4 : fixedItemCount,
                         isSingleCounter),
-                new Schedule(
-                        ratePerSecond,
-                        1000L * warmupSeconds,
-                        1000L * seconds,
-                        variant == Variant.BURST ? 1000L * burstSeconds : 0,
-                        burstFactor),
+                createSchedule(phaseEndSeconds),
                 new RetryPolicy(
                         RetryPolicy.DEFAULT.requestTimeoutMillis(),
                         deadlineMillis,
@@ -115,6 +121,41 @@ final class WorkloadOptions {
                 isSingleCounter ? clientCount : 0,
                 (double) statementsPerSecond / ratePerSecond,
                 tickMicros);
+    }
+
+    private Schedule createSchedule(List<Integer> phaseEndSeconds) {
+        List<Schedule.Step> steps = new ArrayList<>();
+        if (variant == Variant.BURST) {
+            steps.add(new Schedule.Step(1000L * burstSeconds, burstFactor));
+            steps.add(new Schedule.Step(1000L * seconds, LOAD_AFTER_BURST));
+        }
+        for (int index = 0; index < phaseFactors.size(); index++) {
+            int endSeconds = index < phaseEndSeconds.size() ? phaseEndSeconds.get(index) : seconds;
+            steps.add(new Schedule.Step(1000L * endSeconds, phaseFactors.get(index)));
+        }
+        return steps.isEmpty()
+                ? Schedule.createConstant(ratePerSecond, 1000L * warmupSeconds, 1000L * seconds)
+                : new Schedule(ratePerSecond, 1000L * warmupSeconds, List.copyOf(steps));
+    }
+
+    private void checkPhases(List<Integer> phaseEndSeconds) {
+        int previousSeconds = 0;
+        for (int endSeconds : phaseEndSeconds) {
+            checkRange("each of --phases, in ascending order,", endSeconds, previousSeconds + 1, seconds - 1);
+            previousSeconds = endSeconds;
+        }
+        if (phaseFactors.isEmpty()) {
+            return;
+        }
+        if (variant == Variant.BURST) {
+            throw new BenchException("--variant burst sets the load over time, so it cannot have --phase-factors");
+        }
+        if (phaseFactors.size() != phaseEndSeconds.size() + 1
+                || !phaseFactors.stream().allMatch(factor -> factor >= 0.01 && factor <= 100)) {
+            throw new BenchException(
+                    "--phase-factors must be %d values from 0.01 to 100, one for each part of --phases, got %s"
+                            .formatted(phaseEndSeconds.size() + 1, phaseFactors));
+        }
     }
 
     private void checkOptions() {

@@ -100,13 +100,14 @@ public final class Figures {
     }
 
     private static void addBurst(Report report, Timeline timeline, Schedule schedule) {
-        if (schedule.burstMillis() > 0) {
-            long burstEndMillis = schedule.warmupMillis() + schedule.burstMillis();
+        if (schedule.startsWithBurst()) {
+            Schedule.Step step = schedule.steps().getFirst();
+            long burstEndMillis = schedule.warmupMillis() + step.endMillis();
             Interval burst = timeline.sumIntervals(schedule.warmupMillis(), burstEndMillis);
             report.addLine("burst")
-                    .add("factor", schedule.burstFactor())
-                    .addDecimal("goodput_per_s", 1000.0 * burst.goodCount / schedule.burstMillis(), 0)
-                    .addDecimal("errors_per_s", 1000.0 * burst.errorCount / schedule.burstMillis(), 0)
+                    .add("factor", step.factor())
+                    .addDecimal("goodput_per_s", 1000.0 * burst.goodCount / step.endMillis(), 0)
+                    .addDecimal("errors_per_s", 1000.0 * burst.errorCount / step.endMillis(), 0)
                     .add("recovery_ms", timeline.findRecoveryMillis(burstEndMillis, schedule.getEndMillis()));
         }
     }

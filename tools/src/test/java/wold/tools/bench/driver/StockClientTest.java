@@ -100,7 +100,7 @@ class StockClientTest {
         var plan = new LoadPlan(
                 new Dataset("", 1000, 1000, false, KeyType.STRING, 0, 0),
                 new TransactionFactory.Mix(1, false, 4, false),
-                new Schedule(1, 0, 0, 0, 1),
+                Schedule.createConstant(1, 0, 0),
                 RetryPolicy.DEFAULT,
                 ClientKind.STOCK,
                 0,

@@ -40,7 +40,7 @@ class RunResultTest {
             }
         }
         var report = new Report();
-        Figures.addPhases(report, timeline, new Schedule(1, 0, 3000, 0, 1), List.of(1));
+        Figures.addPhases(report, timeline, Schedule.createConstant(1, 0, 3000), List.of(1));
         assertThat(report.formatText().lines())
                 .satisfiesExactly(
                         first -> assertThat(first)
@@ -55,7 +55,7 @@ class RunResultTest {
         other.audit().recordViolation("seen by generator 1");
         RunResult sum = createResult(0, 250, 40).merge(RunResult.decode(other.encode()));
         var report = new Report();
-        Figures.addFigures(report, sum, new Schedule(1, 0, 2000, 0, 1), List.of("a", "b"));
+        Figures.addFigures(report, sum, Schedule.createConstant(1, 0, 2000), List.of("a", "b"));
         assertThat(sum.audit().violations()).containsExactly("seen by generator 1");
         assertThat(report.formatText())
                 .contains(
