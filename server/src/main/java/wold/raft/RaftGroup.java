@@ -15,6 +15,7 @@ import wold.raft.membership.Reconciler;
 import wold.raft.replication.Follower;
 import wold.raft.replication.Leader;
 import wold.raft.replication.Peer;
+import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.Generations;
 import wold.runtime.Invariants;
@@ -129,6 +130,13 @@ public final class RaftGroup implements Replica {
     @Override
     public long endEntry(boolean urgent) {
         return getServingLeader().endEntry(RaftLog.COMMAND, urgent);
+    }
+
+    @Override
+    public ByteReader readCommand(long index) {
+        ByteReader reader = new ByteReader(new byte[0]);
+        log.readEntry(index, reader);
+        return reader;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package wold.raft;
 
+import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 
 /** One member of a shard's Raft group, as its {@link StateMachine} uses it. No method calls back. */
@@ -45,6 +46,9 @@ public interface Replica {
      *     entry, or after a short delay
      */
     long endEntry(boolean urgent);
+
+    /** Returns the command at {@code index}, which must not be applied yet. It is valid until the log next changes. */
+    ByteReader readCommand(long index);
 
     /** Makes every appended entry urgent. Only while serving. */
     void expediteEntries();

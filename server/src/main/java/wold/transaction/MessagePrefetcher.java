@@ -2,11 +2,13 @@ package wold.transaction;
 
 import wold.transaction.coordinator.Attempt;
 import wold.transaction.coordinator.AttemptTable;
-import wold.transaction.participant.Participant;
+import wold.transaction.participant.Mark;
 import wold.transaction.participant.TailItems;
+import wold.transaction.participant.VoteTable;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Request;
 import wold.transaction.replica.ShardLeader;
+import wold.transaction.support.SweepList;
 
 /**
  * Reads the state that a batch of messages will need, which is cold in the CPU cache. Java has no prefetch instruction,
@@ -14,19 +16,32 @@ import wold.transaction.replica.ShardLeader;
  * for all messages of one kind. See journal/commit-path-cpu.md.
  */
 final class MessagePrefetcher {
-    private final TailItems items;
-    private final Participant participant;
-    private final AttemptTable attempts;
+    /** Lookups of one kind: the index of each one's message, and its hash. */
+    private static final class Lookups {
+        final int[] messageIndexes = new int[4 * MessageBatch.CAPACITY];
+        final int[] values = new int[messageIndexes.length];
+        int count;
 
-    // The batch's messages of each kind, by their indexes.
-    private final int[] submitIndexes = new int[MessageBatch.CAPACITY];
-    private final int[] prepareIndexes = new int[MessageBatch.CAPACITY];
+        void addLookup(int messageIndex, int hash) {
+            if (count < values.length) {
+                messageIndexes[count] = messageIndex;
+                values[count++] = hash;
+            }
+        }
+    }
+
+    private final TailItems items;
+    private final AttemptTable attempts;
+    private final Lookups tokens = new Lookups();
+    /** The attempts and items of Prepares, which are expected to be absent. */
+    private final Lookups newMarkKeys = new Lookups();
+
+    private final Lookups resolvedVotes = new Lookups();
     private final long[] tokenLows = new long[MessageBatch.CAPACITY];
     private final int[] attemptHashes = new int[MessageBatch.CAPACITY];
 
-    MessagePrefetcher(TailItems items, Participant participant, AttemptTable attempts) {
+    MessagePrefetcher(TailItems items, AttemptTable attempts) {
         this.items = items;
-        this.participant = participant;
         this.attempts = attempts;
     }
 
@@ -35,13 +50,13 @@ final class MessagePrefetcher {
         for (int index = 0; index < count; index++) {
             sum += leaders[index].prefetchFields();
         }
-        int submitCount = 0;
-        int prepareCount = 0;
+        tokens.count = 0;
+        newMarkKeys.count = 0;
+        resolvedVotes.count = 0;
         int reportCount = 0;
         for (int index = 0; index < count; index++) {
             ShardLeader leader = leaders[index];
             if (messages[index] instanceof Message.VoteReport report) {
-
                 int hash = Attempt.hashId(report.attempt());
                 if (reportCount == 0 || attemptHashes[reportCount - 1] != hash) {
                     attemptHashes[reportCount++] = hash;
@@ -50,38 +65,71 @@ final class MessagePrefetcher {
                     leader.queueAppendPrefetch();
                 }
             } else if (messages[index] instanceof Message.Resolve resolve) {
-                participant.queueVotePrefetch(leader, resolve.attempt());
+                leader.queueAppendPrefetch();
+                resolvedVotes.addLookup(index, VoteTable.hashAttempt(resolve.attempt()));
             } else if (messages[index] instanceof Message.Prepare prepare) {
-                prepareIndexes[prepareCount++] = index;
-                participant.queueVotePrefetch(leader, prepare.attempt());
+                leader.queueAppendPrefetch();
+                newMarkKeys.addLookup(index, VoteTable.hashAttempt(prepare.attempt()));
                 for (int position = 0; position < prepare.operations().size(); position++) {
-                    items.queueItemPrefetch(
-                            leader, prepare.operations().get(position).key());
+                    queueItem(leader, index, prepare.operations().get(position).key());
                 }
             } else if (messages[index] instanceof Message.Call call) {
                 leader.queueAppendPrefetch();
                 if (call.request() instanceof Request.Submit submit) {
-                    tokenLows[submitCount] = submit.token().low();
-                    submitIndexes[submitCount++] = index;
-                    attempts.queueTokenPrefetch(submit.token());
+                    tokenLows[tokens.count] = submit.token().low();
+                    tokens.addLookup(index, attempts.hashToken(submit.token()));
                 } else if (call.request() instanceof Request.Write write) {
-                    items.queueItemPrefetch(leader, write.operation().key());
+                    queueItem(leader, index, write.operation().key());
                 }
             }
         }
-        for (int index = 0; index < submitCount; index++) {
-            sum += leaders[submitIndexes[index]].ledger.prefetchSlot(tokenLows[index]);
+        for (int index = 0; index < tokens.count; index++) {
+            sum += leaders[tokens.messageIndexes[index]].ledger.prefetchSlot(tokenLows[index]);
         }
-        for (int index = 0; index < submitCount; index++) {
-            ShardLeader leader = leaders[submitIndexes[index]];
-            sum += leader.attempts.prefetchEnd() + attempts.prefetchSlot(leader.getTailPosition());
-        }
-        for (int index = 0; index < prepareCount; index++) {
-            sum += leaders[prepareIndexes[index]].marks.prefetchEnd();
+        for (int index = 0; index < tokens.count; index++) {
+            ShardLeader leader = leaders[tokens.messageIndexes[index]];
+            sum += leader.attempts.prefetchBucket(tokens.values[index])
+                    + attempts.prefetchSlot(leader.getTailPosition());
         }
         return sum
-                + participant.prefetchQueued()
-                + attempts.prefetchQueued()
+                + prefetchBuckets(leaders, newMarkKeys)
+                + prefetchVotes(leaders)
                 + attempts.prefetchAttempts(attemptHashes, reportCount);
+    }
+
+    private void queueItem(ShardLeader leader, int messageIndex, byte[] key) {
+        leader.store.queuePrefetch(key);
+        newMarkKeys.addLookup(messageIndex, items.hashKey(key));
+    }
+
+    private static long prefetchBuckets(ShardLeader[] leaders, Lookups lookups) {
+        long sum = 0;
+        for (int index = 0; index < lookups.count; index++) {
+            sum += leaders[lookups.messageIndexes[index]].marks.prefetchBucket(lookups.values[index]);
+        }
+        return sum;
+    }
+
+    private long prefetchVotes(ShardLeader[] leaders) {
+        long sum = prefetchBuckets(leaders, resolvedVotes);
+        int[] messageIndexes = resolvedVotes.messageIndexes;
+        int[] values = resolvedVotes.values;
+        for (int index = 0; index < resolvedVotes.count; index++) {
+            sum += leaders[messageIndexes[index]].marks.prefetchKey(
+                    leaders[messageIndexes[index]].marks.prefetchBucket(values[index]));
+        }
+        for (int index = 0; index < resolvedVotes.count; index++) {
+            SweepList<Mark> marks = leaders[messageIndexes[index]].marks;
+            values[index] = marks.seekKey(values[index]) ? marks.getKeyElementIndex() : -1;
+        }
+        for (int index = 0; index < resolvedVotes.count; index++) {
+            sum += values[index] < 0
+                    ? 0
+                    : leaders[messageIndexes[index]]
+                            .marks
+                            .getElement(values[index])
+                            .prefetchFields();
+        }
+        return sum;
     }
 }

@@ -293,6 +293,9 @@ final class CommitCpuBenchmark {
         final Node node;
         final int shard;
         final byte[] log;
+        /** A ring, by log index. */
+        final int[] recentOffsets = new int[LOG_BYTES / SHARD_COUNT / STEP_MILLIS / 64];
+
         StateMachine stateMachine;
         int appendOffset;
         int applyOffset;
@@ -357,14 +360,21 @@ final class CommitCpuBenchmark {
             int length = node.entry.getLength();
             ByteBuffer.wrap(log).putInt(appendOffset, length);
             System.arraycopy(node.entry.getArray(), 0, log, appendOffset + Integer.BYTES, length);
+            recentOffsets[(int) (++lastIndex % recentOffsets.length)] = appendOffset;
             appendOffset = getNextOffset(appendOffset, length);
-            lastIndex++;
             for (int index = 0; urgent && index < nodes.size(); index++) {
                 Node target = nodes.get(index);
                 long dueMillis = getNowMillis() + (target == node ? 2 * ONE_WAY_MILLIS : ONE_WAY_MILLIS + 1);
                 target.commits.add(new Commit(dueMillis, target.replicas.get(shard), lastIndex));
             }
             return lastIndex;
+        }
+
+        @Override
+        public ByteReader readCommand(long index) {
+            int offset = recentOffsets[(int) (index % recentOffsets.length)];
+            return new ByteReader(log)
+                    .wrap(log, offset + Integer.BYTES, ByteBuffer.wrap(log).getInt(offset));
         }
 
         @Override

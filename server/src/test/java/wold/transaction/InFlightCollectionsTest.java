@@ -83,6 +83,50 @@ class InFlightCollectionsTest {
     }
 
     @Test
+    void keysFollowTheirElementsThroughSweepsWithCollidingHashes() {
+        record Key(int hash, int element, long value) {}
+        Random random = new Random(1);
+        var list = new SweepList<Integer>();
+        List<Key> expected = new ArrayList<>();
+        for (int element = 0; element < 4_000; element++) {
+            list.addElement(element);
+            for (int count = random.nextInt(4); count > 0; count--) {
+                expected.add(new Key(createCollidingHash(random), element, random.nextLong()));
+                list.addKey(expected.getLast().hash(), expected.getLast().value());
+            }
+            for (int sweep = 0;
+                    random.nextInt(sweep == 0 ? 150 : 2) == 0 || (element % 1000 == 0 && sweep < 30);
+                    sweep++) {
+                list.sweepElements(visited -> {
+                    boolean isFinished = random.nextInt(3) > 0;
+                    expected.removeIf(key -> isFinished && key.element() == visited);
+                    return isFinished;
+                });
+            }
+            // A key with a negative value is obsolete, so a lookup may or may not find it.
+            int hash = createCollidingHash(random);
+            List<Key> actual = new ArrayList<>();
+            for (boolean found = list.seekKey(hash); found; ) {
+                if (list.getKeyValue() < 0) {
+                    found = list.skipObsoleteKey();
+                } else {
+                    actual.addFirst(new Key(hash, list.getKeyElement(), list.getKeyValue()));
+                    found = list.seekOlderKey();
+                }
+            }
+            assertThat(actual)
+                    .isEqualTo(expected.stream()
+                            .filter(key -> key.hash() == hash && key.value() >= 0)
+                            .toList());
+            assertThat(list.getKeyCount()).isEqualTo(expected.size());
+        }
+    }
+
+    private static int createCollidingHash(Random random) {
+        return random.nextInt(16) << 28 | random.nextInt(8);
+    }
+
+    @Test
     void operationListSelectsTheOperationsOfOneShardInOrder() {
         List<Operation> operations = List.of(createOperation(2, 300), createOperation(3, 0), createOperation(4, 1));
         OperationList selected =

@@ -92,25 +92,19 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         }
     }
 
-    /** The attempt as an element of the table by token. */
-    static final class TokenEntry extends ChainedTable.Entry<TokenEntry> {
-        final Digest token;
-        final Attempt attempt;
-
-        TokenEntry(int hash, Digest token, Attempt attempt) {
-            super(hash);
-            this.token = token;
-            this.attempt = attempt;
-        }
-    }
-
     final ShardLeader leader;
     /** The position of the Begin. */
     final long term;
 
     final long index;
-    final Digest payload;
-    final TokenEntry tokenEntry;
+    // The token and the payload digest, without objects that the garbage collector would have to copy.
+    private final long tokenHigh;
+    private final long tokenLow;
+    private final long payloadHigh;
+    private final long payloadLow;
+    /** False once the ledger or a later attempt answers for the token. */
+    boolean ownsToken = true;
+
     final long startMillis;
     /** The start of the vote timeout: when the coordinator last sent a Prepare that it had delayed itself. */
     long voteTimerStartMillis;
@@ -167,24 +161,22 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     /** Whether it was aborted because the memory budget was exhausted. */
     boolean isThrottled;
 
-    Attempt(
-            ShardLeader leader,
-            Position id,
-            Command.Begin begin,
-            int tokenHash,
-            long startMillis,
-            Consumer<Attempt> check) {
+    Attempt(ShardLeader leader, Position id, Command.Begin begin, long startMillis, Consumer<Attempt> check) {
+
         super(hashId(id));
         this.leader = leader;
         term = id.term();
         index = id.index();
-        payload = begin.payload();
+        tokenHigh = begin.token().high();
+        tokenLow = begin.token().low();
+        payloadHigh = begin.payload().high();
+        payloadLow = begin.payload().low();
         operationShards = begin.operationShards();
         this.startMillis = startMillis;
         voteTimerStartMillis = startMillis;
         this.check = check;
         phase = term == leader.term ? Phase.VOTING : Phase.RECOVERING;
-        tokenEntry = new TokenEntry(tokenHash, begin.token(), this);
+
         parts = createParts(operationShards);
     }
 
@@ -218,6 +210,14 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         return new Position(leader.shard, term, index);
     }
 
+    boolean hasToken(Digest token) {
+        return token.high() == tokenHigh && token.low() == tokenLow;
+    }
+
+    Digest getPayload() {
+        return new Digest(payloadHigh, payloadLow);
+    }
+
     boolean isCommitted() {
         return outcome != null && outcome.isCommitted();
     }
@@ -228,11 +228,11 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
 
     /** Reads fields from every cache line of this object. */
     long prefetchFields() {
-        return hash + decisionIndex + slotDelayMillis + (outcome == null ? 0 : 1);
+        return hash + payloadLow + decisionIndex + slotDelayMillis + (outcome == null ? 0 : 1);
     }
 
     long prefetchParts() {
-        long sum = tokenEntry.hash;
+        long sum = 0;
         for (Part part : parts) {
             sum += part.voteIndex + part.lastTargetId;
         }

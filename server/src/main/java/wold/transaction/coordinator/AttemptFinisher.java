@@ -59,6 +59,14 @@ final class AttemptFinisher {
 
     /** Ends the leader's finished attempts, with one entry. */
     void sweepAttempts(ShardLeader leader) {
+        long sum = 0;
+        for (int index = 0; index < leader.attempts.getAgedCount(); index++) {
+            sum += leader.attempts.getElement(index).prefetchFields();
+        }
+        for (int index = 0; index < leader.attempts.getAgedCount(); index++) {
+            sum += leader.attempts.getElement(index).prefetchParts();
+        }
+        services.prefetchSum += sum;
         leader.attempts.sweepElements(this::endIfFinished);
         if (!endedIndexes.isEmpty()) {
             leader.appendCommand(new Command.End(endedIndexes.toLongArray()), false);

@@ -5,12 +5,13 @@ import wold.item.Digest;
 import wold.transaction.protocol.Position;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.support.ChainedTable;
+import wold.transaction.support.SweepList;
 
 /** The attempts of a loop's leaders whose End is not yet appended, by id and by token. */
 @SuppressWarnings("ReferenceEquality")
 public final class AttemptTable {
     private final ChainedTable<Attempt> byId = new ChainedTable<>();
-    private final ChainedTable<Attempt.TokenEntry> byToken = new ChainedTable<>();
+
     /** Clients choose tokens, so they must not be able to predict the slots. */
     private final long seed;
 
@@ -18,35 +19,24 @@ public final class AttemptTable {
         this.seed = seed;
     }
 
-    int hashToken(Digest token) {
+    public int hashToken(Digest token) {
         return ChainedTable.mixBits(token.low() ^ seed);
     }
 
-    void addAttempt(Attempt attempt) {
+    void addAttempt(Attempt attempt, Digest token) {
         byId.addEntry(attempt);
-        byToken.addEntry(attempt.tokenEntry);
+        attempt.leader.addAttempt(attempt);
+        attempt.leader.attempts.addKey(hashToken(token), 0);
     }
 
+    /** For an attempt that a sweep removes from its leader. */
     void removeAttempt(Attempt attempt) {
         byId.removeEntry(attempt);
-        removeToken(attempt);
-    }
-
-    void removeToken(Attempt attempt) {
-        byToken.removeEntry(attempt.tokenEntry);
-    }
-
-    public void queueTokenPrefetch(Digest token) {
-        byToken.queuePrefetch(hashToken(token));
     }
 
     /** Reads the slots of the ids next to {@code id}. */
     public int prefetchSlot(Position id) {
         return byId.prefetchSlot(Attempt.hashId(id));
-    }
-
-    public long prefetchQueued() {
-        return byToken.prefetchQueued();
     }
 
     /** Reads the attempts that the first {@code count} of {@code idHashes} probably denote. */
@@ -80,10 +70,11 @@ public final class AttemptTable {
 
     @Nullable
     Attempt findByToken(ShardLeader leader, Digest token) {
-        int hash = hashToken(token);
-        for (Attempt.TokenEntry entry = byToken.getChain(hash); entry != null; entry = entry.next) {
-            if (entry.hash == hash && entry.token.equals(token) && entry.attempt.leader == leader) {
-                return entry.attempt;
+        SweepList<Attempt> attempts = leader.attempts;
+        for (boolean found = attempts.seekKey(hashToken(token)); found; found = attempts.seekOlderKey()) {
+            Attempt attempt = attempts.getKeyElement();
+            if (attempt.ownsToken && attempt.hasToken(token)) {
+                return attempt;
             }
         }
         return null;

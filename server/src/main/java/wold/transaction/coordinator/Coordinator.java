@@ -56,7 +56,7 @@ public final class Coordinator {
     void forgetAbandonedAttempt(ShardLeader leader, Digest token) {
         Attempt attempt = attempts.findByToken(leader, token);
         if (attempt != null) {
-            attempts.removeToken(attempt);
+            attempt.ownsToken = false;
         }
     }
 
@@ -75,7 +75,7 @@ public final class Coordinator {
             finisher.finalizeAttempt(attempt);
             if (attempt.isAbandoned()) {
                 // The ledger has the outcome of this attempt or of a later one.
-                attempts.removeToken(attempt);
+                attempt.ownsToken = false;
             }
         }
     }
@@ -184,10 +184,8 @@ public final class Coordinator {
     }
 
     private Attempt addAttempt(ShardLeader leader, Position id, Command.Begin begin) {
-        var attempt = new Attempt(
-                leader, id, begin, attempts.hashToken(begin.token()), services.timers.getNowMillis(), check);
-        attempts.addAttempt(attempt);
-        leader.addAttempt(attempt);
+        var attempt = new Attempt(leader, id, begin, services.timers.getNowMillis(), check);
+        attempts.addAttempt(attempt, begin.token());
         services.timers.scheduleTask(FIRST_CHECK_MILLIS, attempt);
         return attempt;
     }

@@ -184,7 +184,7 @@ final class PrepareSender {
                         attempt.reportsTentative || part.hot,
                         part.voteIndex != 0,
                         attempt.retryLatencyMillis,
-                        (int) attempt.payload.low(),
+                        (int) attempt.getPayload().low(),
                         mustVote ? Message.Prepare.Kind.MUST_VOTE : kind,
                         deferralMicros,
                         part.allowedBytes,

@@ -36,7 +36,7 @@ public final class TokenRequests {
     public void handleSubmit(ShardLeader leader, Caller caller, Request.Submit submit) {
         Attempt attempt = coordinator.findAttempt(leader, submit.token());
         if (attempt != null) {
-            if (!hasPayload(submit, attempt.payload)) {
+            if (!hasPayload(submit, attempt.getPayload())) {
                 leader.replyAfterCommit(caller, new Result.Mismatch());
             } else if (attempt.isAbandoned()) {
                 startAttempt(leader, caller, submit, attempt.getId());

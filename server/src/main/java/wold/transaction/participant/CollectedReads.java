@@ -105,8 +105,8 @@ public final class CollectedReads {
     /** Returns whether a new vote should be reported only when it is durable. Its writer never waits for the read. */
     public boolean omitsReport(Vote vote) {
         for (CollectedRead read : reads) {
-            for (int index = 0; read.omitsReports && index < vote.items.length; index++) {
-                ItemChange change = vote.items[index].change;
+            for (int index = 0; read.omitsReports && index < vote.itemCount; index++) {
+                ItemChange change = vote.getChanges().get(index);
                 if (change.isWrite() && read.selection.coversKey(change.key())) {
                     return true;
                 }

@@ -96,8 +96,9 @@ final class HotItemPolicy {
                         planRetry(vote.leader, prepare.operations().get(index), writer));
             }
         }
-        for (int index = 0; vote.installedAtOnce && index < vote.items.length; index++) {
-            Contention hotItem = services.contention.findHotItem(vote.items[index].change.key());
+        for (int index = 0; vote.installedAtOnce && index < vote.itemCount; index++) {
+            Contention hotItem = services.contention.findHotItem(
+                    prepare.operations().get(index).key());
             if (hotItem != null && !vote.leader.isCommitted(hotItem.pipelined.replaceFinalVoteIndex(vote.index))) {
                 services.contention.recordAvoidedConflict(hotItem);
             }

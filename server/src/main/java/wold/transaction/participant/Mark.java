@@ -4,27 +4,27 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.transaction.protocol.Command.Resolution;
+import wold.transaction.protocol.ItemChange;
 import wold.transaction.replica.ShardLeader;
-import wold.transaction.support.ChainedTable;
 
 /**
  * The changes of one yes vote or plain write, from their evaluation until the store has them. While PENDING it
- * holds its items: readers may wait for it, and writers never do. Only a {@link Vote} is in a table.
+ * holds its items: readers may wait for it, and writers never do. Most marks are never looked up, so
+ * the changes of a vote stay in its log entry until they are needed.
  */
-public sealed class Mark extends ChainedTable.Entry<Vote> permits Vote {
-    static final TailItems.Item[] NO_ITEMS = {};
-
+public sealed class Mark permits Vote {
     final ShardLeader leader;
-    /** Empty once the store reflects the resolution. */
-    public TailItems.Item[] items = NO_ITEMS;
+    /** The index of the entry that holds its changes. */
+    public final long index;
 
+    public short itemCount;
     public final long createdNanos;
     Resolution resolution = Resolution.PENDING;
     /** The index of the entry that resolved it. */
     long resolvedIndex;
-    /** Whether some of its items are in {@link SharedMarks}. */
-    boolean holdsSharedMarks;
-
+    /** Null until they are needed, and once the store reflects the resolution. */
+    @Nullable
+    List<ItemChange> changes;
     /** The charge for its changes, or for the items in the reasons of a no vote. */
     int reservedBytes;
     /** Whether it belongs to a large transaction, and so to the budget of large writes whatever its own size. */
@@ -34,15 +34,29 @@ public sealed class Mark extends ChainedTable.Entry<Vote> permits Vote {
 
     private @Nullable List<Runnable> readers;
 
-    Mark(int hash, ShardLeader leader, long createdNanos) {
-        super(hash);
+    Mark(ShardLeader leader, long index, long createdNanos) {
+        this.index = index;
         this.leader = leader;
         this.createdNanos = createdNanos;
     }
 
     /** Reads fields from every cache line of this object. */
-    long prefetchFields() {
-        return hash + resolvedIndex;
+    public long prefetchFields() {
+        return index + (changes == null ? 0 : 1);
+    }
+
+    /** The mark must be pending, or its resolution unapplied. */
+    List<ItemChange> getChanges() {
+        if (changes == null) {
+            changes = leader.readVoteChanges(index);
+        }
+        return changes;
+    }
+
+    /** Returns whether it holds no item, and has no write that the store lacks. */
+    boolean isObsolete() {
+        return resolution == Resolution.RELEASED
+                || (resolution == Resolution.INSTALLED && leader.isApplied(resolvedIndex));
     }
 
     public boolean isPending() {

@@ -1,6 +1,7 @@
 package wold.transaction.participant;
 
 import java.util.List;
+import wold.runtime.ByteReader;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Command.Resolution;
@@ -17,7 +18,6 @@ import wold.transaction.replica.ShardState;
 public final class Participant {
     private final LoopServices services;
     private final TailItems items;
-    private final VoteTable votes = new VoteTable();
     private final Voter voter;
     private final VoteResolver resolver;
     private final VoteSweeper sweeper;
@@ -25,9 +25,9 @@ public final class Participant {
     public Participant(LoopServices services, TailItems items, VoteReporter reporter) {
         this.services = services;
         this.items = items;
-        resolver = new VoteResolver(services, items, votes);
-        voter = new Voter(services, items, votes, reporter, resolver, new HotItemPolicy(services, items));
-        sweeper = new VoteSweeper(services, items, votes);
+        resolver = new VoteResolver(services, items);
+        voter = new Voter(services, items, reporter, resolver, new HotItemPolicy(services, items));
+        sweeper = new VoteSweeper(services, items);
     }
 
     public VoteSweeper getSweeper() {
@@ -45,9 +45,12 @@ public final class Participant {
                     stored.vote().reasons(),
                     nowNanos);
             vote.resolution = stored.resolution();
-            items.addMark(vote, ItemChange.decodeAll(stored.vote().changes()), true);
-            votes.addVote(vote);
+            items.addInheritedMark(
+                    vote, ItemChange.decodeAll(new ByteReader(stored.vote().changes())));
+            VoteTable.addVote(leader, stored.vote().attempt());
         }
+        // A repeated Prepare gets the report of an inherited vote.
+        leader.tentativeMarkCount = 0;
     }
 
     public void handleMessage(ShardLeader leader, int senderId, Message.CoordinatorMessage message) {
@@ -62,18 +65,9 @@ public final class Participant {
         }
     }
 
-    public void queueVotePrefetch(ShardLeader leader, Position attempt) {
-        leader.queueAppendPrefetch();
-        votes.queuePrefetch(leader, attempt);
-    }
-
-    public long prefetchQueued() {
-        return votes.prefetchQueued() + items.prefetchQueued();
-    }
-
     /** Returns whether the leader provably has cast no vote for {@code attempt} since its DelegationRequest. */
     public boolean lacksFinalVote(ShardLeader leader, Position attempt, Position requestPosition) {
-        return leader.retainsVotesAfter(requestPosition) && votes.findVote(leader, attempt) == null;
+        return leader.retainsVotesAfter(requestPosition) && VoteTable.findVote(leader, attempt) == null;
     }
 
     public void handleOrphanRelease(ShardLeader leader, Message.OrphanRelease release) {
@@ -86,7 +80,7 @@ public final class Participant {
         leader.appendCommand(new Command.Fence(attempt.shard(), query.senderTerm()), true);
         leader.addFence(attempt.shard(), query.senderTerm());
         services.reachFaultPoint("participant.afterFenceAppended");
-        Vote vote = votes.findVote(leader, attempt);
+        Vote vote = VoteTable.findVote(leader, attempt);
         var answer = vote == null
                 ? new Message.QueryAnswer(attempt, leader.shard, query.senderTerm(), null, List.of(), false, 0)
                 : new Message.QueryAnswer(

@@ -186,7 +186,7 @@ public final class PlainWriter {
                 ? leader.appendCommand(new Command.Write(changes), true)
                 : tokens.appendResult(leader, ledgerKey, payload, result, changes);
         if (change != null && change.isWrite()) {
-            items.addWrite(leader, change, index);
+            items.addWrite(leader, effect, index);
         }
         services.admission.addUndecided(1);
         leader.uncommittedWriteCount++;

@@ -2,8 +2,6 @@ package wold.transaction.participant;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +17,7 @@ import wold.runtime.TimerWheel;
 import wold.transaction.contention.ContentionTracker.Contention;
 import wold.transaction.loop.Admission;
 import wold.transaction.loop.LoopServices;
+import wold.transaction.participant.ItemMarks.Item;
 import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Operation;
@@ -27,7 +26,6 @@ import wold.transaction.protocol.Reason;
 import wold.transaction.replica.LeaderLog;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.replica.TailTokens;
-import wold.transaction.support.ChainedTable;
 import wold.transaction.support.RequestMemory;
 
 /** The items of a loop's leaders in their tail state: the stores, under the marks and the writes not yet applied. */
@@ -38,40 +36,11 @@ public final class TailItems {
             byte[] key, @Nullable Mark writeMark, @Nullable ItemChange unappliedWrite) {}
 
     /** Exactly one of {@code change} and a reason other than NONE. */
-    record Effect(@Nullable ItemChange change, Reason reason, byte @Nullable [] oldItem) {
+    record Effect(@Nullable ItemChange change, Reason reason, byte @Nullable [] oldItem, int keyHash) {
         /** Returns the length of the larger of the item that was read and the item that is written. */
         int getItemBytes() {
             return Math.max(
                     PayloadSizes.getItemBytes(oldItem), change == null ? 0 : PayloadSizes.getItemBytes(change.value()));
-        }
-    }
-
-    /** The newest change to a key. Its mark's state says what it means, so resolving a mark touches no item. */
-    public static final class Item extends ChainedTable.Entry<Item> {
-        final Mark mark;
-        public final ItemChange change;
-        /** The latest earlier write, which the store may not have yet. */
-        final @Nullable ItemChange earlierWrite;
-        /** Whether it is absent from the table, because it is a shared check or a newer change has replaced it. */
-        boolean superseded;
-
-        boolean shared;
-
-        Item(int hash, Mark mark, ItemChange change, @Nullable ItemChange earlierWrite) {
-            super(hash);
-            this.mark = mark;
-            this.change = change;
-            this.earlierWrite = earlierWrite;
-        }
-
-        @Nullable
-        Mark getWriteMark() {
-            return mark.isPending() && change.isWrite() ? mark : null;
-        }
-
-        @Nullable
-        ItemChange getLatestWrite() {
-            return mark.resolution == Resolution.INSTALLED && change.isWrite() ? change : earlierWrite;
         }
     }
 
@@ -85,9 +54,8 @@ public final class TailItems {
     private final LoopServices services;
     private final Hasher64 hasher;
     private final LargeItemSizes largeSizes;
-    private final SharedMarks sharedMarks = new SharedMarks();
+
     private final WriteEvaluator evaluator = new WriteEvaluator();
-    private final ChainedTable<Item> table = new ChainedTable<>();
 
     public TailItems(LoopServices services) {
         this.services = services;
@@ -100,50 +68,38 @@ public final class TailItems {
     }
 
     public @Nullable Mark findWriteMark(ShardLeader leader, byte[] key) {
-        Item item = findItem(leader, key, hashKey(key));
-        return item == null ? null : item.getWriteMark();
+        Item item = ItemMarks.findItem(leader.marks, key, hashKey(key));
+        return item != null && item.mark().isPending() && item.change().isWrite() ? item.mark() : null;
     }
 
     /** Returns the value that the item's write mark would install. The item must have one. */
     public byte @Nullable [] getPendingValue(ShardLeader leader, byte[] key) {
-        return Objects.requireNonNull(findItem(leader, key, hashKey(key)))
-                .change
+        return Objects.requireNonNull(ItemMarks.findItem(leader.marks, key, hashKey(key)))
+                .change()
                 .value();
-    }
-
-    public void queueItemPrefetch(ShardLeader leader, byte[] key) {
-        leader.store.queuePrefetch(key);
-        table.queuePrefetch(hashKey(key));
-    }
-
-    long prefetchQueued() {
-        return table.prefetchQueued();
     }
 
     /** Returns the mark that makes {@code operation} a conflict; of several shared ones, the newest. */
     @Nullable
     Mark findConflictingMark(ShardLeader leader, Operation operation) {
         int hash = hashKey(operation.key());
-        return findConflictingMark(leader, operation, hash, findItem(leader, operation.key(), hash));
+        return findConflictingMark(leader, operation, hash, ItemMarks.findItem(leader.marks, operation.key(), hash));
     }
 
     boolean hasOverlappingSharedMarks(ShardLeader leader, byte[] key) {
-        SharedMarks.Holders holders = sharedMarks.findHolders(leader, key, hashKey(key));
-        return holders != null && holders.overlapped;
+        return ItemMarks.hasOverlappingSharedMarks(leader.marks, key, hashKey(key));
     }
 
     private @Nullable Mark findConflictingMark(ShardLeader leader, Operation operation, int hash, @Nullable Item item) {
         byte[] key = operation.key();
         if (item != null
-                && (item.mark.isPending()
-                        || (item.mark.isUncommittedInstall() && !services.conflictModes.isPipelined(key)))) {
-            return item.mark;
+                && (item.mark().isPending()
+                        || (item.mark().isUncommittedInstall() && !services.conflictModes.isPipelined(key)))) {
+            return item.mark();
         }
-        SharedMarks.Holders holders = sharedMarks.findHolders(leader, key, hash);
-        return holders == null
-                        || (!WritePrograms.isWrite(operation.program()) && services.conflictModes.isPipelined(key))
+        return !WritePrograms.isWrite(operation.program()) && services.conflictModes.isPipelined(key)
                 ? null
-                : holders.newestMark;
+                : ItemMarks.findSharedMark(leader.marks, key, hash);
     }
 
     /** Returns whether a reservation for a writer rejects {@code operation}. A write ends the reservation. */
@@ -169,7 +125,7 @@ public final class TailItems {
 
     /** Returns the value without any pending write, null if there is none, or {@link ShardStore#NOT_CACHED}. */
     public byte @Nullable [] getValue(ShardLeader leader, byte[] key) {
-        return getValue(leader, key, findItem(leader, key, hashKey(key)));
+        return getValue(leader, key, ItemMarks.findItem(leader.marks, key, hashKey(key)));
     }
 
     /**
@@ -179,28 +135,30 @@ public final class TailItems {
     Effect evaluateOperation(ShardLeader leader, Operation operation) {
         byte[] key = operation.key();
         if (leader.isTableDropped(key)) {
-            return new Effect(null, Reason.TABLE_DELETED, null);
+            return new Effect(null, Reason.TABLE_DELETED, null, 0);
         }
         int hash = hashKey(key);
-        Item item = findItem(leader, key, hash);
+        Item item = ItemMarks.findItem(leader.marks, key, hash);
         if (findConflictingMark(leader, operation, hash, item) != null || applyReservation(operation)) {
-            return new Effect(null, Reason.CONFLICT, null);
+            return new Effect(null, Reason.CONFLICT, null, hash);
         }
         byte[] value = readsItem(leader, operation) ? getValue(leader, key, item) : null;
         if (value == ShardStore.NOT_CACHED) {
             return null;
         }
         return switch (evaluator.evaluate(operation.program(), value)) {
-            case Evaluation.Write write -> new Effect(new ItemChange(key, true, write.newItem()), Reason.NONE, value);
-            case Evaluation.Unchanged _ -> new Effect(new ItemChange(key, false, null), Reason.NONE, value);
+            case Evaluation.Write write ->
+                new Effect(new ItemChange(key, true, write.newItem()), Reason.NONE, value, hash);
+            case Evaluation.Unchanged _ -> new Effect(new ItemChange(key, false, null), Reason.NONE, value, hash);
             case Evaluation.ConditionFailed failed ->
                 new Effect(
                         null,
                         TailTokens.canRecordItem(services, failed.oldItem())
                                 ? new Reason(Reason.Code.CONDITION_FAILED, failed.oldItem())
                                 : Reason.THROTTLED,
-                        value);
-            case Evaluation.Invalid invalid -> new Effect(null, Reason.createInvalid(invalid.message()), value);
+                        value,
+                        hash);
+            case Evaluation.Invalid invalid -> new Effect(null, Reason.createInvalid(invalid.message()), value, hash);
         };
     }
 
@@ -264,46 +222,38 @@ public final class TailItems {
     }
 
     /** Adds a plain write, which the entry at {@code index} installs. */
-    void addWrite(ShardLeader leader, ItemChange change, long index) {
-        Mark mark = new Mark(0, leader, clock.getNanos());
-        addMark(mark, List.of(change), false);
+    void addWrite(ShardLeader leader, Effect effect, long index) {
+        Mark mark = new Mark(leader, index, clock.getNanos());
+        mark.changes = List.of(Objects.requireNonNull(effect.change));
+        addMark(mark, new Effect[] {effect}, false);
         resolveMark(mark, Resolution.INSTALLED, index);
     }
 
-    /** The checks of an {@code isInherited} vote are shared in any table, since its mode may have changed. */
-    void addMark(Mark mark, List<ItemChange> changes, boolean isInherited) {
+    /** The checks of an inherited vote are shared in any table, since its mode may have changed. */
+    void addInheritedMark(Vote vote, List<ItemChange> changes) {
+        vote.changes = changes;
+        addMark(
+                vote,
+                changes.stream()
+                        .map(change -> new Effect(change, Reason.NONE, null, hashKey(change.key())))
+                        .toArray(Effect[]::new),
+                true);
+    }
+
+    /** Each of {@code effects} must have a change. */
+    void addMark(Mark mark, Effect[] effects, boolean isInherited) {
         ShardLeader leader = mark.leader;
-        mark.items = new Item[changes.size()];
-        for (int index = 0; index < changes.size(); index++) {
-            ItemChange change = changes.get(index);
+        leader.addMark(mark);
+        for (Effect effect : effects) {
+            ItemChange change = Objects.requireNonNull(effect.change);
             mark.reservedBytes += change.key().length + PayloadSizes.getItemBytes(change.value());
-            int hash = hashKey(change.key());
-            Item earlier = findItem(leader, change.key(), hash);
             boolean isShared = !change.isWrite() && (isInherited || services.conflictModes.isPipelined(change.key()));
-            if ((earlier != null && earlier.mark.isPending())
-                    || (!isShared && sharedMarks.findHolders(leader, change.key(), hash) != null)) {
-                throw Invariants.createViolation("shard=%d has two conflicting marks on one item", leader.shard);
-            }
-            if (isShared) {
-                mark.items[index] = new Item(hash, mark, change, null);
-                mark.items[index].shared = true;
-                mark.items[index].superseded = true;
-                mark.holdsSharedMarks = true;
-                sharedMarks.addHolder(mark, change.key(), hash);
-                continue;
-            }
-            if (earlier != null) {
-                earlier.superseded = true;
-                table.removeEntry(earlier);
-            }
-            mark.items[index] = new Item(hash, mark, change, earlier == null ? null : earlier.getLatestWrite());
-            table.addEntry(mark.items[index]);
+            ItemMarks.addChange(leader.marks, change, mark.itemCount++, effect.keyHash, isShared);
             if (change.isWrite()) {
                 largeSizes.removeLength(leader, change.key());
             }
         }
         getBudget(mark).addBytes(mark.reservedBytes);
-        leader.addMark(mark);
     }
 
     void resolveMark(Mark mark, Resolution resolution, long index) {
@@ -312,14 +262,14 @@ public final class TailItems {
                     "shard=%d cannot change a mark from resolution=%s to %s",
                     mark.leader.shard, mark.resolution, resolution);
         }
-        releaseSharedMarks(mark);
+
         mark.resolution = resolution;
         mark.resolvedIndex = index;
         CollectedReads collectedReads = mark.leader.collectedReads;
         if (collectedReads != null && resolution == Resolution.INSTALLED) {
-            for (Item item : mark.items) {
-                if (item.change.isWrite()) {
-                    collectedReads.recordWrite(item.change.key(), mark);
+            for (ItemChange change : mark.getChanges()) {
+                if (change.isWrite()) {
+                    collectedReads.recordWrite(change.key(), mark);
                 }
             }
         }
@@ -327,60 +277,25 @@ public final class TailItems {
     }
 
     /** For a mark whose resolution the store reflects, or whose leader's term has ended. */
-    void removeItems(Mark mark) {
-        releaseSharedMarks(mark);
-        for (Item item : mark.items) {
-            if (!item.superseded) {
-                table.removeEntry(item);
-            }
-        }
-        mark.items = Mark.NO_ITEMS;
+    void releaseChanges(Mark mark) {
+        mark.changes = null;
         getBudget(mark).addBytes(-mark.reservedBytes);
         mark.reservedBytes = 0;
         // Readers remain only if the term has ended. They release their memory.
         mark.resumeReaders();
     }
 
-    /** Returns, in no order, the items of {@code range} that a read cannot take from the store alone. */
+    /** Returns the items of {@code range} that a read cannot take from the store alone. */
     public List<Difference> listDifferences(ShardLeader leader, KeyRange range) {
-        List<Difference> differences = new ArrayList<>();
-        for (int index = 0; index < leader.marks.getElementCount(); index++) {
-            for (Item item : leader.marks.getElement(index).items) {
-                if (!item.superseded
-                        && range.contains(item.change.key())
-                        && (item.getWriteMark() != null || item.getLatestWrite() != null)) {
-                    differences.add(new Difference(item.change.key(), item.getWriteMark(), item.getLatestWrite()));
-                }
-            }
-        }
-        return differences;
+        return ItemMarks.listDifferences(leader.marks, range);
     }
 
-    private void releaseSharedMarks(Mark mark) {
-        for (int index = 0; mark.holdsSharedMarks && index < mark.items.length; index++) {
-            Item item = mark.items[index];
-            if (item.shared) {
-                sharedMarks.removeHolder(mark, item.change.key(), item.hash);
-            }
-        }
-        mark.holdsSharedMarks = false;
-    }
-
-    private int hashKey(byte[] key) {
+    public int hashKey(byte[] key) {
         return hasher.hashBytesToInt(key);
     }
 
-    private @Nullable Item findItem(ShardLeader leader, byte[] key, int hash) {
-        Item item = table.getChain(hash);
-        while (item != null
-                && !(item.hash == hash && item.mark.leader == leader && Arrays.equals(item.change.key(), key))) {
-            item = item.next;
-        }
-        return item;
-    }
-
     private byte @Nullable [] getValue(ShardLeader leader, byte[] key, @Nullable Item item) {
-        ItemChange write = item == null ? null : item.getLatestWrite();
+        ItemChange write = item == null ? null : item.latestWrite();
         if (write != null) {
             return write.value();
         }

@@ -9,7 +9,6 @@ import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Reason;
 import wold.transaction.replica.ShardLeader;
-import wold.transaction.support.ChainedTable;
 
 /** A vote in a leader's tail state, in one object with its mark. A no vote marks nothing and starts as released. */
 public final class Vote extends Mark {
@@ -17,7 +16,7 @@ public final class Vote extends Mark {
     final long attemptTerm;
     final long attemptIndex;
     final long term;
-    final long index;
+
     final List<Reason> reasons;
 
     /** The node that last sent a message about the attempt. */
@@ -35,34 +34,24 @@ public final class Vote extends Mark {
     boolean dropped;
     boolean watermarkQueued;
 
-    /** The next vote of the leader that is not yet reported as durable. */
-    @Nullable
-    Vote nextTentative;
-    /** A copy of its index, so that it is not loaded before it is due. */
-    long nextTentativeIndex = Long.MAX_VALUE;
-
     int queryTargetId = PeerStatus.NO_NODE;
     long queryMillis;
 
     Vote(ShardLeader leader, Position attempt, long term, long index, List<Reason> reasons, long createdNanos) {
-        super(computeHash(leader, attempt), leader, createdNanos);
+        super(leader, index, createdNanos);
         attemptShard = attempt.shard();
         attemptTerm = attempt.term();
         attemptIndex = attempt.index();
         this.term = term;
-        this.index = index;
+
         this.reasons = reasons;
         reservedBytes = PayloadSizes.getReasonBytes(reasons);
         resolution = reasons.isEmpty() ? Resolution.PENDING : Resolution.RELEASED;
     }
 
-    static int computeHash(ShardLeader leader, Position attempt) {
-        return ChainedTable.mixBits(attempt.index() ^ (long) attempt.shard() << 24 ^ (long) leader.shard << 36);
-    }
-
     @Override
-    long prefetchFields() {
-        return hash + attemptTerm + queryTargetId + (nextTentative == null ? 0 : 1) + (dropped ? 1 : 0);
+    public long prefetchFields() {
+        return index + attemptTerm + (hotItem == null ? 0 : 1);
     }
 
     @Override

@@ -32,19 +32,6 @@ public final class VoteReporter {
                         vote.leader.getEpoch(vote.index)));
     }
 
-    /** {@code vote} must be its leader's newest. */
-    void reportWhenDurable(Vote vote) {
-        ShardLeader leader = vote.leader;
-        if (leader.lastTentativeVote == null) {
-            leader.firstTentativeVote = vote;
-            leader.firstTentativeIndex = vote.index;
-        } else {
-            leader.lastTentativeVote.nextTentative = vote;
-            leader.lastTentativeVote.nextTentativeIndex = vote.index;
-        }
-        leader.lastTentativeVote = vote;
-    }
-
     public void onProgress(ShardLeader leader) {
         if (leader.isCommitted(leader.firstTentativeIndex)) {
             dueLeaders.add(leader);
@@ -58,8 +45,12 @@ public final class VoteReporter {
         }
         long sum = 0;
         for (int index = 0; index < dueLeaders.size(); index++) {
-            Vote vote = dueLeaders.get(index).firstTentativeVote;
-            sum += vote == null ? 0 : vote.prefetchFields();
+            ShardLeader leader = dueLeaders.get(index);
+            // A sweep may have removed some of them. At worst, an older vote is then reported again.
+            leader.tentativeMarkCount = Math.min(leader.tentativeMarkCount, leader.marks.getElementCount());
+            sum += leader.tentativeMarkCount == 0
+                    ? 0
+                    : getFirstTentativeMark(leader).prefetchFields();
         }
         services.prefetchSum += sum;
         for (int index = 0; index < dueLeaders.size(); index++) {
@@ -70,19 +61,33 @@ public final class VoteReporter {
     }
 
     private void reportDurableVotes(ShardLeader leader) {
-        while (leader.isServing()
-                && leader.firstTentativeVote != null
-                && leader.isCommitted(leader.firstTentativeIndex)) {
-            Vote vote = leader.firstTentativeVote;
-            leader.firstTentativeVote = vote.nextTentative;
-            leader.firstTentativeIndex = vote.nextTentativeIndex;
-            if (vote.nextTentative == null) {
-                leader.lastTentativeVote = null;
+        prefetchDurableMarks(leader);
+        leader.firstTentativeIndex = Long.MAX_VALUE;
+        for (; leader.isServing() && leader.tentativeMarkCount > 0; leader.tentativeMarkCount--) {
+            Mark mark = getFirstTentativeMark(leader);
+            if (!leader.isCommitted(mark.index)) {
+                leader.firstTentativeIndex = mark.index;
+                return;
             }
-            // A vote in the old generation would otherwise keep its successors alive through young collections.
-            vote.nextTentative = null;
-            services.reachFaultPoint("participant.afterVoteCommitted");
-            sendReport(vote, true);
+            if (mark instanceof Vote vote) {
+                services.reachFaultPoint("participant.afterVoteCommitted");
+                sendReport(vote, true);
+            }
         }
+    }
+
+    private void prefetchDurableMarks(ShardLeader leader) {
+        int endIndex = leader.marks.getElementCount();
+        long sum = 0;
+        for (int index = endIndex - leader.tentativeMarkCount;
+                index < endIndex && leader.isCommitted(leader.marks.getElement(index).index);
+                index++) {
+            sum += leader.marks.getElement(index).prefetchFields();
+        }
+        services.prefetchSum += sum;
+    }
+
+    private static Mark getFirstTentativeMark(ShardLeader leader) {
+        return leader.marks.getElement(leader.marks.getElementCount() - leader.tentativeMarkCount);
     }
 }

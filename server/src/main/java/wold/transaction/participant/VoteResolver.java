@@ -1,6 +1,5 @@
 package wold.transaction.participant;
 
-import java.util.stream.Stream;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Command.Resolution;
@@ -12,17 +11,15 @@ import wold.transaction.replica.ShardLeader;
 final class VoteResolver {
     private final LoopServices services;
     private final TailItems items;
-    private final VoteTable votes;
 
-    VoteResolver(LoopServices services, TailItems items, VoteTable votes) {
+    VoteResolver(LoopServices services, TailItems items) {
         this.services = services;
         this.items = items;
-        this.votes = votes;
     }
 
     void handleResolve(ShardLeader leader, int senderId, Message.Resolve resolve) {
         Position attempt = resolve.attempt();
-        Vote vote = votes.findVote(leader, attempt);
+        Vote vote = VoteTable.findVote(leader, attempt);
         if (vote != null) {
             vote.coordinatorId = senderId;
             // A vote under another id came from a duplicate Prepare after the committed vote was dropped.
@@ -45,7 +42,7 @@ final class VoteResolver {
     }
 
     void handleConditionalCommit(ShardLeader leader, Message.ConditionalCommit commit) {
-        Vote vote = votes.findVote(leader, commit.attempt());
+        Vote vote = VoteTable.findVote(leader, commit.attempt());
         // A vote under another id may replace one that a failover lost, and then the attempt can still commit with it.
         if (vote != null && vote.getId().equals(commit.voteId())) {
             leader.awaitCommit(vote.index, () -> installConditionally(vote, commit));
@@ -53,7 +50,7 @@ final class VoteResolver {
     }
 
     void handleOrphanRelease(ShardLeader leader, Message.OrphanRelease release) {
-        Vote vote = votes.findVote(leader, release.attempt());
+        Vote vote = VoteTable.findVote(leader, release.attempt());
         if (vote != null && vote.getId().equals(release.voteId())) {
             services.reachFaultPoint("participant.beforeOrphanRelease");
             resolveVote(vote, Resolution.RELEASED, true);
@@ -79,8 +76,7 @@ final class VoteResolver {
     /** {@code epoch} is the highest snapshot epoch among the attempt's votes. */
     private void installVote(Vote vote, int epoch, boolean drop) {
         if (epoch != 0 && vote.isPending()) {
-            vote.leader.snapshot.prepareInstall(
-                    vote.index, Stream.of(vote.items).map(item -> item.change).toList(), epoch);
+            vote.leader.snapshot.prepareInstall(vote.index, vote.getChanges(), epoch);
         }
         resolveVote(vote, Resolution.INSTALLED, drop);
     }
@@ -92,7 +88,7 @@ final class VoteResolver {
         }
         long index = vote.leader.appendCommand(new Command.Resolve(vote.index, resolution, drop), false);
         if (drop) {
-            votes.dropVote(vote);
+            VoteTable.dropVote(vote);
         }
         if (wasPending) {
             if (resolution == Resolution.INSTALLED && vote.term == vote.leader.term && !vote.installedAtOnce) {

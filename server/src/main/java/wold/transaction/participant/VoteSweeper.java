@@ -12,16 +12,19 @@ public final class VoteSweeper {
     private final LongArrayList droppedIndexes = new LongArrayList();
     private final LoopServices services;
     private final TailItems items;
-    private final VoteTable votes;
 
-    VoteSweeper(LoopServices services, TailItems items, VoteTable votes) {
+    VoteSweeper(LoopServices services, TailItems items) {
         this.services = services;
         this.items = items;
-        this.votes = votes;
     }
 
     /** Removes the marks that the store reflects, and drops the votes of decided attempts with one entry. */
     public void sweepMarks(ShardLeader leader) {
+        long sum = 0;
+        for (int index = 0; index < leader.marks.getAgedCount(); index++) {
+            sum += leader.marks.getElement(index).prefetchFields();
+        }
+        services.prefetchSum += sum;
         leader.marks.sweepElements(this::removeIfFinished);
         if (!droppedIndexes.isEmpty()) {
             leader.appendCommand(new Command.DropVotes(droppedIndexes.toLongArray()), false);
@@ -34,9 +37,9 @@ public final class VoteSweeper {
     public void discardMarks(ShardLeader leader) {
         leader.marks.markAllAged();
         leader.marks.sweepElements(mark -> {
-            items.removeItems(mark);
+            items.releaseChanges(mark);
             if (mark instanceof Vote vote) {
-                votes.dropVote(vote);
+                VoteTable.dropVote(vote);
             }
             return true;
         });
@@ -45,7 +48,7 @@ public final class VoteSweeper {
     private boolean removeIfFinished(Mark mark) {
         boolean isApplied = !mark.isPending() && mark.leader.isApplied(mark.resolvedIndex);
         if (isApplied) {
-            items.removeItems(mark);
+            items.releaseChanges(mark);
         }
         if (!(mark instanceof Vote vote)) {
             return isApplied;
@@ -60,7 +63,7 @@ public final class VoteSweeper {
         if (isApplied
                 && Generations.qualifyIndex(vote.attemptTerm, vote.attemptIndex)
                         <= services.watermarks.getDecidedIndex(vote.attemptShard)) {
-            votes.dropVote(vote);
+            VoteTable.dropVote(vote);
             droppedIndexes.addLong(vote.index);
             return true;
         }

@@ -1,9 +1,11 @@
 package wold.transaction.participant;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WritePrograms;
+import wold.runtime.ByteWriter;
 import wold.runtime.ShardStore;
 import wold.transaction.contention.ContentionTracker.Contention;
 import wold.transaction.loop.LoopServices;
@@ -12,6 +14,7 @@ import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.PayloadSizes;
+import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Reason;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.support.RequestMemory;
@@ -19,11 +22,12 @@ import wold.transaction.support.RequestMemory;
 /** Answers Prepare. {@link #castVote} is the only place where a vote is cast. */
 final class Voter {
     private static final TailItems.Effect TOO_LARGE =
-            new TailItems.Effect(null, Reason.createInvalid(RequestMemory.TRANSACTION_TOO_LARGE), null);
+            new TailItems.Effect(null, Reason.createInvalid(RequestMemory.TRANSACTION_TOO_LARGE), null, 0);
+
+    private static final TailItems.Effect[] NO_EFFECTS = {};
 
     private final LoopServices services;
     private final TailItems items;
-    private final VoteTable votes;
     private final VoteReporter reporter;
     private final VoteResolver resolver;
     private final HotItemPolicy hotItems;
@@ -31,13 +35,11 @@ final class Voter {
     Voter(
             LoopServices services,
             TailItems items,
-            VoteTable votes,
             VoteReporter reporter,
             VoteResolver resolver,
             HotItemPolicy hotItems) {
         this.services = services;
         this.items = items;
-        this.votes = votes;
         this.reporter = reporter;
         this.resolver = resolver;
         this.hotItems = hotItems;
@@ -60,11 +62,11 @@ final class Voter {
 
     private void answerPrepare(ShardLeader leader, int senderId, Message.Prepare prepare) {
         Vote abandonedVote =
-                prepare.abandonedAttempt() == null ? null : votes.findVote(leader, prepare.abandonedAttempt());
+                prepare.abandonedAttempt() == null ? null : VoteTable.findVote(leader, prepare.abandonedAttempt());
         if (abandonedVote != null) {
             resolver.releaseVote(abandonedVote);
         }
-        Vote vote = votes.findVote(leader, prepare.attempt());
+        Vote vote = VoteTable.findVote(leader, prepare.attempt());
         boolean isRepeated = vote != null;
         if (vote == null) {
             Contention hotItem = hotItems.findFirstHotItem(prepare);
@@ -137,9 +139,6 @@ final class Voter {
             leader.snapshot.observeEpoch(delegation.epoch());
         }
         List<Operation> operations = prepare.operations();
-        List<ItemChange> changes = new ArrayList<>(operations.size());
-        List<Reason> reasons = new ArrayList<>(operations.size());
-        List<TailItems.Effect> snapshotEffects = leader.hasOpenSnapshot ? new ArrayList<>() : null;
         int knownBytes = 0;
         for (int index = 0; index < operations.size(); index++) {
             knownBytes += items.getKnownBytes(leader, operations.get(index));
@@ -149,6 +148,8 @@ final class Voter {
                         leader, senderId, prepare, Math.min(knownBytes, RequestMemory.MAX_TRANSACTION_BYTES + 1))) {
             return null;
         }
+        TailItems.Effect[] effects = new TailItems.Effect[operations.size()];
+        int changeCount = 0;
         int itemBytes = 0;
         for (int index = 0; index < operations.size() && itemBytes <= RequestMemory.MAX_TRANSACTION_BYTES; index++) {
             TailItems.Effect effect = prepare.allowedBytes() == Message.Prepare.TOO_LARGE
@@ -159,37 +160,25 @@ final class Voter {
                 return null;
             }
             itemBytes += operations.get(index).key().length + effect.getItemBytes();
-            if (snapshotEffects != null) {
-                snapshotEffects.add(effect);
-            }
-            reasons.add(effect.reason());
-            if (effect.change() != null) {
-                changes.add(effect.change());
-            }
+            effects[index] = effect;
+            changeCount += effect.change() == null ? 0 : 1;
         }
         if (!admitVote(leader, senderId, prepare, itemBytes)) {
             return null;
         }
-        boolean yes = changes.size() == operations.size();
-        if (yes && snapshotEffects != null) {
-            snapshotEffects.forEach(effect -> items.appendBeforeImage(leader, effect));
-        }
+        boolean yes = changeCount == effects.length;
+        List<Reason> reasons = yes
+                ? List.of()
+                : Stream.of(effects).map(TailItems.Effect::reason).toList();
         long index = yes
-                ? leader.appendYesVote(prepare.attempt(), changes)
+                ? appendYesVote(leader, prepare.attempt(), effects)
                 : leader.appendCommand(new Command.Vote(prepare.attempt(), reasons, ItemChange.NO_CHANGES), true);
-        Vote vote = new Vote(
-                leader,
-                prepare.attempt(),
-                leader.term,
-                index,
-                yes ? List.of() : reasons,
-                services.markClock.getNanos());
+        Vote vote = new Vote(leader, prepare.attempt(), leader.term, index, reasons, services.markClock.getNanos());
         vote.hasAllowance = prepare.allowedBytes() > 0;
         vote.isFinal = delegation != null;
-        items.addMark(vote, yes ? changes : List.of(), false);
+        items.addMark(vote, yes ? effects : NO_EFFECTS, false);
         vote.hotItem = hotItem;
-        votes.addVote(vote);
-        reporter.reportWhenDurable(vote);
+        VoteTable.addVote(leader, prepare.attempt());
         services.reachFaultPoint("participant.afterVoteAppended");
         if (leader.collectedReads != null) {
             leader.collectedReads.recordVote(prepare.attempt());
@@ -199,6 +188,17 @@ final class Voter {
         }
         hotItems.recordVote(vote, prepare);
         return vote;
+    }
+
+    private long appendYesVote(ShardLeader leader, Position attempt, TailItems.Effect[] effects) {
+        for (TailItems.Effect effect : effects) {
+            items.appendBeforeImage(leader, effect);
+        }
+        ByteWriter writer = leader.beginYesVote(attempt);
+        for (TailItems.Effect effect : effects) {
+            Objects.requireNonNull(effect.change()).writeTo(writer);
+        }
+        return leader.endVote();
     }
 
     /** Measures the items before a DelegationRequest, since the coordinator can throttle an attempt only until then. */

@@ -52,12 +52,9 @@ public final class CommandCodec {
             }
             case Command.End end -> writeIndexes(writeType(writer, Type.END), end.beginIndexes());
             case Command.DropVotes drop -> writeIndexes(writeType(writer, Type.DROP_VOTES), drop.voteIndexes());
-            case Command.Vote vote -> {
-                FieldCodec.writeReasons(writeType(writer, Type.VOTE), vote.reasons());
-                FieldCodec.writePosition(writer, vote.attempt());
-                // The changes fill the rest of the entry.
-                writer.writeRaw(vote.changes(), 0, vote.changes().length);
-            }
+            case Command.Vote vote ->
+                writeVoteHeader(writer, vote.attempt(), vote.reasons())
+                        .writeRaw(vote.changes(), 0, vote.changes().length);
             case Command.Resolve resolve ->
                 writeType(writer, Type.RESOLVE)
                         .writeVarint(resolve.voteIndex())
@@ -83,6 +80,13 @@ public final class CommandCodec {
             case Command.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
             case Command.SetSnapshot snapshot -> snapshot.state().writeTo(writeType(writer, Type.SET_SNAPSHOT));
         }
+    }
+
+    /** The changes fill the rest of the entry. */
+    public static ByteWriter writeVoteHeader(ByteWriter writer, Position attempt, List<Reason> reasons) {
+        FieldCodec.writeReasons(writeType(writer, Type.VOTE), reasons);
+        FieldCodec.writePosition(writer, attempt);
+        return writer;
     }
 
     public static Type readType(ByteReader reader) {

@@ -14,19 +14,18 @@ public record ItemChange(byte[] key, boolean isWrite, byte @Nullable [] value) {
     public static final byte[] NO_CHANGES = new byte[0];
 
     public static byte[] encodeAll(List<ItemChange> changes, ByteWriter scratch) {
-        writeAll(scratch.truncate(0), changes);
+        scratch.truncate(0);
+        changes.forEach(change -> change.writeTo(scratch));
         return scratch.toByteArray();
     }
 
-    public static void writeAll(ByteWriter writer, List<ItemChange> changes) {
-        for (ItemChange change : changes) {
-            writer.writeBytes(change.key).writeBoolean(change.isWrite).writeNullableBytes(change.value);
-        }
+    public void writeTo(ByteWriter writer) {
+        writer.writeBytes(key).writeBoolean(isWrite).writeNullableBytes(value);
     }
 
-    public static List<ItemChange> decodeAll(byte[] encoded) {
+    public static List<ItemChange> decodeAll(ByteReader reader) {
         List<ItemChange> changes = new ArrayList<>();
-        for (ByteReader reader = new ByteReader(encoded); reader.hasRemaining(); ) {
+        while (reader.hasRemaining()) {
             changes.add(new ItemChange(reader.readBytes(), reader.readBoolean(), reader.readNullableBytes()));
         }
         return changes;

@@ -5,13 +5,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.raft.Replica;
 import wold.runtime.ByteBudget;
+import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.PeerStatus;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.CommandCodec;
-import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Position;
@@ -89,12 +89,17 @@ public abstract class LeaderLog {
         return replica.endEntry(urgent);
     }
 
-    /** Appends a yes vote, and encodes its changes straight into the entry. */
-    public long appendYesVote(Position attempt, List<ItemChange> changes) {
-        ByteWriter writer = replica.beginEntry();
-        CommandCodec.writeCommand(writer, new Command.Vote(attempt, List.of(), ItemChange.NO_CHANGES));
-        ItemChange.writeAll(writer, changes);
+    /** Starts a yes vote. The caller writes its changes, and then calls {@link #endVote}. */
+    public ByteWriter beginYesVote(Position attempt) {
+        return CommandCodec.writeVoteHeader(replica.beginEntry(), attempt, List.of());
+    }
+
+    public long endVote() {
         return replica.endEntry(true);
+    }
+
+    ByteReader readUnappliedCommand(long index) {
+        return replica.readCommand(index);
     }
 
     public void queueAppendPrefetch() {

@@ -1,5 +1,6 @@
 package wold.transaction.replica;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
@@ -7,12 +8,16 @@ import org.jspecify.annotations.Nullable;
 import wold.item.KeyLayout;
 import wold.ledger.TokenLedger;
 import wold.raft.Replica;
+import wold.runtime.ByteReader;
+import wold.runtime.Invariants;
 import wold.runtime.ShardStore;
 import wold.transaction.coordinator.Attempt;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.participant.CollectedReads;
 import wold.transaction.participant.Mark;
 import wold.transaction.participant.Vote;
+import wold.transaction.protocol.CommandCodec;
+import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Position;
 import wold.transaction.support.SweepList;
 
@@ -30,12 +35,11 @@ public final class ShardLeader extends LeaderLog {
     /** The votes that are not yet dropped, and the votes and plain writes whose items the store lacks. */
     public final SweepList<Mark> marks = new SweepList<>();
 
-    /** The list of votes that are not yet reported as durable. */
-    public @Nullable Vote firstTentativeVote;
-
-    public @Nullable Vote lastTentativeVote;
-
+    /** The votes that are not yet reported as durable are among this many last elements of {@link #marks}. */
+    public int tentativeMarkCount;
+    /** A lower bound of their log indexes. */
     public long firstTentativeIndex = Long.MAX_VALUE;
+
     public boolean isSweepScheduled;
     /** The highest index of a vote that was dropped in this term. */
     public long highestDroppedVoteIndex;
@@ -87,7 +91,26 @@ public final class ShardLeader extends LeaderLog {
 
     public void addMark(Mark mark) {
         marks.addElement(mark);
+        tentativeMarkCount++;
+        firstTentativeIndex = Math.min(firstTentativeIndex, mark.index);
         requestSweep();
+    }
+
+    /** Returns the changes of the yes vote at {@code index}, whose resolution must not be applied yet. */
+    public List<ItemChange> readVoteChanges(long index) {
+        ByteReader body;
+        if (isApplied(index)) {
+            body = state.openPendingVote(index);
+        } else {
+            body = readUnappliedCommand(index);
+            CommandCodec.Type type = CommandCodec.readType(body);
+            if (type != CommandCodec.Type.VOTE || !isServing()) {
+                throw Invariants.createViolation(
+                        "shard=%d cannot read a vote at index=%d: type=%s, serving=%b",
+                        shard, index, type, isServing());
+            }
+        }
+        return ItemChange.decodeAll(CommandCodec.skipToChanges(body));
     }
 
     public void requestSweep() {
@@ -104,9 +127,7 @@ public final class ShardLeader extends LeaderLog {
 
     public boolean hasPendingVoteBefore(long logIndex) {
         for (int index = 0; index < marks.getElementCount(); index++) {
-            if (marks.getElement(index) instanceof Vote vote
-                    && vote.isPending()
-                    && vote.getId().index() < logIndex) {
+            if (marks.getElement(index) instanceof Vote vote && vote.isPending() && vote.index < logIndex) {
                 return true;
             }
         }

@@ -95,6 +95,15 @@ public final class ShardState {
                 .toList();
     }
 
+    /** Returns the body of the vote at {@code index}, which must be pending. */
+    ByteReader openPendingVote(long index) {
+        long tag = entries.seekEntry(index);
+        if (tag != PENDING_VOTE) {
+            throw Invariants.createViolation("expected a pending vote at index=%d, got tag=%d", index, tag);
+        }
+        return entries.openBody();
+    }
+
     /** Returns the watermark of {@link Watermarks#getDecidedIndex}, given that this state is as of {@code appliedIndex}. */
     public long advanceDecidedIndex(long appliedIndex) {
         decidedIndex = entries.findFirstIndex(decidedIndex + 1, UNDECIDED_BEGIN, appliedIndex + 1) - 1;

@@ -20,7 +20,7 @@ public final class ChainedTable<T extends ChainedTable.Entry<T>> {
     }
 
     private static final int INITIAL_SLOT_COUNT = 16;
-    private static final int MAX_QUEUED_COUNT = 256;
+
     /** Every other entry in a chain is a cache miss, so most slots stay empty. */
     private static final int SLOTS_PER_ENTRY = 16;
 
@@ -30,8 +30,6 @@ public final class ChainedTable<T extends ChainedTable.Entry<T>> {
     private int entryCount;
     private int peakEntryCount;
     private int additionCount;
-    private final int[] queuedHashes = new int[MAX_QUEUED_COUNT];
-    private int queuedCount;
 
     /** Returns the first entry of the chain that holds every entry with {@code hash}. */
     @SuppressWarnings("unchecked")
@@ -41,27 +39,6 @@ public final class ChainedTable<T extends ChainedTable.Entry<T>> {
 
     public int prefetchSlot(int hash) {
         return slots[hash & (slots.length - 1)] == null ? 0 : 1;
-    }
-
-    /** A hint that the chain of {@code hash} is about to be read. */
-    public void queuePrefetch(int hash) {
-        if (queuedCount < queuedHashes.length) {
-            queuedHashes[queuedCount++] = hash;
-        }
-    }
-
-    /** Reads the queued slots and then their first entries, in loops short enough for the cache misses to overlap. */
-    public long prefetchQueued() {
-        long sum = 0;
-        for (int index = 0; index < queuedCount; index++) {
-            sum += prefetchSlot(queuedHashes[index]);
-        }
-        for (int index = 0; index < queuedCount; index++) {
-            T entry = getChain(queuedHashes[index]);
-            sum += entry == null ? 0 : entry.hash;
-        }
-        queuedCount = 0;
-        return sum;
     }
 
     public void addEntry(T entry) {
