@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -34,6 +35,7 @@ class EngineModelTest {
 
     private final NavigableMap<byte[], byte[]> expectedRows = new TreeMap<>(Arrays::compareUnsigned);
     private SplittableRandom random;
+    private boolean compressesAllFiles;
 
     static IntStream listSeeds() {
         return IntStream.range(0, Integer.getInteger("wold.seedCount", 4));
@@ -105,6 +107,7 @@ class EngineModelTest {
 
     @Test
     void leavesAFileWithoutGarbageAloneWhileSpaceIsLow(@TempDir Path root) {
+        compressesAllFiles = true;
         random = new SplittableRandom(1);
         try (StorageTestNode node = new StorageTestNode(root, 1)) {
             node.disk.freeBytes = StorageTestNode.SETTINGS.reserveBytes();
@@ -127,6 +130,34 @@ class EngineModelTest {
         }
     }
 
+    @Test
+    void compressesOldFilesOnceWhenSpaceBecomesLow(@TempDir Path root) {
+        List<Long> byteCounts = new ArrayList<>();
+        for (int start = 0; start < 2; start++) {
+            try (StorageTestNode node = new StorageTestNode(root, 1)) {
+                Engine engine = node.getEngine();
+                if (start == 0) {
+                    SortedFileWriter writer = engine.createWriter(false);
+                    for (int i = 0; i < 2000; i++) {
+                        writer.addRow(createKey(0, 0, i, new byte[100]), 0, 14, 100);
+                    }
+                    engine.commitChanges(List.of(writer.finishFile()), List.of(), engine.getMetadata());
+                    node.runSteps(3000);
+                    byteCounts.add(measureRowFiles(root));
+                } else {
+                    node.crashPoint = "storage.compactionWritten";
+                }
+                node.disk.freeBytes = StorageTestNode.SETTINGS.reserveBytes();
+                node.runSteps(1000);
+                engine.commitChanges(List.of(), List.of(), engine.getMetadata());
+                node.runSteps(3000);
+                byteCounts.add(measureRowFiles(root));
+            }
+        }
+        assertThat(byteCounts.get(0)).isGreaterThan(2000 * 114);
+        assertThat(byteCounts.get(1)).isLessThan(byteCounts.get(0) * 3 / 4).isEqualTo(byteCounts.get(2));
+    }
+
     private static long measureRowFiles(Path root) {
         return Arrays.stream(root.resolve("data/state").toFile().listFiles())
                 .mapToLong(file -> file.getName().startsWith("rows-") ? file.length() : 0)
@@ -145,7 +176,8 @@ class EngineModelTest {
     private void commitRows(Engine engine, Map<byte[], byte[]> rows, List<KeyRange> deletedRanges) {
         Map<Integer, SortedFileWriter> writers = new TreeMap<>();
         rows.forEach((key, value) -> writers.computeIfAbsent(
-                        engine.getPartitionIndex(key), _ -> engine.createWriter(random.nextBoolean()))
+                        engine.getPartitionIndex(key),
+                        _ -> engine.createWriter(random.nextBoolean() || compressesAllFiles))
                 .addRow(
                         value == null ? key : EngineLayout.prependPrefix(key, value),
                         0,

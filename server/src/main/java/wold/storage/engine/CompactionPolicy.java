@@ -1,7 +1,9 @@
 package wold.storage.engine;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +18,21 @@ record CompactionPolicy(int fanIn, long minFileBytes) {
 
     private static final double MAX_GARBAGE_FRACTION_WITH_LOW_SPACE = 0.15;
     private static final double MAX_DELETED_FRACTION = 0.25;
+
+    /** With low space, a partition's files are compressed while more than this fraction of it is uncompressed. */
+    private static final double MAX_UNCOMPRESSED_FRACTION = 0.05;
+
     private static final int MAX_WIDTH_FACTOR = 3;
 
     /** The sizes are those before compression, except {@code fileBytes} and its superseded part, {@code garbageBytes}. */
     record FileSize(
-            long rowBytes, long fileBytes, long garbageBytes, long deletedBytes, long rowCount, long deletionCount) {}
+            long rowBytes,
+            long fileBytes,
+            long garbageBytes,
+            long deletedBytes,
+            long rowCount,
+            long deletionCount,
+            boolean isCompressed) {}
 
     /** The files from {@code startIndex}, inclusive, to {@code endIndex}, exclusive. */
     record Selection(int startIndex, int endIndex) {}
@@ -62,7 +74,22 @@ record CompactionPolicy(int fanIn, long minFileBytes) {
         if (tier != null) {
             selections.add(tier);
         }
+        if (isSpaceLow) {
+            selectUncompressedFile(files, partitionBytes).ifPresent(selections::add);
+        }
         return selections;
+    }
+
+    /** A file of rows that are never overwritten may not be merged again before the disk is full. */
+    private Optional<Selection> selectUncompressedFile(List<FileSize> files, long partitionBytes) {
+        List<Long> byteCounts = files.stream()
+                .map(file -> file.isCompressed() ? 0 : file.fileBytes())
+                .toList();
+        int largestIndex = byteCounts.isEmpty() ? 0 : byteCounts.indexOf(Collections.max(byteCounts));
+        return byteCounts.stream().reduce(0L, Long::sum)
+                        > Math.max((double) minFileBytes, MAX_UNCOMPRESSED_FRACTION * partitionBytes)
+                ? Optional.of(new Selection(largestIndex, largestIndex + 1))
+                : Optional.empty();
     }
 
     /** Finds the files whose total size is the highest multiple of their largest, so that rows are rewritten least. */

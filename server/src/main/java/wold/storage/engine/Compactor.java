@@ -183,6 +183,7 @@ final class Compactor {
                 sampler.getGarbageBytes(live.file()),
                 live.deletedBytes(),
                 footer.rowCount(),
-                footer.deletionCount());
+                footer.deletionCount(),
+                footer.isCompressed());
     }
 }

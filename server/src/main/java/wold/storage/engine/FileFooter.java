@@ -10,6 +10,7 @@ import wold.runtime.ByteWriter;
  * @param sectionOffsets the start of each section, and then the start of this footer
  * @param rowBytes the size of all rows before compression
  * @param keyHashSum identifies the set of keys
+ * @param isCompressed whether every block is compressed that compression shrinks enough
  */
 @SuppressWarnings("ArrayRecordComponent")
 record FileFooter(
@@ -18,7 +19,8 @@ record FileFooter(
         long rowCount,
         long deletionCount,
         long rowBytes,
-        long keyHashSum) {
+        long keyHashSum,
+        boolean isCompressed) {
     byte[] encodeFooter() {
         ByteWriter writer = new ByteWriter(256).writeVarint(boundaryKeys.length);
         for (int i = 0; i < boundaryKeys.length; i++) {
@@ -28,6 +30,7 @@ record FileFooter(
                 .writeVarint(deletionCount)
                 .writeVarint(rowBytes)
                 .writeLong(keyHashSum)
+                .writeVarint(isCompressed ? 1 : 0)
                 .toByteArray();
     }
 
@@ -45,6 +48,7 @@ record FileFooter(
                 reader.readVarlong(),
                 reader.readVarlong(),
                 reader.readVarlong(),
-                reader.readLong());
+                reader.readLong(),
+                reader.readVarint() != 0);
     }
 }

@@ -107,7 +107,8 @@ public final class SortedFileWriter {
                 rowCount,
                 deletionCount,
                 rowBytes,
-                keyHashSum);
+                keyHashSum,
+                compressesBlocks);
         byte[] encoded = footer.encodeFooter();
         openFile().writeUncached(ByteBuffer.wrap(Arrays.copyOf(encoded, alignToPage(encoded.length))), fileOffset);
         FileDirectory.syncFile(openFile(), getName());
