@@ -3,7 +3,9 @@ package wold.storage;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
 
@@ -15,12 +17,17 @@ final class CachePreloader {
     private static final int PAGE_ROW_COUNT = 1024;
     private static final int PAGE_BYTES = 256 << 10;
 
+    /** A table of this multiple of the cache's size is skipped: few reads would hit, and it would displace smaller tables. */
+    private static final int MAX_TABLE_FACTOR = 4;
+
     /** Table 0 has the internal rows, which are not cached. */
     private static final byte[] FIRST_KEY = createTableKey(1);
 
     private static final byte[] END_KEY = createTableKey(Integer.MAX_VALUE);
 
     private final LoopRows rows;
+    private final Set<CachedShardStore> allStores = new HashSet<>();
+    private final long maxTableBytes;
     private final ArrayDeque<CachedShardStore> pendingStores = new ArrayDeque<>();
 
     /** The next key of the first pending store. */
@@ -28,12 +35,14 @@ final class CachePreloader {
 
     private boolean isScanning;
 
-    CachePreloader(LoopRows rows) {
+    CachePreloader(LoopRows rows, long cacheBytes) {
         this.rows = rows;
+        this.maxTableBytes = MAX_TABLE_FACTOR * cacheBytes;
     }
 
     /** Called for a new store, and after each change of its generation. */
     void addStore(CachedShardStore store) {
+        allStores.add(store);
         if (store.equals(pendingStores.peek())) {
             // A scan of the previous generation never calls back.
             isScanning = false;
@@ -56,13 +65,15 @@ final class CachePreloader {
     private void admitPage(List<Row> page) {
         isScanning = false;
         int valueBytes = 0;
+        int previousTableId = 0;
         for (Row row : page) {
             int tableId =
                     ByteBuffer.wrap(Arrays.copyOf(row.key(), Integer.BYTES)).getInt();
-            if (rows.cache.isInsertOnly(tableId)) {
+            if (tableId != previousTableId && skipsTable(tableId)) {
                 startKey = createTableKey(tableId + 1);
                 return;
             }
+            previousTableId = tableId;
             pendingStores.element().preloadRow(row);
             valueBytes += row.value().length;
         }
@@ -73,6 +84,13 @@ final class CachePreloader {
             byte[] lastKey = page.getLast().key();
             startKey = Arrays.copyOf(lastKey, lastKey.length + 1);
         }
+    }
+
+    /** Keys are hashed, so the other shards hold about as much of the table as the current one. */
+    private boolean skipsTable(int tableId) {
+        var range = new KeyRange(createTableKey(tableId), createTableKey(tableId + 1));
+        return rows.cache.isInsertOnly(tableId)
+                || pendingStores.element().estimateStoredBytes(range) * allStores.size() > maxTableBytes;
     }
 
     private static byte[] createTableKey(int tableId) {

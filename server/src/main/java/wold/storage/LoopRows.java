@@ -30,7 +30,7 @@ public final class LoopRows {
     public final FilteredCache cache;
     public final LookupKey lookupKey;
     public final TaskBarrier barrier = new TaskBarrier();
-    final CachePreloader preloader = new CachePreloader(this);
+    final CachePreloader preloader;
     private final PagePool pool;
     private WriteBuffer activeBuffer;
 
@@ -45,6 +45,7 @@ public final class LoopRows {
         this.engine = engine;
         long cacheBytes = context.settings().getRowCacheBytes() / loop.loopCount();
         this.cache = new FilteredCache(new RowCache(context.environment().allocator(), cacheBytes), filter);
+        this.preloader = new CachePreloader(this, cacheBytes);
         this.lookupKey = new LookupKey(filter.getHasher());
         this.filter = filter;
         this.pool = pool;

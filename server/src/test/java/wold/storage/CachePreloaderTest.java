@@ -50,6 +50,24 @@ class CachePreloaderTest {
         }
     }
 
+    @Test
+    void skipsATableThatIsFarLargerThanTheCache() {
+        storeRows();
+        try (var node = new StorageTestNode(directory, 2)) {
+            for (int index = 0; index < ROW_COUNT; index++) {
+                node.getStore(0).put(createKey(INSERT_ONLY_TABLE_ID, index), new byte[2500]);
+            }
+            node.completeCheckpoint();
+        }
+        try (var node = new StorageTestNode(directory, 3)) {
+            ShardStore store = node.getStore(0);
+            node.runSteps(1_000);
+
+            assertThat(store.get(createKey(UPDATED_TABLE_ID, ROW_COUNT - 1))).isEqualTo(OLD_VALUE);
+            assertThat(store.get(createKey(INSERT_ONLY_TABLE_ID, 0))).isSameAs(ShardStore.NOT_CACHED);
+        }
+    }
+
     private void storeRows() {
         try (var node = new StorageTestNode(directory, 1)) {
             for (int index = 0; index < ROW_COUNT; index++) {

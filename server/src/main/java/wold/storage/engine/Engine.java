@@ -108,6 +108,13 @@ public final class Engine implements AutoCloseable {
         return reader.openCursor(partitions.get(getPartitionIndex(range.start())), range, descending);
     }
 
+    /** Returns about the uncompressed size of all versions of the rows in {@code range}, which lies in one shard. Does not block. */
+    public long estimateRowBytes(KeyRange range) {
+        return partitions.get(getPartitionIndex(range.start())).getFiles().stream()
+                .mapToLong(live -> live.file().estimateRowBytes(range))
+                .sum();
+    }
+
     /** Returns the current files, which the caller must not read. */
     public List<SortedFile> listFiles() {
         return partitions.stream()

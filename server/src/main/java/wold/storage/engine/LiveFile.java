@@ -56,10 +56,8 @@ record LiveFile(SortedFile file, List<KeyRange> deletedRanges, long deletedBytes
         List<KeyRange> ranges = new ArrayList<>(deletedRanges);
         ranges.add(range);
         ranges.sort(Comparator.comparing(KeyRange::start, Arrays::compareUnsigned));
-        // A range within one section counts as nothing, and one across a boundary as a section, which is right on
-        // average.
-        int sectionCount = file.findSection(range.end()) - Math.max(0, file.findSection(range.start()));
-        long byteCount = file.getRowBytes() / file.getSectionCount() * sectionCount;
-        return new LiveFile(file, List.copyOf(ranges), Math.min(file.getRowBytes(), deletedBytes + byteCount));
+
+        return new LiveFile(
+                file, List.copyOf(ranges), Math.min(file.getRowBytes(), deletedBytes + file.estimateRowBytes(range)));
     }
 }

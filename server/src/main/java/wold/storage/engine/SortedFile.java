@@ -3,6 +3,7 @@ package wold.storage.engine;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import wold.runtime.Disk;
+import wold.runtime.KeyRange;
 import wold.runtime.StorageException;
 
 /** An open, immutable file of at least one row, in the {@link FileFormat}. Any thread may read it. */
@@ -57,6 +58,12 @@ public final class SortedFile {
     /** Returns the size of the rows before compression. */
     public long getRowBytes() {
         return footer.rowBytes();
+    }
+
+    /** A range within one section counts as nothing, and one across a boundary as a section, which is right on average. */
+    long estimateRowBytes(KeyRange range) {
+        int sectionCount = Math.max(0, findSection(range.end())) - Math.max(0, findSection(range.start()));
+        return getRowBytes() / getSectionCount() * sectionCount;
     }
 
     String getName() {
