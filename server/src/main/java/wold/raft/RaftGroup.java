@@ -32,6 +32,9 @@ import wold.runtime.Invariants;
  * </ul>
  */
 public final class RaftGroup implements Replica {
+    /** Further applied entries are spilled, because growing arrays fill the old generation (journal/site-loss-at-peak.md). */
+    private static final int MAX_RETAINED_SPANS = 4;
+
     private static final int MAX_STEP_DOWN_FACTOR = 4;
 
     public final RaftLoop loop;
@@ -504,9 +507,14 @@ public final class RaftGroup implements Replica {
         long appliedIndex = getAppliedIndex();
         long index = Math.min(appliedIndex, leader != null ? leader.getRetainedIndex() : follower.getRetainedIndex());
         spilledLog.discardThrough(index);
-        if (loop.logBytes > loop.settings.maxLogBytes()
-                && log.getByteCount(log.getBaseIndex(), appliedIndex) > logShareBytes) {
-            spilledLog.spillThrough(log.findSpanStart(appliedIndex, logShareBytes / 2), loop.settings.maxAppendBytes());
+        int spanBytes = loop.settings.maxAppendBytes();
+        int appliedBytes = log.getByteCount(log.getBaseIndex(), appliedIndex);
+        boolean isMemoryFull = loop.logBytes > loop.settings.maxLogBytes() && appliedBytes > logShareBytes;
+        if (isMemoryFull || appliedBytes > (long) MAX_RETAINED_SPANS * spanBytes) {
+            long spillIndex = log.findSpanStart(appliedIndex, Math.min(spanBytes, logShareBytes / 2));
+            if (!spilledLog.spillThrough(spillIndex, spanBytes) && isMemoryFull) {
+                spilledLog.discardThrough(spillIndex);
+            }
         }
         log.trimCapacity(logShareBytes);
     }

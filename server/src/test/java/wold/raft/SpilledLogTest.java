@@ -66,15 +66,18 @@ class SpilledLogTest {
     }
 
     @Test
-    void keepsNoSpanBeforeEntriesThatASlowDiskRefused() {
+    void keepsInMemoryTheEntriesThatASlowDiskRefused() {
         var log = new RaftLog();
         for (int count = 0; count < 20; count++) {
             log.appendEntry(1, RaftLog.COMMAND, new ByteWriter(0).writeBytes(new byte[90]));
         }
         var spilledLog = new SpilledLog(new SpillRing(new FakeScratchFile(_ -> {}), 600), log);
 
-        spilledLog.spillThrough(20, 100);
+        assertThat(spilledLog.spillThrough(20, 100)).isFalse();
+        assertThat(log.getBaseIndex()).isBetween(1L, 19L);
+        assertThat(spilledLog.getBaseIndex()).isZero();
 
+        spilledLog.discardThrough(20);
         assertThat(spilledLog.getBaseIndex()).isEqualTo(20);
     }
 

@@ -48,21 +48,24 @@ public final class SpilledLog {
         discardThrough(log.getBaseIndex());
     }
 
-    /** Moves the entries through {@code index}, which must be applied, to the disk. Drops them if it refuses them. */
-    public void spillThrough(long index, int maxSpanBytes) {
-        for (long previousIndex = log.getBaseIndex(); previousIndex < index; ) {
+    /**
+     * Moves the entries through {@code index}, which must be applied, to the disk. Returns false if the disk refuses some of
+     * them, which then stay in memory.
+     */
+    public boolean spillThrough(long index, int maxSpanBytes) {
+        while (log.getBaseIndex() < index) {
+            long previousIndex = log.getBaseIndex();
             long endIndex = log.findSpanEnd(previousIndex, index, maxSpanBytes);
             var writer = new ByteWriter(0);
             log.writeSpan(writer, previousIndex, endIndex);
             SpillRing.Extent extent = ring.appendBytes(writer.toByteArray());
             if (extent == null) {
-                discardThrough(index);
-                return;
+                return false;
             }
             spansByPreviousIndex.put(previousIndex, new Span(previousIndex, endIndex, extent));
-            previousIndex = endIndex;
+            log.compactThrough(endIndex);
         }
-        log.compactThrough(index);
+        return true;
     }
 
     /**
