@@ -79,7 +79,7 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
         // The hold ends before the sender's resend, so that a plain write can be told that it was not appended.
         if (electing
                 && !closed
-                && services.timers.getNowMillis() - arrivalMillis < services.settings.resendMillis() / 2
+                && services.timers.getNowMillis() - arrivalMillis < services.settings.resendMillis() * 3L / 4
                 && services.admission.checkWriteMemory(PayloadSizes.getMessageBytes(message)) == null) {
             holdMessage(new HeldMessage(senderId, message, arrivalMillis));
         } else {

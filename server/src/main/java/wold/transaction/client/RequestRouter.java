@@ -78,6 +78,7 @@ public final class RequestRouter {
 
     private final LoopServices services;
     private final Router router;
+    private final LeaderContacts contacts;
     private final ChainedTable<PendingRequest> requestsById = new ChainedTable<>();
     /** The requests with a notice that names a replica of this node. */
     private final List<PendingRequest> polledRequests = new ArrayList<>();
@@ -94,6 +95,7 @@ public final class RequestRouter {
     public RequestRouter(LoopServices services) {
         this.services = services;
         router = services.router;
+        contacts = new LeaderContacts(router);
         nextRequestId = services.context.random().nextLong();
     }
 
@@ -128,7 +130,7 @@ public final class RequestRouter {
         if (pending == null) {
             return;
         }
-        router.recordLeader(pending.shard, senderId);
+        contacts.recordAnswer(pending.shard, senderId, services.timers.getNowMillis());
         boolean unsettled = result instanceof Result.InProgress || result instanceof Result.Refused;
         if (unsettled && pending.mayHaveStarted && isWrite(pending.request)) {
             // An earlier transmission of this request is running or may yet arrive, so this is not its answer.
@@ -146,6 +148,9 @@ public final class RequestRouter {
         }
         pending.outstanding = false;
         pending.mayHaveStarted |= retry.mayHaveStarted();
+        if (retry.leaderId() != PeerStatus.NO_NODE) {
+            contacts.recordElectionEnd(pending.shard);
+        }
         if (retry.leaderId() != senderId) {
             router.recordRedirect(pending.shard, senderId, retry.leaderId());
         }
@@ -156,11 +161,12 @@ public final class RequestRouter {
         }
     }
 
-    public void handleNotice(Message.Notice notice) {
+    public void handleNotice(int senderId, Message.Notice notice) {
         PendingRequest pending = findRequest(notice.requestId());
         if (pending == null || pending.noticeResult != null) {
             return;
         }
+        contacts.recordAnswer(pending.shard, senderId, services.timers.getNowMillis());
         pending.noticeResult = notice.result();
         pending.uncommittedPositions = new ArrayList<>(notice.positions());
         boolean isBusy = countNotice() >= MIN_NOTICES_PER_BUSY_TICK;
@@ -262,11 +268,12 @@ public final class RequestRouter {
         }
         if (pending.outstanding && router.getTarget(pending.shard) == pending.targetId) {
             // A later resend waits twice as long, since it adds to whatever queue is delaying the answer.
-            if (getElapsedMillis(pending) < getResendMillis(pending.request) * Math.min(pending.sendCount, 2)) {
+            long elapsedMillis = (long) getElapsedMillis(pending);
+            if (elapsedMillis < getResendMillis(pending.request) * Math.min(pending.sendCount, 2)) {
                 return;
             }
-            // A slow leader is the usual cause of the first timeout, and another replica would only redirect.
-            if (pending.sendCount > 1) {
+            // A change of the target resends all of the shard's messages, so a leader that is only slow must not cause one.
+            if (pending.sendCount > 1 && !contacts.hasAnsweredSince(pending.shard, services.timers.getNowMillis() - elapsedMillis)) {
                 router.recordTimeout(pending.shard, pending.targetId);
             }
         }
@@ -288,9 +295,17 @@ public final class RequestRouter {
     }
 
     private void transmitRequest(PendingRequest pending) {
+        pending.targetId = router.getTarget(pending.shard);
+        if (pending.request instanceof Request.Submit
+                && !contacts.tryAcquireTransmission(pending.shard, pending.targetId, services.timers.getNowMillis())) {
+            // The request's next check tries again.
+            pending.outstanding = false;
+            return;
+        }
         pending.sendNanos = services.context.clock().getNanos();
         int timeoutMillis = (int) Math.max(0, pending.deadlineMillis - services.timers.getNowMillis());
-        pending.targetId = services.sender.sendToShard(
+        services.sender.sendMessage(
+                pending.targetId,
                 pending.shard,
                 new Message.Call(
                         pending.id,
