@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.COORDINATOR_SHARD;
 import static wold.simulation.Scenario.NEIGHBOR_SHARD;
 import static wold.simulation.Scenario.REMOTE_SHARD;
+import static wold.simulation.Scenario.SITE_A;
 import static wold.simulation.Scenario.SITE_B;
+import static wold.simulation.Scenario.SITE_C;
 import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +64,30 @@ class FailureDetectionTest {
                 "pauseMillis=%d: committed after %d ms%n",
                 pauseMillis, (scheduler.getNanos() - startNanos) / MILLISECOND);
         assertThat(scheduler.getNanos() - startNanos).isLessThan(SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SITE_B, SITE_C})
+    void keepsTheBacklogAtTheGatewaysUntilTheElectionEnds(int site) {
+        scheduler.runFor(5 * SECOND);
+        var earlyCallCount = new AtomicInteger();
+        List<Result> results = new ArrayList<>();
+        scenario.cluster.network.addFilter((_, receiver, type, shard) -> {
+            if (type == Scenario.CALL
+                    && receiver.site != SITE_A
+                    && !receiver.equals(scenario.simulation.inspector.findLeader(shard))) {
+                earlyCallCount.incrementAndGet();
+            }
+            return SimulatedNetwork.MessageFilter.PASS;
+        });
+        scenario.cluster.isolateSite(SITE_A);
+        for (int index = 0; index < 500; index++) {
+            scenario.startWrite(site, createTransaction(), results::add);
+            scheduler.runFor(MILLISECOND);
+        }
+        scheduler.runFor(500 * MILLISECOND);
+        assertThat(results).hasSize(500).hasOnlyElementsOfType(Result.Committed.class);
+        assertThat(earlyCallCount).hasValueBetween(1, 50);
     }
 
     private Write createTransaction() {
