@@ -6,6 +6,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.api.ApiRequest;
 import wold.gateway.http.Response;
+import wold.load.AdmissionPolicy;
 import wold.node.warmup.ShadowRequests.Request;
 
 /** Sends requests to random loops of a {@link ShadowCluster}, and repeats some as a real client would. */
@@ -67,10 +68,17 @@ final class ShadowClient {
     }
 
     private void sendRequest(ShadowNode node, Request request) {
-        if (!node.isPaused) {
-            node.getApi(cluster.random.nextInt(ShadowNode.LOOP_COUNT))
+        int loopIndex = cluster.random.nextInt(ShadowNode.LOOP_COUNT);
+        AdmissionPolicy policy = node.getPolicy(loopIndex);
+        // Only transactions are ranked, because the scenario depends on the other requests.
+        boolean isRefused = policy.isShedding()
+                && !request.token().isEmpty()
+                && policy.checkRank(cluster.random.nextBoolean(), AdmissionPolicy.MIN_IN_FLIGHT_COUNT) != null;
+        if (!node.isPaused && !isRefused) {
+            node.getApi(loopIndex)
                     .execute(new AsciiString(request.target()), ShadowCluster.ACCESS_KEY, new Call(request));
         }
+        policy.clearRank();
     }
 
     private void queueRepeat(Request request) {

@@ -30,7 +30,7 @@ final class ShadowCluster implements Clock, AutoCloseable {
             NodeSettings.DEFAULT.forwarding(),
             new StorageSettings(4 << 20, 1 << 20, MILLISECONDS.toNanos(4000), 256 << 10, 512, 0, false),
             NodeSettings.DEFAULT.raft().withMaxLogBytes(4 << 20),
-            NodeSettings.DEFAULT.transaction().withTokenRetentionMillis(4000),
+            NodeSettings.DEFAULT.transaction().withClientTimeoutMillis(400).withTokenRetentionMillis(4000),
             NodeSettings.DEFAULT.placement());
 
     private static final int STEPS_PER_TICK = 2;
@@ -40,16 +40,16 @@ final class ShadowCluster implements Clock, AutoCloseable {
     private static final int MAX_DELAY_STEPS = 16;
     private static final long MAX_CONGESTED_LAG_NANOS = MILLISECONDS.toNanos(100);
     private static final int CONGESTED_LOSS_PERCENT = 5;
+    private static final int CONGESTED_UNFINISHED_COUNT = 10_000;
 
     private record Frame(ShadowNode sender, int targetIndex, byte[] bytes) {}
 
     final SplittableRandom random;
-    /** Whether ticks report a lag and frames are lost, which causes refusals, resends and timeouts. */
-    boolean isCongested;
 
     private final List<ShadowNode> nodes = new ArrayList<>();
     private final List<List<Frame>> framesByStep = new ArrayList<>();
     private long stepIndex;
+    private boolean isCongested;
 
     ShadowCluster(long seed, int replicaCount) {
         random = new SplittableRandom(seed);
@@ -68,6 +68,16 @@ final class ShadowCluster implements Clock, AutoCloseable {
 
     ShadowNode getNode(int nodeIndex) {
         return nodes.get(nodeIndex);
+    }
+
+    /**
+     * While {@code congested}, ticks report a lag, admission windows are closed and frames are lost. That causes refusals,
+     * resends and timeouts. Calls must alternate between true and false, without a restart in between.
+     */
+    void setCongested(boolean congested) {
+        isCongested = congested;
+        nodes.forEach(
+                node -> node.addUnfinishedWrites(congested ? CONGESTED_UNFINISHED_COUNT : -CONGESTED_UNFINISHED_COUNT));
     }
 
     /** Advances the clock by {@link #STEP_MILLIS}, delivers the frames that are due, and iterates every loop. */

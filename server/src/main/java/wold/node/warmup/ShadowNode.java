@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import wold.gateway.api.Api;
+import wold.load.AdmissionPolicy;
 import wold.node.LoopContexts;
 import wold.node.Node;
 import wold.node.NodeEnvironment;
@@ -69,6 +70,15 @@ final class ShadowNode implements Network, AutoCloseable {
 
     Api getApi(int loopIndex) {
         return loops.get(loopIndex).api;
+    }
+
+    AdmissionPolicy getPolicy(int loopIndex) {
+        return loops.get(loopIndex).components.getLoadControl().getPolicy();
+    }
+
+    /** Adds {@code count} to the unfinished writes of the first loop, which closes or reopens its admission window. */
+    void addUnfinishedWrites(int count) {
+        loops.getFirst().components.getLoadControl().getQueue().addUnfinished(count);
     }
 
     void beginShutdown() {

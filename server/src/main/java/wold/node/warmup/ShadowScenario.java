@@ -95,9 +95,9 @@ final class ShadowScenario implements AutoCloseable {
             node.isIsolated = false;
             node.isPaused = false;
         }
-        cluster.isCongested = true;
+        cluster.setCongested(true);
         runSteps(CONGESTION_MILLIS, REQUESTS_PER_STEP);
-        cluster.isCongested = false;
+        cluster.setCongested(false);
         for (int millis = 0; millis < RETURN_TIMEOUT_MILLIS && !haveLeadersReturned(); millis += POLL_MILLIS) {
             runSteps(POLL_MILLIS, REQUESTS_PER_STEP);
         }
