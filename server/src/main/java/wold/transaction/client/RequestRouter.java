@@ -269,7 +269,7 @@ public final class RequestRouter {
         if (pending.outstanding && router.getTarget(pending.shard) == pending.targetId) {
             // A later resend waits twice as long, since it adds to whatever queue is delaying the answer.
             long elapsedMillis = (long) getElapsedMillis(pending);
-            if (elapsedMillis < getResendMillis(pending.request) * Math.min(pending.sendCount, 2)) {
+            if (elapsedMillis < getResendMillis(pending.request) * Math.min(pending.sendCount, 2L)) {
                 return;
             }
             // A change of the target resends all of the shard's messages, so a leader that is only slow must not cause
