@@ -106,6 +106,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     boolean ownsToken = true;
 
     final long startMillis;
+    long firstPrepareNanos;
     /** The start of the vote timeout: when the coordinator last sent a Prepare that it had delayed itself. */
     long voteTimerStartMillis;
     /** In shard order. */

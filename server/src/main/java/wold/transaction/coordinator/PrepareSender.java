@@ -14,11 +14,6 @@ final class PrepareSender {
     /** A last agent that has found this many final Prepares stale must vote on the next, with marks if necessary. */
     private static final int MAX_FINAL_PREPARE_COUNT = 4;
 
-    /** Outside this range a wait lengthens the attempt by more than it shortens the hold (journal/retry-jitter.md). */
-    private static final int MIN_JITTER_WAIT_MILLIS = 8;
-
-    private static final int MAX_JITTER_WAIT_MILLIS = 35;
-
     private final LoopServices services;
 
     PrepareSender(LoopServices services) {
@@ -26,6 +21,7 @@ final class PrepareSender {
     }
 
     void sendFirstPrepares(Attempt attempt, OperationList operations) {
+        attempt.firstPrepareNanos = services.markClock.getNanos();
         orderHotParts(attempt, operations);
         for (Part part : attempt.parts) {
             if (!part.awaitsEarlierVote) {
@@ -53,7 +49,7 @@ final class PrepareSender {
 
     /**
      * The hot mark lasts until this coordinator has the other durable votes, and its ConditionalCommit has arrived. The
-     * Deferral's round trip covers those two messages, and a further wait of twice that length covers their jitter.
+     * Deferral's round trip covers those two messages, and a further wait covers their jitter.
      */
     void handleDeferral(Attempt attempt, Message.Deferral deferral) {
         Part part = attempt.getPart(deferral.participantShard());
@@ -66,11 +62,10 @@ final class PrepareSender {
                     sendPrepare(attempt, part, Message.Prepare.Kind.LATER, deferral.timeMicros());
                 }
             };
-            long ageMillis = services.timers.getNowMillis() - attempt.startMillis;
-            if (ageMillis < MIN_JITTER_WAIT_MILLIS || attempt.isReleased() || attempt.hasDurableYesVotesExcept(part)) {
+            if (attempt.isReleased() || attempt.hasDurableYesVotesExcept(part)) {
                 sendDeferredPrepare.run();
             } else {
-                services.timers.scheduleTask(Math.min(2 * ageMillis, MAX_JITTER_WAIT_MILLIS), sendDeferredPrepare);
+                services.deferrals.schedulePrepare(attempt.firstPrepareNanos, sendDeferredPrepare);
             }
             services.reachFaultPoint("coordinator.afterDeferral");
         }

@@ -14,6 +14,7 @@ import wold.runtime.Outbox;
 import wold.runtime.TimerWheel;
 import wold.transaction.contention.ConflictModes;
 import wold.transaction.contention.ContentionTracker;
+import wold.transaction.contention.DeferralTimer;
 import wold.transaction.protocol.Caller;
 import wold.transaction.support.BatchClock;
 import wold.transaction.support.RequestMemory;
@@ -32,6 +33,7 @@ public final class LoopServices {
     public final BatchClock markClock;
 
     public final ContentionTracker contention;
+    public final DeferralTimer deferrals;
     public final LoadControl loadControl;
     public final AdmissionPolicy policy;
     public final Admission admission;
@@ -75,6 +77,7 @@ public final class LoopServices {
         timers = new TimerWheel(context.clock());
         markClock = new BatchClock(context.clock());
         contention = new ContentionTracker(timers, markClock, context.random(), settings.clientTimeoutMillis());
+        deferrals = new DeferralTimer(markClock);
         this.loadControl = loadControl;
         policy = loadControl.getPolicy();
         admission = new Admission(this, storage);
