@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** One loop's coarse timers. None can be cancelled: a task checks whether it still has work. */
+/** One loop's coarse timers. Cancellation is only a hint, so a task checks whether it still has work. */
 public final class TimerWheel {
     private static final int SLOT_MILLIS = 5;
     private static final int SLOT_COUNT = 256;
@@ -13,13 +13,9 @@ public final class TimerWheel {
     private static final int MAX_DELAY_MILLIS = (SLOT_COUNT - 1) * SLOT_MILLIS;
 
     private final Clock clock;
-    private final List<@Nullable List<Runnable>> slots = new ArrayList<>();
+    private final List<@Nullable List<@Nullable Runnable>> slots = new ArrayList<>();
     private long nowMillis;
     private long currentSlot;
-
-    /** Keeps the compiler from removing the prefetching reads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSum;
 
     public TimerWheel(Clock clock) {
         this.clock = clock;
@@ -35,21 +31,31 @@ public final class TimerWheel {
         return nowMillis;
     }
 
-    /** Runs {@code task} after about {@code delayMillis}, counted from the last tick. */
-    public void scheduleTask(long delayMillis, Runnable task) {
+    /** Runs {@code task} after about {@code delayMillis}, counted from the last tick. Returns its timer id. */
+    public int scheduleTask(long delayMillis, Runnable task) {
         if (delayMillis > MAX_DELAY_MILLIS) {
             long dueMillis = nowMillis + delayMillis;
-            scheduleTask(MAX_DELAY_MILLIS, () -> scheduleTask(dueMillis - nowMillis, task));
-            return;
+            return scheduleTask(MAX_DELAY_MILLIS, () -> scheduleTask(dueMillis - nowMillis, task));
         }
         long slot = nowMillis / SLOT_MILLIS + Math.max(1, delayMillis / SLOT_MILLIS);
         int index = (int) (slot % SLOT_COUNT);
-        List<Runnable> tasks = slots.get(index);
+        List<@Nullable Runnable> tasks = slots.get(index);
         if (tasks == null) {
             tasks = new ArrayList<>();
             slots.set(index, tasks);
         }
         tasks.add(task);
+        return (tasks.size() - 1) * SLOT_COUNT + index;
+    }
+
+    /** Spares {@code task} the cache miss of a run without work. Does nothing if it has run, or has a delay of over a turn. */
+    @SuppressWarnings("ReferenceEquality")
+    public void cancelTask(int timerId, Runnable task) {
+        List<@Nullable Runnable> tasks = slots.get(Integer.remainderUnsigned(timerId, SLOT_COUNT));
+        int taskIndex = Integer.divideUnsigned(timerId, SLOT_COUNT);
+        if (tasks != null && taskIndex < tasks.size() && tasks.get(taskIndex) == task) {
+            tasks.set(taskIndex, null);
+        }
     }
 
     /** Runs {@code task} every {@code intervalMillis} until it returns true. */
@@ -65,20 +71,20 @@ public final class TimerWheel {
         nowMillis = clock.getNanos() / 1_000_000;
         long lastSlot = nowMillis / SLOT_MILLIS;
         // All due tasks are taken out first, because after a pause a new task can land in a slot that is due.
-        List<List<Runnable>> due = new ArrayList<>();
+        List<List<@Nullable Runnable>> due = new ArrayList<>();
         for (long slot = Math.max(currentSlot + 1, lastSlot - SLOT_COUNT + 1); slot <= lastSlot; slot++) {
-            List<Runnable> tasks = slots.set((int) (slot % SLOT_COUNT), null);
+            List<@Nullable Runnable> tasks = slots.set((int) (slot % SLOT_COUNT), null);
             if (tasks != null) {
                 due.add(tasks);
             }
         }
         currentSlot = lastSlot;
-        for (List<Runnable> tasks : due) {
-            // Reading each task's class first lets their cache misses overlap.
-            for (int index = 0; index < tasks.size(); index++) {
-                prefetchSum += tasks.get(index).getClass() == tasks.getFirst().getClass() ? 1 : 0;
-            }
-            tasks.forEach(Runnable::run);
+        for (List<@Nullable Runnable> tasks : due) {
+            for (Runnable task : tasks) {
+if (task != null) {
+task.run();
+}
+}
         }
     }
 }

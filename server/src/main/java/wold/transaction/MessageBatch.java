@@ -11,8 +11,8 @@ final class MessageBatch {
 
     private final LoopServices services;
     private final LeaderRoles roles;
-    private final ShardLeader[] leaders = new ShardLeader[CAPACITY];
-    private final Message.LeaderMessage[] messages = new Message.LeaderMessage[CAPACITY];
+    private ShardLeader[] leaders = new ShardLeader[CAPACITY];
+    private Message.LeaderMessage[] messages = new Message.LeaderMessage[CAPACITY];
     private final int[] senderIds = new int[CAPACITY];
     private final Fallback fallback;
     private int count;
@@ -26,6 +26,15 @@ final class MessageBatch {
         this.services = services;
         this.roles = roles;
         this.fallback = fallback;
+    }
+
+    /**
+     * The batch must be empty. New arrays are in the young generation, where a store takes the short path of the
+     * garbage collector's write barrier, without a memory fence.
+     */
+    void renewArrays() {
+        leaders = new ShardLeader[CAPACITY];
+        messages = new Message.LeaderMessage[CAPACITY];
     }
 
     boolean isEmpty() {

@@ -1,5 +1,7 @@
 package wold.transaction;
 
+import wold.transaction.contention.ContentionTracker;
+import java.util.BitSet;
 import wold.transaction.coordinator.Attempt;
 import wold.transaction.coordinator.AttemptTable;
 import wold.transaction.participant.Mark;
@@ -16,7 +18,10 @@ import wold.transaction.support.SweepList;
  * for all messages of one kind. See journal/commit-path-cpu.md.
  */
 final class MessagePrefetcher {
-    /** Lookups of one kind: the index of each one's message, and its hash. */
+    /** Fewer cache misses cost less than reading the whole filters. */
+    private static final int MIN_FILTER_LOOKUP_COUNT = 12;
+
+/** Lookups of one kind: the index of each one's message, and its hash. */
     private static final class Lookups {
         final int[] messageIndexes = new int[4 * MessageBatch.CAPACITY];
         final int[] values = new int[messageIndexes.length];
@@ -30,19 +35,31 @@ final class MessagePrefetcher {
         }
     }
 
+    private final ContentionTracker contention;
     private final TailItems items;
     private final AttemptTable attempts;
-    private final Lookups tokens = new Lookups();
-    /** The attempts and items of Prepares, which are expected to be absent. */
-    private final Lookups newMarkKeys = new Lookups();
+    /** Two bits for each shard: whether its state as a coordinator, and as a participant, was read in this iteration. */
+    private final BitSet warmRoles = new BitSet();
 
-    private final Lookups resolvedVotes = new Lookups();
+    private final Lookups coldCoordinators = new Lookups();
+    private final Lookups coldParticipants = new Lookups();
+    private final Lookups tokens = new Lookups();
+    private final Lookups markKeys = new Lookups();
     private final long[] tokenLows = new long[MessageBatch.CAPACITY];
     private final int[] attemptHashes = new int[MessageBatch.CAPACITY];
+    private int attemptCount;
+    private boolean areFiltersWarm;
 
-    MessagePrefetcher(TailItems items, AttemptTable attempts) {
+    MessagePrefetcher(ContentionTracker contention, TailItems items, AttemptTable attempts) {
+        this.contention = contention;
         this.items = items;
         this.attempts = attempts;
+    }
+
+    /** Little of the CPU cache survives the loop's sleep. */
+    void endIteration() {
+        warmRoles.clear();
+        areFiltersWarm = false;
     }
 
     long prefetchState(ShardLeader[] leaders, Message.LeaderMessage[] messages, int count) {
@@ -50,85 +67,113 @@ final class MessagePrefetcher {
         for (int index = 0; index < count; index++) {
             sum += leaders[index].prefetchFields();
         }
+        coldCoordinators.count = 0;
+        coldParticipants.count = 0;
         tokens.count = 0;
-        newMarkKeys.count = 0;
-        resolvedVotes.count = 0;
-        int reportCount = 0;
+        markKeys.count = 0;
+        attemptCount = 0;
         for (int index = 0; index < count; index++) {
-            ShardLeader leader = leaders[index];
-            if (messages[index] instanceof Message.VoteReport report) {
-                int hash = Attempt.hashId(report.attempt());
-                if (reportCount == 0 || attemptHashes[reportCount - 1] != hash) {
-                    attemptHashes[reportCount++] = hash;
-                }
-                if (report.durable()) {
-                    leader.queueAppendPrefetch();
-                }
-            } else if (messages[index] instanceof Message.Resolve resolve) {
-                leader.queueAppendPrefetch();
-                resolvedVotes.addLookup(index, VoteTable.hashAttempt(resolve.attempt()));
-            } else if (messages[index] instanceof Message.Prepare prepare) {
-                leader.queueAppendPrefetch();
-                newMarkKeys.addLookup(index, VoteTable.hashAttempt(prepare.attempt()));
-                for (int position = 0; position < prepare.operations().size(); position++) {
-                    queueItem(leader, index, prepare.operations().get(position).key());
-                }
-            } else if (messages[index] instanceof Message.Call call) {
-                leader.queueAppendPrefetch();
-                if (call.request() instanceof Request.Submit submit) {
-                    tokenLows[tokens.count] = submit.token().low();
-                    tokens.addLookup(index, attempts.hashToken(submit.token()));
-                } else if (call.request() instanceof Request.Write write) {
-                    queueItem(leader, index, write.operation().key());
-                }
-            }
+            queueLookups(leaders[index], index, messages[index]);
         }
-        for (int index = 0; index < tokens.count; index++) {
-            sum += leaders[tokens.messageIndexes[index]].ledger.prefetchSlot(tokenLows[index]);
-        }
-        for (int index = 0; index < tokens.count; index++) {
-            ShardLeader leader = leaders[tokens.messageIndexes[index]];
-            sum += leader.attempts.prefetchBucket(tokens.values[index])
-                    + attempts.prefetchSlot(leader.getTailPosition());
+        if (!areFiltersWarm && markKeys.count + tokens.count >= MIN_FILTER_LOOKUP_COUNT) {
+            areFiltersWarm = true;
+            sum += contention.prefetchFilters();
         }
         return sum
-                + prefetchBuckets(leaders, newMarkKeys)
-                + prefetchVotes(leaders)
-                + attempts.prefetchAttempts(attemptHashes, reportCount);
+                + prefetchShards(leaders, coldCoordinators, true)
+                + prefetchShards(leaders, coldParticipants, false)
+                + prefetchTokens(leaders)
+                + prefetchMarks(leaders)
+                + attempts.prefetchAttempts(attemptHashes, attemptCount);
+    }
+
+    private void queueLookups(ShardLeader leader, int messageIndex, Message.LeaderMessage message) {
+        boolean isCoordinator = false;
+        if (message instanceof Message.VoteReport report) {
+            isCoordinator = true;
+            int hash = Attempt.hashId(report.attempt());
+            if (attemptCount == 0 || attemptHashes[attemptCount - 1] != hash) {
+                attemptHashes[attemptCount++] = hash;
+            }
+        } else if (message instanceof Message.Resolve resolve) {
+            markKeys.addLookup(messageIndex, VoteTable.hashAttempt(resolve.attempt()));
+        } else if (message instanceof Message.Prepare prepare) {
+            markKeys.addLookup(messageIndex, VoteTable.hashAttempt(prepare.attempt()));
+            for (int index = 0; index < prepare.operations().size(); index++) {
+                queueItem(leader, messageIndex, prepare.operations().get(index).key());
+            }
+        } else if (message instanceof Message.Call call) {
+            if (call.request() instanceof Request.Submit submit) {
+                isCoordinator = true;
+                tokenLows[tokens.count] = submit.token().low();
+                tokens.addLookup(messageIndex, attempts.hashToken(submit.token()));
+            } else if (call.request() instanceof Request.Write write) {
+                queueItem(leader, messageIndex, write.operation().key());
+            } else if (call.request() instanceof Request.Read(Request.Keys selection)) {
+                selection.keys().forEach(key -> queueItem(leader, messageIndex, key));
+            }
+        }
+        int roleBit = 2 * leader.shard + (isCoordinator ? 0 : 1);
+        if (!warmRoles.get(roleBit)) {
+            warmRoles.set(roleBit);
+            (isCoordinator ? coldCoordinators : coldParticipants).addLookup(messageIndex, 0);
+        }
     }
 
     private void queueItem(ShardLeader leader, int messageIndex, byte[] key) {
         leader.store.queuePrefetch(key);
-        newMarkKeys.addLookup(messageIndex, items.hashKey(key));
+        markKeys.addLookup(messageIndex, items.hashKey(key));
     }
 
-    private static long prefetchBuckets(ShardLeader[] leaders, Lookups lookups) {
+    private static long prefetchShards(ShardLeader[] leaders, Lookups lookups, boolean isCoordinator) {
         long sum = 0;
         for (int index = 0; index < lookups.count; index++) {
-            sum += leaders[lookups.messageIndexes[index]].marks.prefetchBucket(lookups.values[index]);
+            ShardLeader leader = leaders[lookups.messageIndexes[index]];
+            leader.queueAppendPrefetch();
+            sum += (isCoordinator ? leader.attempts : leader.marks).getElementCount();
+        }
+        for (int index = 0; index < lookups.count; index++) {
+            ShardLeader leader = leaders[lookups.messageIndexes[index]];
+            sum += (isCoordinator ? leader.attempts : leader.marks).prefetchEnd();
         }
         return sum;
     }
 
-    private long prefetchVotes(ShardLeader[] leaders) {
-        long sum = prefetchBuckets(leaders, resolvedVotes);
-        int[] messageIndexes = resolvedVotes.messageIndexes;
-        int[] values = resolvedVotes.values;
-        for (int index = 0; index < resolvedVotes.count; index++) {
-            sum += leaders[messageIndexes[index]].marks.prefetchKey(
-                    leaders[messageIndexes[index]].marks.prefetchBucket(values[index]));
+    private long prefetchTokens(ShardLeader[] leaders) {
+        long sum = 0;
+        for (int index = 0; index < tokens.count; index++) {
+            ShardLeader leader = leaders[tokens.messageIndexes[index]];
+            sum += leader.ledger.prefetchSlot(tokenLows[index]) + leader.attempts.prefetchBucket(tokens.values[index]);
         }
-        for (int index = 0; index < resolvedVotes.count; index++) {
+        for (int index = 0; index < tokens.count; index++) {
+            sum += attempts.prefetchSlot(leaders[tokens.messageIndexes[index]].getTailPosition());
+        }
+        return sum;
+    }
+
+    private long prefetchMarks(ShardLeader[] leaders) {
+        int[] messageIndexes = markKeys.messageIndexes;
+        int[] values = markKeys.values;
+        long sum = 0;
+        for (int index = 0; index < markKeys.count; index++) {
+            sum += leaders[messageIndexes[index]].marks.prefetchBucket(values[index]);
+        }
+        // The remaining passes follow only the keys that may be present.
+        int count = 0;
+        for (int index = 0; index < markKeys.count; index++) {
+            messageIndexes[count] = messageIndexes[index];
+            values[count] = values[index];
+            count += leaders[messageIndexes[index]].marks.mayContainKey(values[index]) ? 1 : 0;
+        }
+        for (int index = 0; index < count; index++) {
+            sum += leaders[messageIndexes[index]].marks.prefetchNewestKey(values[index]);
+        }
+        for (int index = 0; index < count; index++) {
             SweepList<Mark> marks = leaders[messageIndexes[index]].marks;
             values[index] = marks.seekKey(values[index]) ? marks.getKeyElementIndex() : -1;
         }
-        for (int index = 0; index < resolvedVotes.count; index++) {
-            sum += values[index] < 0
-                    ? 0
-                    : leaders[messageIndexes[index]]
-                            .marks
-                            .getElement(values[index])
-                            .prefetchFields();
+        for (int index = 0; index < count; index++) {
+            sum += values[index] < 0 ? 0 : leaders[messageIndexes[index]].marks.getElement(values[index]).prefetchFields();
         }
         return sum;
     }

@@ -218,6 +218,11 @@ public final class ContentionTracker {
         return prefixFilter.get(getFilterBit(keyPrefix)) && conflictMillisByPrefix.containsKey(keyPrefix);
     }
 
+    /** Reads both filters sequentially, which costs less than a cache miss in each lookup. */
+    public int prefetchFilters() {
+        return prefixFilter.cardinality() + hotPrefixFilter.cardinality();
+    }
+
     private static int getFilterBit(long keyPrefix) {
         return ChainedTable.mixBits(keyPrefix) >>> (Integer.SIZE - FILTER_INDEX_BITS);
     }

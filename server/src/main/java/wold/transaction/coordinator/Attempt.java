@@ -75,8 +75,11 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
             this.shard = shard;
         }
 
-        @Nullable
-        Position getVoteId() {
+        long prefetchFields() {
+ return voteTerm + (reasons.isEmpty() ? 0 : 1);
+}
+
+@Nullable Position getVoteId() {
             return voteIndex == 0 ? null : new Position(shard, voteTerm, voteIndex);
         }
 
@@ -130,6 +133,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     /** 0 if an earlier leader appended the Decision. */
     long decisionIndex;
 
+    int timerId;
     boolean watermarkQueued;
 
     int retryLatencyMillis;
@@ -181,13 +185,20 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         parts = createParts(operationShards);
     }
 
+    /** An insertion sort, because the code of {@code Arrays.sort} is cold in the CPU cache and far longer. */
     private static Part[] createParts(int[] operationShards) {
-        int[] shards = operationShards.clone();
-        Arrays.sort(shards);
+        int[] shards = new int[operationShards.length];
         int partCount = 0;
-        for (int shard : shards) {
-            if (partCount == 0 || shards[partCount - 1] != shard) {
-                shards[partCount++] = shard;
+        for (int shard : operationShards) {
+            int insertedShard = shard;
+            int partIndex = 0;
+            for (; partIndex < partCount && shards[partIndex] != shard; partIndex++) {
+                int presentShard = shards[partIndex];
+                shards[partIndex] = Math.min(presentShard, insertedShard);
+                insertedShard = Math.max(presentShard, insertedShard);
+            }
+            if (partIndex == partCount) {
+                shards[partCount++] = insertedShard;
             }
         }
         Part[] parts = new Part[partCount];
@@ -232,12 +243,9 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         return hash + payloadLow + decisionIndex + slotDelayMillis + (outcome == null ? 0 : 1);
     }
 
+    /** Reads up to three parts, without a loop whose mispredicted exit would keep the cache misses from overlapping. */
     long prefetchParts() {
-        long sum = 0;
-        for (Part part : parts) {
-            sum += part.voteIndex + part.lastTargetId;
-        }
-        return sum;
+        return parts[0].prefetchFields() + parts[parts.length / 2].prefetchFields() + parts[parts.length - 1].prefetchFields();
     }
 
     /** Returns whether the token is free for another attempt. */

@@ -51,6 +51,10 @@ public final class AttemptTable {
         }
         for (int index = 0; index < count; index++) {
             Attempt attempt = byId.getChain(idHashes[index]);
+            sum += attempt == null ? 0 : attempt.parts.length;
+        }
+        for (int index = 0; index < count; index++) {
+            Attempt attempt = byId.getChain(idHashes[index]);
             sum += attempt == null
                     ? 0
                     : attempt.prefetchParts() + (attempt.firstCaller == null ? 0 : attempt.firstCaller.requestId());

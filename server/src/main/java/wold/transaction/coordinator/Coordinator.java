@@ -186,7 +186,7 @@ public final class Coordinator {
     private Attempt addAttempt(ShardLeader leader, Position id, Command.Begin begin) {
         var attempt = new Attempt(leader, id, begin, services.timers.getNowMillis(), check);
         attempts.addAttempt(attempt, begin.token());
-        services.timers.scheduleTask(FIRST_CHECK_MILLIS, attempt);
+        attempt.timerId = services.timers.scheduleTask(FIRST_CHECK_MILLIS, attempt);
         return attempt;
     }
 
@@ -207,7 +207,7 @@ public final class Coordinator {
                 sendToPart(attempt, part);
             }
         }
-        services.timers.scheduleTask(UNDECIDED_CHECK_MILLIS, attempt);
+        attempt.timerId = services.timers.scheduleTask(UNDECIDED_CHECK_MILLIS, attempt);
     }
 
     /**

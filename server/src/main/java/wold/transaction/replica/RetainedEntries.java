@@ -73,8 +73,8 @@ public final class RetainedEntries {
     /** In index order. */
     private final List<Segment> segments = new ArrayList<>();
 
-    /** Whether the last segment refers to the caller's array. */
-    private boolean isBatchOpen;
+    /** The number of last segments that refer to the caller's arrays. */
+    private int openSegmentCount;
 
     /** The position in {@code segments} and the slot of the entry that {@link #seekEntry} found last. */
     private int position;
@@ -89,16 +89,15 @@ public final class RetainedEntries {
      */
     @SuppressWarnings("ReferenceEquality")
     public void addEntry(long term, long index, long tag, ByteReader body, long batchEndIndex) {
-        Segment segment = isBatchOpen ? segments.getLast() : null;
+        Segment segment = openSegmentCount > 0 ? segments.getLast() : null;
         if (segment == null
                 || segment.term != term
                 || segment.bytes != body.getArray()
                 || index - segment.firstIndex >= segment.words.length / 2) {
-            endBatch();
             segment = new Segment(
                     term, index, Math.clamp(batchEndIndex - index + 1, 1, MAX_SEGMENT_ENTRIES), body.getArray());
             segments.add(segment);
-            isBatchOpen = true;
+            openSegmentCount++;
         }
         int newSlot = segment.getSlot(index);
         segment.setTag(newSlot, tag);
@@ -109,12 +108,13 @@ public final class RetainedEntries {
 
     /** Copies the bodies that were added since the last call, and are still retained. */
     public void endBatch() {
-        if (!isBatchOpen) {
-            return;
+        for (; openSegmentCount > 0; openSegmentCount--) {
+            copyBodies(segments.get(segments.size() - openSegmentCount));
         }
-        isBatchOpen = false;
-        Segment segment = segments.getLast();
-        int byteCount = 0;
+    }
+
+    private static void copyBodies(Segment segment) {
+int byteCount = 0;
         for (int newSlot = 0; newSlot < segment.slotCount; newSlot++) {
             byteCount += segment.getLength(newSlot);
         }
@@ -165,7 +165,7 @@ public final class RetainedEntries {
         segment.setTag(slot, ABSENT);
         segment.setBounds(slot, 0, 0);
         if (--segment.entryCount == 0) {
-            isBatchOpen &= position < segments.size() - 1;
+            openSegmentCount -= position >= segments.size() - openSegmentCount ? 1 : 0;
             segments.remove(position);
         }
         return tag;

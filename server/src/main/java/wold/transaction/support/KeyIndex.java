@@ -31,8 +31,11 @@ public abstract class KeyIndex {
 
     /** Selects the newest key with {@code hash}, and returns whether there is one. */
     public final boolean seekKey(int hash) {
-        long bucket = buckets[hash & (buckets.length - 1)];
-        return (~bucket & getFilterBits(hash)) == 0 && searchChain(hash, 0, (int) bucket);
+        return mayContainKey(hash) && searchChain(hash, 0, (int) getBucket(hash));
+    }
+
+    public final boolean mayContainKey(int hash) {
+        return (~getBucket(hash) & getFilterBits(hash)) == 0;
     }
 
     /** Selects the next older key with the current key's hash, and returns whether there is one. */
@@ -66,13 +69,17 @@ public abstract class KeyIndex {
                 | Integer.toUnsignedLong(keys[currentOffset + VALUE_LOW]);
     }
 
-    /** Reads the bucket of {@code hash}, and returns the argument for {@link #prefetchKey}. */
-    public final int prefetchBucket(int hash) {
-        return (int) buckets[hash & (buckets.length - 1)];
+    /** Reads what {@link #appendKey} needs. */
+    final int prefetchLastKey() {
+        return keys[keyCount * KEY_INTS] + buckets.length;
     }
 
-    /** Reads a bucket's newest key. */
-    public final int prefetchKey(int offset) {
+    public final long prefetchBucket(int hash) {
+        return getBucket(hash);
+    }
+
+    public final int prefetchNewestKey(int hash) {
+        int offset = (int) getBucket(hash);
         return keys[offset + HASH] + keys[offset + VALUE_LOW];
     }
 
@@ -127,7 +134,11 @@ public abstract class KeyIndex {
         rebuildBuckets(Math.min(buckets.length, capacity));
     }
 
-    private boolean searchChain(int hash, int precedingOffset, int firstOffset) {
+    private long getBucket(int hash) {
+return buckets[hash & (buckets.length - 1)];
+}
+
+private boolean searchChain(int hash, int precedingOffset, int firstOffset) {
         previousOffset = precedingOffset;
         currentOffset = firstOffset;
         while (currentOffset != 0 && keys[currentOffset + HASH] != hash) {

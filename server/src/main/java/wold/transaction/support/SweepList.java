@@ -27,6 +27,11 @@ public final class SweepList<T> extends KeyIndex {
         return (T) elements[index];
     }
 
+    /** Reads what {@link #addElement} and {@link #addKey} need. */
+    public int prefetchEnd() {
+        return prefetchLastKey() + (elements[Math.max(0, elementCount - 1)] == null ? 0 : 1);
+    }
+
     /** Returns the element of the current key. */
     public T getKeyElement() {
         return getElement(getKeyElementIndex());
