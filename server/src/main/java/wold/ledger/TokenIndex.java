@@ -11,7 +11,9 @@ final class TokenIndex {
     static final long NOT_FOUND = -1;
     private static final int PAGE_SLOTS = LedgerPagePool.PAGE_BYTES / Integer.BYTES;
 
-    private final LedgerPagePool pool;
+    private static final int PREFETCHED_RECORD_COUNT = 128;
+
+private final LedgerPagePool pool;
     private final WordQueue records;
     private final long[] pageAddresses;
     private final int slotCount;
@@ -20,6 +22,11 @@ final class TokenIndex {
     private final int offsetMask;
 
     private int usedSlotCount;
+    /** The records before this offset are indexed. */
+    private long indexedOffset;
+    /** Keeps the compiler from removing the prefetching reads. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSum;
 
     /** Creates an empty index with room for the queue's {@code recordCount} records and about as many more. */
     TokenIndex(LedgerPagePool pool, WordQueue records, long recordCount) {
@@ -32,32 +39,55 @@ final class TokenIndex {
         pageAddresses = new long[(int) (recordCount * 3 / PAGE_SLOTS) + 1];
         for (int page = 0; page < pageAddresses.length; page++) {
             pageAddresses[page] = pool.allocatePage();
-            UnsafeApi.setMemory(pageAddresses[page], LedgerPagePool.PAGE_BYTES, (byte) 0);
+            pool.clearPage(pageAddresses[page]);
         }
         slotCount = pageAddresses.length * PAGE_SLOTS;
         baseOffset = records.getHead() - 1;
         offsetMask = (int) Math.min(Integer.MAX_VALUE, Long.highestOneBit(wordCount + PAGE_SLOTS) * 8 - 1);
     }
 
-    boolean hasRoomFor(long offset) {
-        return usedSlotCount < slotCount * 0.7 && offset - baseOffset <= offsetMask;
+    /** Returns whether it is time to start its replacement, so that this is complete before the room runs out. */
+    boolean isNearlyFull() {
+        return usedSlotCount > slotCount * 0.65 || records.getTail() - baseOffset > offsetMask / 4 * 3;
+    }
+
+    /** Returns whether every record of the queue can be indexed. */
+    boolean hasRoomForAll() {
+        long maxNewCount = (records.getTail() - Math.max(indexedOffset, records.getHead())) / TokenLedger.HEADER_WORDS;
+        return usedSlotCount + maxNewCount < slotCount * 0.85 && records.getTail() - baseOffset <= offsetMask;
+    }
+
+    /** Indexes about {@code maxCount} further records, and returns whether none remains. */
+    boolean indexRecords(long maxCount) {
+        indexedOffset = Math.max(indexedOffset, records.getHead());
+        for (long count = 0; count < maxCount && indexedOffset < records.getTail(); count += PREFETCHED_RECORD_COUNT) {
+            long endOffset = indexedOffset;
+            for (int step = 0; step < PREFETCHED_RECORD_COUNT && endOffset < records.getTail(); step++) {
+                prefetchSum += readHomeSlot(records.getWord(endOffset + 1));
+                endOffset = TokenLedger.getNextOffset(records, endOffset);
+            }
+            for (; indexedOffset < endOffset; indexedOffset = TokenLedger.getNextOffset(records, indexedOffset)) {
+                indexRecord(indexedOffset);
+            }
+        }
+        return indexedOffset == records.getTail();
     }
 
     long findOffset(long tokenHigh, long tokenLow) {
-        int slot = UnsafeApi.getInt(findSlotAddress(tokenHigh, tokenLow));
+        int slot = pool.getInt(findSlotAddress(tokenHigh, tokenLow));
         return slot == 0 ? NOT_FOUND : baseOffset + (slot & offsetMask);
     }
 
     /** Points the token of the record at {@code offset} to that record. */
-    void indexRecord(long offset) {
+    private void indexRecord(long offset) {
         long tokenLow = records.getWord(offset + 1);
         long address = findSlotAddress(records.getWord(offset), tokenLow);
         usedSlotCount++;
-        UnsafeApi.putInt(address, ((int) tokenLow & ~offsetMask) | (int) (offset - baseOffset));
+        pool.putInt(address, ((int) tokenLow & ~offsetMask) | (int) (offset - baseOffset));
     }
 
     int readHomeSlot(long tokenLow) {
-        return UnsafeApi.getInt(getSlotAddress(getHomeIndex(tokenLow)));
+        return pool.getInt(getSlotAddress(getHomeIndex(tokenLow)));
     }
 
     void close() {
@@ -79,7 +109,7 @@ final class TokenIndex {
         int index = getHomeIndex(tokenLow);
         while (true) {
             long address = getSlotAddress(index);
-            int slot = UnsafeApi.getInt(address);
+            int slot = pool.getInt(address);
             if (slot == 0) {
                 return address;
             }

@@ -1,5 +1,6 @@
 package wold.runtime;
 
+import java.lang.foreign.MemorySegment;
 /** One loop's view of the node's write-ahead log and item store. Only that loop calls it, and no method blocks. */
 public interface LoopStorage {
     /**
@@ -27,6 +28,11 @@ public interface LoopStorage {
     ShardStore getStore(int shard);
 
     ScratchFile getScratchFile();
+
+    /** Returns zeroed memory for random access, which lives as long as this storage. */
+    default MemorySegment allocateMemory(int byteCount) {
+        return MemorySegment.ofArray(new byte[byteCount]);
+    }
 
     /** Returns whether the node should admit new writes. Records and applied rows are accepted regardless. */
     Pressure getPressure();

@@ -1,5 +1,6 @@
 package wold.storage;
 
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -178,6 +179,11 @@ public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
     @Override
     public long getUnsyncedBytes() {
         return unsyncedBytes;
+    }
+
+    @Override
+    public MemorySegment allocateMemory(int byteCount) {
+        return rows.context.environment().allocator().apply(byteCount);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package wold.ledger;
 
+import java.lang.foreign.MemorySegment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
@@ -25,7 +26,7 @@ class TokenLedgerTest {
 
     private record Expected(Digest payload, byte[] outcome, long decisionMillis) {}
 
-    private final LedgerPagePool pool = new LedgerPagePool();
+    private final LedgerPagePool pool = new LedgerPagePool(byteCount -> MemorySegment.ofArray(new byte[byteCount]));
     private final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     private TokenLedger ledger = createLedger();
 
@@ -92,6 +93,30 @@ class TokenLedgerTest {
         ledger.saveChunks();
         assertThat(rows).isEmpty();
         assertThat(pool.getSpilledBytes()).isZero();
+    }
+
+    @Test
+    void findsTheNewestRecordsWhileALargeIndexIsReplacedInSteps() {
+        Random random = new Random(1);
+        Map<Digest, Digest> payloadByToken = new HashMap<>();
+        List<Digest> tokens = new ArrayList<>();
+        int rebuildStepCount = 0;
+        for (int count = 1; count <= 500_000; count++) {
+            ledger.advanceClock(count * 4L);
+            Digest token = count % 10 > 0 ? createDigest(random) : selectRecent(tokens, random);
+            tokens.add(token);
+            payloadByToken.put(token, createDigest(random));
+            ledger.addRecord(token, payloadByToken.get(token), COMMITTED);
+            if (count % 100 == 0) {
+                ledger.indexNewRecords();
+                rebuildStepCount += pool.rebuildCount;
+                for (int age = 1; age < Math.min(count, 140_000); age += pool.rebuildCount > 0 ? 7 : 20_011) {
+                    Digest probe = tokens.get(count - age);
+                    assertThat(ledger.findEntry(probe).payload()).isEqualTo(payloadByToken.get(probe));
+                }
+            }
+        }
+        assertThat(rebuildStepCount).isGreaterThan(10);
     }
 
     @Test

@@ -76,7 +76,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         }
 
         long prefetchFields() {
- return voteTerm + (reasons.isEmpty() ? 0 : 1);
+ return voteTerm + shard + reasons.size();
 }
 
 @Nullable Position getVoteId() {
@@ -240,7 +240,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
 
     /** Reads fields from every cache line of this object. */
     long prefetchFields() {
-        return hash + payloadLow + decisionIndex + slotDelayMillis + (outcome == null ? 0 : 1);
+        return hash + term + payloadLow + (isThrottled ? 1 : 0);
     }
 
     /** Reads up to three parts, without a loop whose mispredicted exit would keep the cache misses from overlapping. */

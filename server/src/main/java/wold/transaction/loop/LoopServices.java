@@ -28,7 +28,7 @@ public final class LoopServices {
     public final TimerWheel timers;
     public final ClusterClock clusterClock;
     public final ArrivalClock arrivalClock;
-    public final LedgerPagePool ledgerPages = new LedgerPagePool();
+    public final LedgerPagePool ledgerPages;
     /** For the ages of marks. The ledger needs the exact clock. */
     public final BatchClock markClock;
 
@@ -67,6 +67,7 @@ public final class LoopServices {
             ClusterClock clusterClock,
             TransactionSettings settings) {
         this.watermarks = watermarks;
+ledgerPages = new LedgerPagePool(storage::allocateMemory);
         memory = nodeMemory.createView();
         this.context = context;
         this.router = router;

@@ -40,7 +40,7 @@ public sealed class Mark permits Vote {
         this.createdNanos = createdNanos;
     }
 
-    /** Reads fields from every cache line of this object. */
+    /** Reads fields from every cache line of this object. A subclass has its references first and its booleans last. */
     public long prefetchFields() {
         return index + (changes == null ? 0 : 1);
     }

@@ -51,7 +51,7 @@ public final class Vote extends Mark {
 
     @Override
     public long prefetchFields() {
-        return index + attemptTerm + (hotItem == null ? 0 : 1);
+        return super.prefetchFields() + attemptTerm + (watermarkQueued ? 1 : 0);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package wold.transaction.replica;
 
+import wold.runtime.CacheLines;
 import java.util.ArrayList;
 import java.util.List;
 import wold.runtime.ByteReader;
@@ -14,7 +15,8 @@ public final class RetainedEntries {
     /** The tag of an index without an entry. */
     public static final long ABSENT = 0;
 
-    private static final int MAX_SEGMENT_ENTRIES = 512;
+    private static final int MAX_SEGMENT_ENTRIES = 2048;
+private static final int PREFETCHED_SEGMENT_COUNT = 4;
 
     public record Entry(long term, long index, long tag, ByteReader body) {}
 
@@ -104,6 +106,18 @@ public final class RetainedEntries {
         segment.setBounds(newSlot, body.getPosition(), body.getRemaining());
         segment.slotCount = newSlot + 1;
         segment.entryCount++;
+    }
+
+    /** Reads the newest segments sequentially. They are cold in the CPU cache, and the next batch refers to most of them. */
+    long prefetchSegments() {
+        long sum = segments.isEmpty() ? 0 : CacheLines.prefetchBytes(segments.getLast().bytes, 0, segments.getLast().bytes.length);
+        for (int next = Math.max(0, segments.size() - PREFETCHED_SEGMENT_COUNT); next < segments.size(); next++) {
+            long[] words = segments.get(next).words;
+            for (int wordIndex = 0; wordIndex < words.length; wordIndex += CacheLines.BYTES / Long.BYTES) {
+                sum += words[wordIndex];
+            }
+        }
+        return sum;
     }
 
     /** Copies the bodies that were added since the last call, and are still retained. */

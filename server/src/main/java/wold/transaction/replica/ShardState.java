@@ -21,6 +21,7 @@ import wold.transaction.protocol.ItemChange;
 /** A shard's state after its committed commands, the same on every replica. */
 public final class ShardState {
     private static final int FORMAT_VERSION = 2;
+private static final int MIN_PREFETCHED_BATCH_ENTRIES = 64;
     private static final byte[] STATE_KEY = {0, 0, 0, 0, 1};
 
     // The tags of retained entries. A decided Begin has the index of its Decision, which is positive.
@@ -47,6 +48,10 @@ public final class ShardState {
     private long decidedIndex;
     private long resolvedIndex;
     private boolean closed;
+    private long prefetchedIndex;
+    /** Keeps the compiler from removing the prefetching reads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
 
     public ShardState(ShardStore store, TokenLedger ledger) {
         this.store = store;
@@ -130,6 +135,10 @@ public final class ShardState {
      * @param batchEndIndex an estimate of the batch's last index
      */
     public void applyCommand(long term, long index, ByteReader command, long batchEndIndex) {
+        if (index > prefetchedIndex && batchEndIndex - index >= MIN_PREFETCHED_BATCH_ENTRIES) {
+            prefetchedIndex = batchEndIndex;
+            prefetchSum += entries.prefetchSegments();
+        }
         switch (CommandCodec.readType(command)) {
             case BEGIN -> retainEntry(term, index, UNDECIDED_BEGIN, command, batchEndIndex);
             case DECISION -> {
