@@ -28,6 +28,7 @@ public final class RequestRouter {
     private static final int MIN_NOTICES_PER_BUSY_TICK = 4;
 
     private static final int MAX_TICK_MILLIS = 10;
+private static final int BLOCK_ID_BITS = 4;
 
     /** It is its own timer task. Ids are consecutive, so the table is walked in order. */
     private final class PendingRequest extends ChainedTable.Entry<PendingRequest> implements Runnable {
@@ -43,7 +44,8 @@ public final class RequestRouter {
         @Nullable
         BiConsumer<Result, @Nullable Position> callback;
 
-        int sendCount;
+        int timerId;
+int sendCount;
         int targetId = PeerStatus.NO_NODE;
         long sendNanos;
         /** Whether the last transmission has had no answer. */
@@ -88,7 +90,10 @@ public final class RequestRouter {
     /** Follows the median, so that a pause does not move it. */
     private double roundTripMillis;
 
-    private long noticeTickMillis;
+    /** The blocks of consecutive ids that this iteration has read, modulo 64. */
+private long prefetchedBlockBits;
+
+private long noticeTickMillis;
     private int noticeCount;
     private int previousNoticeCount;
 
@@ -122,7 +127,7 @@ public final class RequestRouter {
                 callback);
         requestsById.addEntry(pending);
         transmitRequest(pending);
-        services.timers.scheduleTask(FIRST_CHECK_MILLIS, pending);
+        pending.timerId = services.timers.scheduleTask(FIRST_CHECK_MILLIS, pending);
     }
 
     public void handleReply(int senderId, long requestId, Result result, @Nullable Position position) {
@@ -191,6 +196,7 @@ public final class RequestRouter {
 
     /** Completes the requests whose notices this node's own replicas have confirmed. Called in every iteration. */
     public void pollNotices() {
+prefetchedBlockBits = 0;
         int keptCount = 0;
         for (int index = 0; index < polledRequests.size(); index++) {
             PendingRequest pending = polledRequests.get(index);
@@ -259,7 +265,7 @@ public final class RequestRouter {
             return;
         }
         resendIfDue(pending);
-        services.timers.scheduleTask(CHECK_MILLIS, pending);
+        pending.timerId = services.timers.scheduleTask(CHECK_MILLIS, pending);
     }
 
     private void resendIfDue(PendingRequest pending) {
@@ -322,7 +328,8 @@ public final class RequestRouter {
     private void completeRequest(PendingRequest pending, Result result, @Nullable Position position) {
         BiConsumer<Result, @Nullable Position> callback = Objects.requireNonNull(pending.callback);
         requestsById.removeEntry(pending);
-        // The timer wheel still refers to the request, and must not keep its payload alive.
+        services.timers.cancelTask(pending.timerId, pending);
+// A delayed resend may still refer to the request, and must not keep its payload alive.
         pending.callback = null;
         pending.request = null;
         if (result instanceof Result.Committed) {
@@ -345,11 +352,25 @@ public final class RequestRouter {
     }
 
     private @Nullable PendingRequest findRequest(long requestId) {
+        prefetchBlock(requestId);
         PendingRequest pending = requestsById.getChain((int) requestId);
         while (pending != null && pending.id != requestId) {
             pending = pending.next;
         }
         return pending;
+    }
+
+    /** Answers arrive nearly in the order of their ids, so the first one reads the requests of the next ones too. */
+    private void prefetchBlock(long requestId) {
+        long blockBit = 1L << (requestId >> BLOCK_ID_BITS);
+        if ((prefetchedBlockBits & blockBit) != 0) {
+            return;
+        }
+        prefetchedBlockBits |= blockBit;
+        for (int lowBits = 0; lowBits < 1 << BLOCK_ID_BITS; lowBits++) {
+            PendingRequest pending = requestsById.getChain((int) requestId ^ lowBits);
+            services.prefetchSum += pending == null ? 0 : pending.hash + pending.timerId;
+        }
     }
 
     private static Result createTimeoutResult(PendingRequest pending) {
