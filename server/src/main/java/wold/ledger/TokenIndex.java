@@ -13,7 +13,7 @@ final class TokenIndex {
 
     private static final int PREFETCHED_RECORD_COUNT = 128;
 
-private final LedgerPagePool pool;
+    private final LedgerPagePool pool;
     private final WordQueue records;
     private final long[] pageAddresses;
     private final int slotCount;
@@ -39,7 +39,7 @@ private final LedgerPagePool pool;
         pageAddresses = new long[(int) (recordCount * 3 / PAGE_SLOTS) + 1];
         for (int page = 0; page < pageAddresses.length; page++) {
             pageAddresses[page] = pool.allocatePage();
-            pool.clearPage(pageAddresses[page]);
+            UnsafeApi.setMemory(pageAddresses[page], LedgerPagePool.PAGE_BYTES, (byte) 0);
         }
         slotCount = pageAddresses.length * PAGE_SLOTS;
         baseOffset = records.getHead() - 1;
@@ -48,7 +48,7 @@ private final LedgerPagePool pool;
 
     /** Returns whether it is time to start its replacement, so that this is complete before the room runs out. */
     boolean isNearlyFull() {
-        return usedSlotCount > slotCount * 0.65 || records.getTail() - baseOffset > offsetMask / 4 * 3;
+        return usedSlotCount > slotCount * 0.65 || records.getTail() - baseOffset > offsetMask / 4 * 3L;
     }
 
     /** Returns whether every record of the queue can be indexed. */
@@ -74,7 +74,7 @@ private final LedgerPagePool pool;
     }
 
     long findOffset(long tokenHigh, long tokenLow) {
-        int slot = pool.getInt(findSlotAddress(tokenHigh, tokenLow));
+        int slot = UnsafeApi.getInt(findSlotAddress(tokenHigh, tokenLow));
         return slot == 0 ? NOT_FOUND : baseOffset + (slot & offsetMask);
     }
 
@@ -83,11 +83,11 @@ private final LedgerPagePool pool;
         long tokenLow = records.getWord(offset + 1);
         long address = findSlotAddress(records.getWord(offset), tokenLow);
         usedSlotCount++;
-        pool.putInt(address, ((int) tokenLow & ~offsetMask) | (int) (offset - baseOffset));
+        UnsafeApi.putInt(address, ((int) tokenLow & ~offsetMask) | (int) (offset - baseOffset));
     }
 
     int readHomeSlot(long tokenLow) {
-        return pool.getInt(getSlotAddress(getHomeIndex(tokenLow)));
+        return UnsafeApi.getInt(getSlotAddress(getHomeIndex(tokenLow)));
     }
 
     void close() {
@@ -109,7 +109,7 @@ private final LedgerPagePool pool;
         int index = getHomeIndex(tokenLow);
         while (true) {
             long address = getSlotAddress(index);
-            int slot = pool.getInt(address);
+            int slot = UnsafeApi.getInt(address);
             if (slot == 0) {
                 return address;
             }

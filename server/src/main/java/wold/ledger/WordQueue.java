@@ -34,14 +34,14 @@ final class WordQueue {
 
     /** {@code offset} must be at least the head and below the tail. */
     long getWord(long offset) {
-        return pool.getLong(getAddress(offset));
+        return UnsafeApi.getLong(getAddress(offset));
     }
 
     void appendWord(long word) {
         if (tail >>> PAGE_SHIFT == endPage) {
             addPage();
         }
-        pool.putLong(getAddress(tail++), word);
+        UnsafeApi.putLong(getAddress(tail++), word);
     }
 
     void removeBefore(long newHead) {

@@ -1,6 +1,8 @@
 package wold.runtime;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+
 /** One loop's view of the node's write-ahead log and item store. Only that loop calls it, and no method blocks. */
 public interface LoopStorage {
     /**
@@ -29,9 +31,9 @@ public interface LoopStorage {
 
     ScratchFile getScratchFile();
 
-    /** Returns zeroed memory for random access, which lives as long as this storage. */
+    /** Returns native memory for random access, which is valid while it is referenced and this storage is open. */
     default MemorySegment allocateMemory(int byteCount) {
-        return MemorySegment.ofArray(new byte[byteCount]);
+        return Arena.ofAuto().allocate(byteCount, Long.BYTES);
     }
 
     /** Returns whether the node should admit new writes. Records and applied rows are accepted regardless. */

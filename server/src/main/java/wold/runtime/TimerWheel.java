@@ -81,10 +81,10 @@ public final class TimerWheel {
         currentSlot = lastSlot;
         for (List<@Nullable Runnable> tasks : due) {
             for (Runnable task : tasks) {
-if (task != null) {
-task.run();
-}
-}
+                if (task != null) {
+                    task.run();
+                }
+            }
         }
     }
 }

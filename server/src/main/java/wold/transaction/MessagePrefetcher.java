@@ -1,7 +1,7 @@
 package wold.transaction;
 
-import wold.transaction.contention.ContentionTracker;
 import java.util.BitSet;
+import wold.transaction.contention.ContentionTracker;
 import wold.transaction.coordinator.Attempt;
 import wold.transaction.coordinator.AttemptTable;
 import wold.transaction.participant.Mark;
@@ -21,7 +21,7 @@ final class MessagePrefetcher {
     /** Fewer cache misses cost less than reading the whole filters. */
     private static final int MIN_FILTER_LOOKUP_COUNT = 12;
 
-/** Lookups of one kind: the index of each one's message, and its hash. */
+    /** Lookups of one kind: the index of each one's message, and its hash. */
     private static final class Lookups {
         final int[] messageIndexes = new int[4 * MessageBatch.CAPACITY];
         final int[] values = new int[messageIndexes.length];
@@ -173,7 +173,12 @@ final class MessagePrefetcher {
             values[index] = marks.seekKey(values[index]) ? marks.getKeyElementIndex() : -1;
         }
         for (int index = 0; index < count; index++) {
-            sum += values[index] < 0 ? 0 : leaders[messageIndexes[index]].marks.getElement(values[index]).prefetchFields();
+            sum += values[index] < 0
+                    ? 0
+                    : leaders[messageIndexes[index]]
+                            .marks
+                            .getElement(values[index])
+                            .prefetchFields();
         }
         return sum;
     }

@@ -1,8 +1,8 @@
 package wold.ledger;
 
-import java.lang.foreign.MemorySegment;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.foreign.Arena;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,7 +26,8 @@ class TokenLedgerTest {
 
     private record Expected(Digest payload, byte[] outcome, long decisionMillis) {}
 
-    private final LedgerPagePool pool = new LedgerPagePool(byteCount -> MemorySegment.ofArray(new byte[byteCount]));
+    private final LedgerPagePool pool =
+            new LedgerPagePool(byteCount -> Arena.ofAuto().allocate(byteCount));
     private final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     private TokenLedger ledger = createLedger();
 

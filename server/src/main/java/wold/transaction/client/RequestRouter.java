@@ -28,7 +28,7 @@ public final class RequestRouter {
     private static final int MIN_NOTICES_PER_BUSY_TICK = 4;
 
     private static final int MAX_TICK_MILLIS = 10;
-private static final int BLOCK_ID_BITS = 4;
+    private static final int BLOCK_ID_BITS = 4;
 
     /** It is its own timer task. Ids are consecutive, so the table is walked in order. */
     private final class PendingRequest extends ChainedTable.Entry<PendingRequest> implements Runnable {
@@ -45,7 +45,7 @@ private static final int BLOCK_ID_BITS = 4;
         BiConsumer<Result, @Nullable Position> callback;
 
         int timerId;
-int sendCount;
+        int sendCount;
         int targetId = PeerStatus.NO_NODE;
         long sendNanos;
         /** Whether the last transmission has had no answer. */
@@ -91,9 +91,9 @@ int sendCount;
     private double roundTripMillis;
 
     /** The blocks of consecutive ids that this iteration has read, modulo 64. */
-private long prefetchedBlockBits;
+    private long prefetchedBlockBits;
 
-private long noticeTickMillis;
+    private long noticeTickMillis;
     private int noticeCount;
     private int previousNoticeCount;
 
@@ -196,7 +196,7 @@ private long noticeTickMillis;
 
     /** Completes the requests whose notices this node's own replicas have confirmed. Called in every iteration. */
     public void pollNotices() {
-prefetchedBlockBits = 0;
+        prefetchedBlockBits = 0;
         int keptCount = 0;
         for (int index = 0; index < polledRequests.size(); index++) {
             PendingRequest pending = polledRequests.get(index);
@@ -329,7 +329,7 @@ prefetchedBlockBits = 0;
         BiConsumer<Result, @Nullable Position> callback = Objects.requireNonNull(pending.callback);
         requestsById.removeEntry(pending);
         services.timers.cancelTask(pending.timerId, pending);
-// A delayed resend may still refer to the request, and must not keep its payload alive.
+        // A delayed resend may still refer to the request, and must not keep its payload alive.
         pending.callback = null;
         pending.request = null;
         if (result instanceof Result.Committed) {

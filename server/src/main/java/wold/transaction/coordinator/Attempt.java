@@ -1,7 +1,6 @@
 package wold.transaction.coordinator;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -76,10 +75,11 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         }
 
         long prefetchFields() {
- return voteTerm + shard + reasons.size();
-}
+            return voteTerm + shard + reasons.size();
+        }
 
-@Nullable Position getVoteId() {
+        @Nullable
+        Position getVoteId() {
             return voteIndex == 0 ? null : new Position(shard, voteTerm, voteIndex);
         }
 
@@ -245,7 +245,9 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
 
     /** Reads up to three parts, without a loop whose mispredicted exit would keep the cache misses from overlapping. */
     long prefetchParts() {
-        return parts[0].prefetchFields() + parts[parts.length / 2].prefetchFields() + parts[parts.length - 1].prefetchFields();
+        return parts[0].prefetchFields()
+                + parts[parts.length / 2].prefetchFields()
+                + parts[parts.length - 1].prefetchFields();
     }
 
     /** Returns whether the token is free for another attempt. */

@@ -170,7 +170,7 @@ final class AttemptDecider {
                         attempt.index, leader.getClockMillis(), outcome.encode(), voteIds, attempt.getEpoch()),
                 isAwaited);
         attempt.recordDecision(outcome, decisionIndex);
-services.timers.cancelTask(attempt.timerId, attempt);
+        services.timers.cancelTask(attempt.timerId, attempt);
         attempt.setReservedBytes(services.memory, 0);
         services.admission.addUndecided(-1);
         services.outcomes.countOutcome(outcome);

@@ -67,7 +67,7 @@ public final class LoopServices {
             ClusterClock clusterClock,
             TransactionSettings settings) {
         this.watermarks = watermarks;
-ledgerPages = new LedgerPagePool(storage::allocateMemory);
+        ledgerPages = new LedgerPagePool(storage::allocateMemory);
         memory = nodeMemory.createView();
         this.context = context;
         this.router = router;

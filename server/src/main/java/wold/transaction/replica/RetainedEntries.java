@@ -1,9 +1,9 @@
 package wold.transaction.replica;
 
-import wold.runtime.CacheLines;
 import java.util.ArrayList;
 import java.util.List;
 import wold.runtime.ByteReader;
+import wold.runtime.CacheLines;
 import wold.runtime.Invariants;
 
 /**
@@ -16,7 +16,7 @@ public final class RetainedEntries {
     public static final long ABSENT = 0;
 
     private static final int MAX_SEGMENT_ENTRIES = 2048;
-private static final int PREFETCHED_SEGMENT_COUNT = 4;
+    private static final int PREFETCHED_SEGMENT_COUNT = 4;
 
     public record Entry(long term, long index, long tag, ByteReader body) {}
 
@@ -110,7 +110,9 @@ private static final int PREFETCHED_SEGMENT_COUNT = 4;
 
     /** Reads the newest segments sequentially. They are cold in the CPU cache, and the next batch refers to most of them. */
     long prefetchSegments() {
-        long sum = segments.isEmpty() ? 0 : CacheLines.prefetchBytes(segments.getLast().bytes, 0, segments.getLast().bytes.length);
+        long sum = segments.isEmpty()
+                ? 0
+                : CacheLines.prefetchBytes(segments.getLast().bytes, 0, segments.getLast().bytes.length);
         for (int next = Math.max(0, segments.size() - PREFETCHED_SEGMENT_COUNT); next < segments.size(); next++) {
             long[] words = segments.get(next).words;
             for (int wordIndex = 0; wordIndex < words.length; wordIndex += CacheLines.BYTES / Long.BYTES) {
@@ -128,7 +130,7 @@ private static final int PREFETCHED_SEGMENT_COUNT = 4;
     }
 
     private static void copyBodies(Segment segment) {
-int byteCount = 0;
+        int byteCount = 0;
         for (int newSlot = 0; newSlot < segment.slotCount; newSlot++) {
             byteCount += segment.getLength(newSlot);
         }

@@ -21,7 +21,7 @@ import wold.transaction.protocol.ItemChange;
 /** A shard's state after its committed commands, the same on every replica. */
 public final class ShardState {
     private static final int FORMAT_VERSION = 2;
-private static final int MIN_PREFETCHED_BATCH_ENTRIES = 64;
+    private static final int MIN_PREFETCHED_BATCH_ENTRIES = 64;
     private static final byte[] STATE_KEY = {0, 0, 0, 0, 1};
 
     // The tags of retained entries. A decided Begin has the index of its Decision, which is positive.

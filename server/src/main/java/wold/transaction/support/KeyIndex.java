@@ -135,10 +135,10 @@ public abstract class KeyIndex {
     }
 
     private long getBucket(int hash) {
-return buckets[hash & (buckets.length - 1)];
-}
+        return buckets[hash & (buckets.length - 1)];
+    }
 
-private boolean searchChain(int hash, int precedingOffset, int firstOffset) {
+    private boolean searchChain(int hash, int precedingOffset, int firstOffset) {
         previousOffset = precedingOffset;
         currentOffset = firstOffset;
         while (currentOffset != 0 && keys[currentOffset + HASH] != hash) {
