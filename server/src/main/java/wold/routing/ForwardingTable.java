@@ -2,13 +2,15 @@ package wold.routing;
 
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -18,20 +20,13 @@ import wold.runtime.Routes;
 /**
  * Bounds the number of nodes that one node exchanges transaction messages with, so that they batch.
  *
- * <p>A message for another site crosses to a replica peer there, on a link that carries the log anyway. Inside a large
- * site it goes to the sender's relay, then to the destination's relay. Many relays form a grid, which a message crosses
- * along a row and then along a column. A suspected hop is skipped, and a slow relay
- * loses some of its nodes to their substitutes. Nodes need not agree
- * on the hops, because every node forwards whatever it receives.
+ * <p>A message for another site crosses to a replica peer there, on a link that carries the log anyway. Inside a site it
+ * follows the {@link SiteGrid}. A suspected hop is skipped. Nodes need not agree on the hops, because every node forwards
+ * whatever it receives.
  */
 public final class ForwardingTable implements Routes {
     private static final int ENTRY_NODE_COUNT = 3;
     private static final long MONITOR_REFRESH_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-    /** Each node leaves a slow relay at a delay of its own in this range, so the relay sheds only as much as it must. */
-    private static final int MIN_SLOW_MILLIS = 50;
-
-    private static final int MAX_SLOW_MILLIS = 150;
 
     private record EntryPath(int preferredId, EntryNodes entryNodes) {}
 
@@ -44,11 +39,9 @@ public final class ForwardingTable implements Routes {
     /** For a node of another site, how messages enter that site. */
     private final Int2ObjectHashMap<EntryPath> entryPathByNodeId = new Int2ObjectHashMap<>();
 
-    /** For a node of the own site, the relays through which this node or its relay reaches it, in order of preference. */
-    private final Int2ObjectHashMap<int[]> relayIdsByNodeId = new Int2ObjectHashMap<>();
-
+    private SiteGrid grid;
+    private double crossSiteWeight;
     private boolean forwardsMessages;
-    private int[] ownRelayIds = {};
     private boolean hasRelays;
     private long nextRefreshNanos = Long.MIN_VALUE;
 
@@ -68,63 +61,44 @@ public final class ForwardingTable implements Routes {
     }
 
     public void setTopology(Topology topology) {
-        entryPathByNodeId.clear();
-        relayIdsByNodeId.clear();
-        forwardsMessages = false;
-        hasRelays = false;
+        Map<String, List<Member>> membersBySite = Stream.concat(
+                        topology.getNodes().stream()
+                                .filter(node -> node.state() != NodeEntry.State.REMOVED && node.getId() != self.id())
+                                .map(NodeEntry::member),
+                        Stream.of(self))
+                .sorted(Comparator.comparingInt(Member::id))
+                .collect(Collectors.groupingBy(Member::site));
+        int largestNodeCount = membersBySite.values().stream().mapToInt(List::size).max().orElseThrow();
+        forwardsMessages = largestNodeCount >= settings.minForwardingNodeCount();
+        hasRelays = forwardsMessages && largestNodeCount - 1 > settings.maxLinkCount();
+        List<Member> ownMembers = Objects.requireNonNull(membersBySite.remove(self.site()));
+        grid = new SiteGrid(self.id(), ownMembers, settings.maxLinkCount(), isSuspected, delayNanos);
         Int2IntCounterMap shardCountByPeerId = countCommonShards(topology);
-        for (String site : topology.getSites()) {
-            List<Member> members = topology.getNodes().stream()
-                    .filter(node -> node.getSite().equals(site) && node.state() != NodeEntry.State.REMOVED)
-                    .map(NodeEntry::member)
-                    .toList();
-            if (members.size() < settings.minForwardingNodeCount()) {
-                continue;
-            }
-            forwardsMessages = true;
-            int[] relayIds = selectRelays(members);
-            hasRelays |= relayIds.length > 0;
-            if (site.equals(self.site())) {
-                assignRelays(members, relayIds);
-            } else {
+        // A transaction waits about equally often for both kinds of link. The mean wait is lowest when each link's
+        // frame rate follows the square root of its message rate.
+        crossSiteWeight = Math.max(1, Math.sqrt((double) grid.getLinkCount() / Math.max(2, shardCountByPeerId.size() - 1)));
+        entryPathByNodeId.clear();
+        for (List<Member> members : membersBySite.values()) {
+            if (members.size() >= settings.minForwardingNodeCount()) {
                 assignEntryNodes(topology, members, shardCountByPeerId);
             }
         }
-        ownRelayIds = relayIdsByNodeId.getOrDefault(self.id(), new int[0]);
-        shardCountByPeerId.forEach((peerId, _) -> {
-            entryPathByNodeId.remove(peerId);
-            relayIdsByNodeId.remove(peerId);
-        });
     }
 
-    /** Keeps the links to and from relays monitored. Otherwise a message on an idle path finds dead hops one by one. */
     public void tick() {
         if (hasRelays && clock.getNanos() >= nextRefreshNanos) {
             nextRefreshNanos = clock.getNanos() + MONITOR_REFRESH_NANOS;
-            relayIdsByNodeId.forEachInt((nodeId, _) -> {
-                boolean _ = isSuspected.test(getNextHop(nodeId));
-            });
+            grid.refreshMonitors();
         }
     }
 
     @Override
     public int getNextHop(int nodeId) {
-        if (!forwardsMessages || nodeId == self.id()) {
+        if (!forwardsMessages) {
             return nodeId;
         }
         EntryPath entryPath = entryPathByNodeId.get(nodeId);
-        if (entryPath != null) {
-            return entryPath.entryNodes().selectHop(entryPath.preferredId());
-        }
-        int[] relayIds = relayIdsByNodeId.get(nodeId);
-        if (relayIds == null) {
-            return nodeId;
-        }
-        int hopId = selectRelay(ownRelayIds, self.id());
-        if (hopId == self.id()) {
-            hopId = selectRelay(relayIds, nodeId);
-        }
-        return hopId == self.id() ? nodeId : hopId;
+        return entryPath == null ? grid.getNextHop(nodeId) : entryPath.entryNodes().selectHop(entryPath.preferredId());
     }
 
     @Override
@@ -133,33 +107,18 @@ public final class ForwardingTable implements Routes {
     }
 
     @Override
+    public double getLinkWeight(int nodeId) {
+        return !grid.hasNode(nodeId) ? crossSiteWeight : grid.isInOwnVertex(nodeId) ? UNLIMITED_WEIGHT : 1;
+    }
+
+    @Override
+    public boolean isInOwnSite(int nodeId) {
+        return grid.hasNode(nodeId);
+    }
+
+    /** Returns whether paths inside some site pass through relays, so that their round trips are longer and vary more. */
     public boolean hasRelays() {
         return hasRelays;
-    }
-
-    /** Returns one of the relays of {@code nodeId}, or the own id if all are suspected. */
-    private int selectRelay(int[] relayIds, int nodeId) {
-        int relayId = findUnsuspected(relayIds, self.id());
-        if (relayIds.length < 2 || relayId != relayIds[0]) {
-            return relayId;
-        }
-        long relayNanos = delayNanos.applyAsLong(relayId);
-        int slowMillis = MIN_SLOW_MILLIS + Math.floorMod(Hashing.hash(nodeId), MAX_SLOW_MILLIS - MIN_SLOW_MILLIS);
-        if (relayNanos < TimeUnit.MILLISECONDS.toNanos(slowMillis) || isSuspected.test(relayIds[1])) {
-            return relayId;
-        }
-        // If this node causes the delay, substituteNanos is as high as relayNanos, and the relay is kept.
-        long substituteNanos = delayNanos.applyAsLong(relayIds[1]);
-        return substituteNanos >= 0 && substituteNanos < relayNanos / 2 ? relayIds[1] : relayId;
-    }
-
-    private int findUnsuspected(int[] nodeIds, int defaultId) {
-        for (int nodeId : nodeIds) {
-            if (!isSuspected.test(nodeId)) {
-                return nodeId;
-            }
-        }
-        return defaultId;
     }
 
     /** Returns, for each replica peer, the number of shards that it and this node both hold. */
@@ -171,46 +130,6 @@ public final class ForwardingTable implements Routes {
             }
         }
         return shardCountByPeerId;
-    }
-
-    /** Takes one gateway-only node per host, because the nodes of a host share its cores and its packet rate. */
-    private int[] selectRelays(List<Member> members) {
-        Set<String> hosts = new HashSet<>();
-        int[] configuredIds = members.stream()
-                .filter(member ->
-                        member.gatewayOnly() && hosts.add(member.peerAddress().replaceFirst(":\\d+$", "")))
-                .mapToInt(Member::id)
-                .toArray();
-        if (configuredIds.length > 0 || members.size() < settings.minRelayingNodeCount()) {
-            return configuredIds;
-        }
-        // A relay has a link to each other relay and to each of its own nodes. The square root minimizes the sum.
-        int relayCount = (int) Math.ceil(Math.sqrt(members.size()));
-        return IntStream.range(0, relayCount)
-                .map(index -> members.get(index * members.size() / relayCount).id())
-                .toArray();
-    }
-
-    private void assignRelays(List<Member> members, int[] relayIds) {
-        if (relayIds.length == 0) {
-            return;
-        }
-        RelayGrid grid = new RelayGrid(relayIds, members.size(), self.id());
-        for (int group = 0; group < relayIds.length; group++) {
-            relayIdsByNodeId.put(relayIds[group], grid.selectCandidates(group, 0));
-        }
-        // Consecutive ids mostly share a machine, whose packets to one relay can then batch below the sockets.
-        List<Member> leaves = members.stream()
-                .filter(member -> !relayIdsByNodeId.containsKey(member.id()))
-                .sorted(Comparator.comparing(Member::gatewayOnly))
-                .toList();
-        long holderCount =
-                leaves.stream().filter(member -> !member.gatewayOnly()).count();
-        for (int index = 0; index < leaves.size(); index++) {
-            int group = (int)
-                    (index < holderCount ? (long) index * relayIds.length / holderCount : index % relayIds.length);
-            relayIdsByNodeId.put(leaves.get(index).id(), grid.selectCandidates(group, index));
-        }
     }
 
     private void assignEntryNodes(Topology topology, List<Member> members, Int2IntCounterMap shardCountByPeerId) {

@@ -10,7 +10,6 @@ import wold.runtime.ByteWriter;
 import wold.runtime.ClusterClock;
 import wold.runtime.DecodingException;
 import wold.runtime.LoopContext;
-import wold.runtime.Network;
 import wold.runtime.PeerStatus;
 
 /**
@@ -34,12 +33,11 @@ final class FailureDetector implements PeerStatus {
     private long lastTickNanos;
     private long previousElapsedNanos;
 
-    FailureDetector(LoopContext context, Network network, TransportSettings settings, ClusterClock clusterClock) {
+    FailureDetector(LoopContext context, FrameOutbox.Sink probeSink, TransportSettings settings, ClusterClock clusterClock) {
         this.clusterClock = clusterClock;
         this.context = context;
         this.settings = settings;
-        outbox = new FrameOutbox(
-                (nodeId, frame) -> network.sendFrame(Network.PROBE_LANE, nodeId, frame.getArray(), frame.getLength()));
+        outbox = new FrameOutbox(probeSink);
         incarnation = context.random().nextLong(1, Long.MAX_VALUE);
         lastTickNanos = context.clock().getNanos();
     }

@@ -16,11 +16,11 @@ import wold.runtime.Routes;
 public final class Forwarder implements Outbox {
     static final int ENVELOPE = 2;
 
-    /** The body is the id of a node that its last hop suspects. */
+    /** The body is the id of a node whose next hop a forwarding node suspects. */
     private static final int UNREACHABLE = 3;
 
-    /** The longest path has five hops. Nodes with different maps or suspicions can add more, or form a cycle. */
-    private static final int MAX_HOP_COUNT = 8;
+    /** The longest path in three dimensions has six hops. Nodes with different maps or suspicions can add more, or form a cycle. */
+    private static final int MAX_HOP_COUNT = 12;
 
     private final LoopContext context;
     private final LoopTransport links;
@@ -73,8 +73,8 @@ public final class Forwarder implements Outbox {
             beginEnvelope(hopId, address, destinationId, sourceId, hopCount + 1, type)
                     .writeRaw(envelope.getArray(), envelope.getPosition(), envelope.getRemaining());
             links.endMessage();
-            if (hopId == destinationId && type > Transport.MAX_TRANSPORT_TYPE) {
-                reportIfUnreachable(destinationId, sourceId);
+            if (type > Transport.MAX_TRANSPORT_TYPE && sourceId != context.nodeId() && detector.isSuspected(hopId)) {
+                reportUnreachable(destinationId, sourceId);
             }
             return;
         }
@@ -87,12 +87,10 @@ public final class Forwarder implements Outbox {
         }
     }
 
-    private void reportIfUnreachable(int destinationId, int sourceId) {
-        if (sourceId != context.nodeId() && detector.isSuspected(destinationId)) {
-            beginEnvelope(routes.getNextHop(sourceId), 0, sourceId, context.nodeId(), 1, UNREACHABLE)
-                    .writeVarint(destinationId);
-            links.endMessage();
-        }
+    private void reportUnreachable(int destinationId, int sourceId) {
+        beginEnvelope(routes.getNextHop(sourceId), 0, sourceId, context.nodeId(), 1, UNREACHABLE)
+                .writeVarint(destinationId);
+        links.endMessage();
     }
 
     private ByteWriter beginEnvelope(int hopId, int address, int destinationId, int sourceId, int hopCount, int type) {

@@ -86,12 +86,8 @@ final class FrameOutbox {
 
     void flushFrames() {
         while (hasMessages()) {
-            flushOldestFrame();
+            flushFrame(usedBuffers.element().destination);
         }
-    }
-
-    void flushOldestFrame() {
-        flushFrame(usedBuffers.element().destination);
     }
 
     /** {@code destination} must have messages. */

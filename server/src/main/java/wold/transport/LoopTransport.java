@@ -14,7 +14,6 @@ import wold.runtime.DecodingException;
 import wold.runtime.Invariants;
 import wold.runtime.LoopContext;
 import wold.runtime.MessageHandler;
-import wold.runtime.Network;
 import wold.runtime.Outbox;
 import wold.runtime.PriorityTask;
 import wold.runtime.Routes;
@@ -46,10 +45,7 @@ public final class LoopTransport implements Outbox {
 
     private @Nullable Routes routes;
     private @Nullable Forwarder forwarder;
-    /** Null once link threads send on the shared links. */
-    private @Nullable SharedLinks ownedLinks;
-
-    private SharedLinks.Sink sharedSink;
+    private @Nullable SharedLinks sharedLinks;
 
     @SuppressWarnings("UnusedVariable")
     private long prefetchSum;
@@ -66,12 +62,6 @@ public final class LoopTransport implements Outbox {
 
         peerOutbox = new FrameOutbox(this::dispatchFrame);
         bulkOutbox = new FrameOutbox(this::sendFrame);
-        if (context.loopIndex() == 0) {
-            ownedLinks = transport.createSharedLinks(Network.FIRST_LINK_LANE, context.executor());
-            sharedSink = ownedLinks::addFrame;
-        } else {
-            sharedSink = Objects.requireNonNull(transport.getLoop(0).ownedLinks)::postFrame;
-        }
         siblingOutbox = new FrameOutbox(
                 (loopIndex, frame) -> transport.getLoop(loopIndex).postLocalFrame(frame.toByteArray()));
         ownOutbox = new FrameOutbox((_, frame) -> ownFrames.add(frame.toByteArray()));
@@ -138,9 +128,6 @@ public final class LoopTransport implements Outbox {
         siblingOutbox.flushFrames();
         peerOutbox.flushFrames();
         bulkOutbox.flushFrames();
-        if (ownedLinks != null) {
-            ownedLinks.flushFrames();
-        }
         if (context.loopIndex() == 0) {
             transport.getDetector().flushProbes();
         }
@@ -164,14 +151,23 @@ public final class LoopTransport implements Outbox {
     }
 
     void setSharedLinks(SharedLinks links) {
-        ownedLinks = null;
-        sharedSink = links::postFrame;
+        sharedLinks = links;
+    }
+
+    /** Inside a site, probes join the data frames. A link between sites can queue seconds of a log, so they bypass it. */
+    void sendProbes(int nodeId, ByteWriter frame) {
+        if (routes != null && routes.sharesLinks() && routes.isInOwnSite(nodeId)) {
+            dispatchFrame(nodeId, frame);
+        } else {
+            transport.sendProbeFrame(nodeId, frame);
+        }
     }
 
     private void dispatchFrame(int nodeId, ByteWriter frame) {
         boolean hasPriority = priorityNodeIds.remove(nodeId);
         if (routes != null && routes.sharesLinks()) {
-            sharedSink.acceptFrame(nodeId, frame, hasPriority);
+            Objects.requireNonNull(sharedLinks, "attachLinkOwner was not called")
+                    .submitFrame(nodeId, frame, hasPriority ? Routes.UNLIMITED_WEIGHT : routes.getLinkWeight(nodeId));
         } else {
             sendFrame(nodeId, frame);
         }

@@ -3,37 +3,55 @@ package wold.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 import wold.runtime.ByteWriter;
 import wold.runtime.Clock;
 import wold.runtime.PriorityTask;
+import wold.runtime.Routes;
 
 /**
- * The links that several loops share, owned by one thread. It merges their frames for each link, and sends the oldest ones
- * within a budget of frames per second, so that packets grow larger instead of more frequent. Below the budget nothing
- * waits.
+ * The links that up to three loops share, owned by one thread. It merges their frames for each link, and sends them
+ * within a budget of frames per second, so that packets grow larger instead of more frequent. Links with a backlog divide
+ * the budget in proportion to their weights. Below the budget nothing waits.
  */
 public final class SharedLinks {
     /** Longer than an iteration of a busy loop, which could otherwise not spend its budget. */
     private static final long BURST_NANOS = MILLISECONDS.toNanos(20);
 
-    /** Takes a loop's frame, which is valid only during the call. One with priority is sent outside the budget. */
-    interface Sink {
-        void acceptFrame(int nodeId, ByteWriter frame, boolean hasPriority);
+    private static final class Link {
+        final int nodeId;
+        long lastSendNanos = Long.MIN_VALUE / 2;
+        double weight;
+        boolean hasFrame;
+
+        Link(int nodeId) {
+            this.nodeId = nodeId;
+        }
+
+        double computeWeightedAge(long nowNanos) {
+            return (nowNanos - lastSendNanos) * weight;
+        }
     }
 
     private final FrameOutbox outbox;
-    private final Executor owner;
+    private final @Nullable Executor linkThread;
     private final Clock clock;
-    private final long nanosPerFrame;
+    private final IntSupplier framesPerSecond;
+    private final Int2ObjectHashMap<Link> linkByNodeId = new Int2ObjectHashMap<>();
+    private final List<Link> waitingLinks = new ArrayList<>();
     /** The time through which the budget is spent. */
     private long spentNanos;
 
-    SharedLinks(FrameOutbox.Sink sink, Executor owner, Clock clock, int framesPerSecond) {
+    SharedLinks(FrameOutbox.Sink sink, @Nullable Executor linkThread, Clock clock, IntSupplier framesPerSecond) {
         outbox = new FrameOutbox(sink);
-        this.owner = owner;
+        this.linkThread = linkThread;
         this.clock = clock;
-        nanosPerFrame = SECONDS.toNanos(1) / framesPerSecond;
+        this.framesPerSecond = framesPerSecond;
         spentNanos = clock.getNanos();
     }
 
@@ -43,32 +61,56 @@ public final class SharedLinks {
             return;
         }
         long nowNanos = clock.getNanos();
+        long nanosPerFrame = SECONDS.toNanos(1) / framesPerSecond.getAsInt();
         spentNanos = Math.max(spentNanos, nowNanos - BURST_NANOS - nanosPerFrame);
         for (; spentNanos + nanosPerFrame <= nowNanos && hasFrames(); spentNanos += nanosPerFrame) {
-            outbox.flushOldestFrame();
+            sendFrame(selectNextLink(nowNanos), nowNanos);
         }
     }
 
     public boolean hasFrames() {
-        return outbox.hasMessages();
+        return !waitingLinks.isEmpty();
     }
 
-    /** Only the owner may call it. */
-    void addFrame(int nodeId, ByteWriter frame, boolean hasPriority) {
-        addMessages(nodeId, frame.getArray(), frame.getLength(), hasPriority);
-    }
-
-    /** Any thread may call it. */
-    void postFrame(int nodeId, ByteWriter frame, boolean hasPriority) {
-        byte[] copy = frame.toByteArray();
-        Runnable task = () -> addMessages(nodeId, copy, copy.length, hasPriority);
-        owner.execute(hasPriority ? new PriorityTask(task) : task);
-    }
-
-    private void addMessages(int nodeId, byte[] array, int length, boolean hasPriority) {
-        outbox.appendMessages(nodeId, array, length);
-        if (hasPriority) {
-            outbox.flushFrame(nodeId);
+    /** A loop calls it with a frame that is valid only during the call, and a weight as in {@link Routes}. */
+    void submitFrame(int nodeId, ByteWriter frame, double weight) {
+        if (linkThread == null) {
+            addMessages(nodeId, frame.getArray(), frame.getLength(), weight);
+            return;
         }
+        byte[] copy = frame.toByteArray();
+        Runnable task = () -> addMessages(nodeId, copy, copy.length, weight);
+        linkThread.execute(weight == Routes.UNLIMITED_WEIGHT ? new PriorityTask(task) : task);
+    }
+
+    private void addMessages(int nodeId, byte[] array, int length, double weight) {
+        outbox.appendMessages(nodeId, array, length);
+        Link link = linkByNodeId.computeIfAbsent(nodeId, Link::new);
+        link.weight = weight;
+        if (!link.hasFrame) {
+            link.hasFrame = true;
+            waitingLinks.add(link);
+        }
+        if (weight == Routes.UNLIMITED_WEIGHT) {
+            sendFrame(link, clock.getNanos());
+        }
+    }
+
+    private Link selectNextLink(long nowNanos) {
+        Link next = waitingLinks.getFirst();
+        for (int index = 1; index < waitingLinks.size(); index++) {
+            Link link = waitingLinks.get(index);
+            if (link.computeWeightedAge(nowNanos) > next.computeWeightedAge(nowNanos)) {
+                next = link;
+            }
+        }
+        return next;
+    }
+
+    private void sendFrame(Link link, long nowNanos) {
+        waitingLinks.remove(link);
+        link.hasFrame = false;
+        link.lastSendNanos = nowNanos;
+        outbox.flushFrame(link.nodeId);
     }
 }

@@ -3,6 +3,7 @@ package wold.transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.runtime.ByteWriter;
@@ -41,7 +42,7 @@ public final class Transport implements Network.Receiver {
         this.network = network;
         clock = contexts.getFirst().clock();
         sharedFramesPerSecond = settings.sharedFramesPerSecond();
-        detector = new FailureDetector(contexts.getFirst(), network, settings, clusterClock);
+        detector = new FailureDetector(contexts.getFirst(), (nodeId, frame) -> getLoop(0).sendProbes(nodeId, frame), settings, clusterClock);
         for (LoopContext context : contexts) {
             loops.add(new LoopTransport(this, context, settings));
         }
@@ -52,11 +53,20 @@ public final class Transport implements Network.Receiver {
         return loopCount == 1 ? 0 : Math.ceilDiv(loopCount, LOOPS_PER_LINK_THREAD);
     }
 
-    /** Moves the shared links of {@link #LOOPS_PER_LINK_THREAD} loops from loop 0 to {@code thread}, before any loop runs. */
-    public SharedLinks attachLinkThread(int threadIndex, Executor thread) {
-        SharedLinks links = createSharedLinks(Network.FIRST_LINK_LANE + threadIndex, thread);
+    /**
+     * Creates the links that {@link #LOOPS_PER_LINK_THREAD} loops share, before any loop runs. Their owner flushes them
+     * after each of its iterations.
+     *
+     * @param linkThread the owner, or null if the node's only loop is
+     */
+    public SharedLinks attachLinkOwner(int ownerIndex, @Nullable Executor linkThread) {
+        var links = new SharedLinks(
+                (nodeId, frame) -> sendFrame(Network.FIRST_LINK_LANE + ownerIndex, nodeId, frame),
+                linkThread,
+                clock,
+                () -> sharedFramesPerSecond);
         loops.stream()
-                .skip((long) threadIndex * LOOPS_PER_LINK_THREAD)
+                .skip((long) ownerIndex * LOOPS_PER_LINK_THREAD)
                 .limit(LOOPS_PER_LINK_THREAD)
                 .forEach(loop -> loop.setSharedLinks(links));
         return links;
@@ -108,8 +118,8 @@ public final class Transport implements Network.Receiver {
         detector.postConnectionFailure(nodeId);
     }
 
-    SharedLinks createSharedLinks(int lane, Executor owner) {
-        return new SharedLinks((nodeId, frame) -> sendFrame(lane, nodeId, frame), owner, clock, sharedFramesPerSecond);
+    void sendProbeFrame(int nodeId, ByteWriter frame) {
+        network.sendFrame(Network.PROBE_LANE, nodeId, frame.getArray(), frame.getLength());
     }
 
     void sendFrame(int lane, int nodeId, ByteWriter frame) {

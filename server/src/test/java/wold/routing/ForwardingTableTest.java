@@ -24,7 +24,7 @@ class ForwardingTableTest {
     private final Map<Integer, ForwardingTable> tableByNodeId = new HashMap<>();
 
     @ParameterizedTest
-    @CsvSource({"3, 1, 8", "8, 2, 17", "100, 4, 29", "300, 5, 33"})
+    @CsvSource({"3, 1, 8", "8, 2, 17", "100, 3, 20", "250, 4, 20"})
     void boundsHopsAndLinks(int nodesPerSite, int maxHopCount, int maxLinkCount) {
         createTables(Topologies.createMembers(nodesPerSite));
         tableByNodeId.forEach((sourceId, table) -> {
@@ -81,20 +81,19 @@ class ForwardingTableTest {
     }
 
     @Test
-    void crossesGridOfRelaysAroundAnyTwoSuspectedOnes() {
-        List<Member> members = Topologies.createMembers(24);
-        List<Integer> relayIds = IntStream.range(101, 124).boxed().toList();
-        relayIds.forEach(id -> members.add(new Member(id, "r" + id, "a", "h" + id + ":7000", "http://h:" + id, true)));
-        createTables(members);
-        assertThat(findPath(1, 22)).containsExactly(101, 102, 107, 22);
-        for (int firstId : relayIds) {
-            for (int secondId : relayIds) {
+    void crossesIncompleteGridAroundAnyTwoSuspectedRelays() {
+        createTables(Topologies.createMembers(23));
+        List<Integer> nodeIds = IntStream.range(0, 23).mapToObj(index -> 3 * index + 1).toList();
+        assertThat(findPath(1, 22)).containsExactly(7, 22);
+        for (int firstId : nodeIds) {
+            for (int secondId : nodeIds) {
                 suspectedIds.clear();
                 suspectedIds.addAll(List.of(firstId, secondId));
-                for (int sourceId = 1; sourceId < 72; sourceId += 3) {
-                    for (int destinationId = 1; destinationId < 72; destinationId += 3) {
+                List<Integer> liveIds = nodeIds.stream().filter(nodeId -> !suspectedIds.contains(nodeId)).toList();
+                for (int sourceId : liveIds) {
+                    for (int destinationId : liveIds) {
                         List<Integer> path = findPath(sourceId, destinationId);
-                        assertThat(path.size() <= 4 && Collections.disjoint(path, suspectedIds))
+                        assertThat(path.size() <= 2 && Collections.disjoint(path, suspectedIds))
                                 .as("path=%s", path)
                                 .isTrue();
                     }
@@ -104,37 +103,41 @@ class ForwardingTableTest {
     }
 
     @Test
-    void spreadsNodesOfSlowRelayInProportionToItsDelay() {
-        createTables(Topologies.createMembers(100));
-        List<Integer> leafIds = tableByNodeId.keySet().stream()
-                .filter(nodeId -> nodeId % 3 == 1
-                        && nodeId > 1
-                        && nodeId < 298
-                        && findPath(nodeId, 298).getFirst() == 1)
-                .toList();
-        Supplier<List<Integer>> listRelays = () ->
-                leafIds.stream().map(nodeId -> findPath(nodeId, 298).getFirst()).toList();
-        delayMillisByNodeId.put(1, 100);
-        assertThat(Collections.frequency(listRelays.get(), 1)).isBetween(1, leafIds.size() - 1);
-        delayMillisByNodeId.put(1, 200);
-        assertThat(listRelays.get()).doesNotContain(1).doesNotHaveDuplicates();
-        leafIds.forEach(nodeId -> assertThat(findPath(298, nodeId)).doesNotContain(1));
-        defaultDelayMillis = 120;
-        assertThat(listRelays.get()).containsOnly(1);
+    void avoidsSlowRelayUnlessOtherDimensionIsSlower() {
+        createTables(Topologies.createMembers(25));
+        delayMillisByNodeId.put(7, 90);
+        assertThat(findPath(1, 22)).containsExactly(7, 22);
+        delayMillisByNodeId.put(7, 200);
+        assertThat(findPath(1, 22)).containsExactly(16, 22);
+        defaultDelayMillis = 220;
+        assertThat(findPath(1, 22)).containsExactly(7, 22);
     }
 
     @Test
-    void relaysThroughOneGatewayOnlyNodePerHost() {
-        List<Member> members = Topologies.createMembers(6);
-        members.add(new Member(101, "r0", "a", "first:7000", "http://first:8000", true));
-        members.add(new Member(102, "r1", "a", "first:7001", "http://first:8001", true));
-        members.add(new Member(103, "r2", "a", "second:7000", "http://second:8000", true));
+    void linksMachinesThroughTheirFirstNodesWithShards() {
+        List<Member> members = Topologies.createMembers(18);
+        members.add(new Member(101, "g", "a", "shared:7000", "http://shared:8000", true));
+        members.add(new Member(102, "first", "a", "shared:7001", "http://shared:8001"));
+        members.add(new Member(103, "second", "a", "shared:7002", "http://shared:8002"));
         createTables(members);
-        assertThat(findPath(1, 10)).containsExactly(101, 103, 10);
-        assertThat(findPath(1, 7)).containsExactly(101, 7);
-        assertThat(findPath(2, 10)).containsExactly(1, 101, 103, 10);
-        suspectedIds.addAll(List.of(101, 103));
-        assertThat(findPath(1, 4)).containsExactly(4);
+        assertThat(findPath(1, 103)).containsExactly(102, 103);
+        assertThat(findPath(101, 1)).containsExactly(102, 1);
+        assertThat(findPath(101, 103)).containsExactly(103);
+        assertThat(tableByNodeId.get(101).getLinkWeight(102)).isInfinite();
+
+        suspectedIds.add(102);
+        assertThat(findPath(101, 1)).containsExactly(103, 1);
+        delayMillisByNodeId.put(103, -1);
+        assertThat(tableByNodeId.get(1).getNextHop(103)).isEqualTo(102);
+        delayMillisByNodeId.clear();
+        assertThat(findPath(1, 103)).containsExactly(103);
+    }
+
+    @Test
+    void weightsLinkBetweenSitesBySquareRootOfLinkCounts() {
+        createTables(Topologies.createMembers(19));
+        assertThat(tableByNodeId.get(1).getLinkWeight(2)).isEqualTo(3);
+        assertThat(tableByNodeId.get(1).getLinkWeight(4)).isEqualTo(1);
     }
 
     private void createTables(List<Member> members) {
@@ -145,7 +148,7 @@ class ForwardingTableTest {
                     new ForwardingTable(
                             member,
                             topology,
-                            new ForwardingSettings(4, 17),
+                            new ForwardingSettings(4, 18),
                             clock,
                             nodeId -> nodeId != member.id() && suspectedIds.contains(nodeId),
                             nodeId -> nodeId == member.id()

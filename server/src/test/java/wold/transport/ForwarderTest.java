@@ -18,14 +18,13 @@ import wold.runtime.ManualClock;
 import wold.runtime.Network;
 import wold.runtime.Routes;
 
-/** Nodes 1, 2 and 3 have two loops each and form a line, so node 2 forwards between the others. */
+/** Nodes 1, 2 and 3 have two loops each and form a line, so node 2 forwards between the others. Node 1 is in another site. */
 class ForwarderTest {
     private static final int LOOP_COUNT = 2;
     private static final int TYPE = 48;
 
     private record Delivery(int loopIndex, int senderId, int address, int value) {}
 
-    private boolean hasRelays;
     private final ManualClock clock = new ManualClock();
     private final Endpoint first = new Endpoint(1);
     private final Endpoint middle = new Endpoint(2);
@@ -53,16 +52,16 @@ class ForwarderTest {
         assertThat(first.dataFrameCount).isEqualTo(TransportSettings.DEFAULT.sharedFramesPerSecond());
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void learnsOfSilentNodeFromItsLastHopWithoutPinging(boolean usesRelays) {
-        hasRelays = usesRelays;
+    @Test
+    void learnsOfSilentNodeFromItsLastHopWithoutPinging() {
         Forwarder forwarder = first.forwarders.getLast();
         advanceTime(
                 1000 * MILLISECOND, () -> assertThat(forwarder.isSuspected(3)).isFalse());
         assertThat(first.dataFrameCount).isZero();
         advanceTime(1000 * MILLISECOND, () -> first.sendValue(1, 3, 0, 0));
         assertThat(forwarder.isSuspected(3)).isFalse();
+        assertThat(first.probeFrameCount).isPositive();
+        assertThat(last.probeFrameCount).isZero();
         last.paused = true;
         advanceTime(320 * MILLISECOND, () -> first.sendValue(1, 3, 0, 0));
         assertThat(forwarder.isSuspected(3)).isTrue();
@@ -95,11 +94,13 @@ class ForwarderTest {
     private final class Endpoint implements Network, Routes {
         final int nodeId;
         final Transport transport;
+        final SharedLinks links;
         final List<Forwarder> forwarders = new ArrayList<>();
         final List<Delivery> deliveries = new ArrayList<>();
         final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
         boolean paused;
         int dataFrameCount;
+        int probeFrameCount;
 
         Endpoint(int nodeId) {
             this.nodeId = nodeId;
@@ -114,6 +115,7 @@ class ForwarderTest {
                             FaultInjector.NONE))
                     .toList();
             transport = new Transport(contexts, this, TransportSettings.DEFAULT);
+            links = transport.attachLinkOwner(0, tasks::add);
             for (LoopContext context : contexts) {
                 LoopTransport loop = transport.getLoop(context.loopIndex());
                 forwarders.add(loop.createForwarder(this));
@@ -134,6 +136,7 @@ class ForwarderTest {
             transport.getLoop(0).tick();
             IntStream.range(0, LOOP_COUNT)
                     .forEach(index -> transport.getLoop(index).flush());
+            links.flushFrames();
         }
 
         @Override
@@ -147,13 +150,19 @@ class ForwarderTest {
         }
 
         @Override
-        public boolean hasRelays() {
-            return hasRelays;
+        public double getLinkWeight(int peerId) {
+            return 1;
+        }
+
+        @Override
+        public boolean isInOwnSite(int peerId) {
+            return nodeId != 1 && peerId != 1;
         }
 
         @Override
         public void sendFrame(int lane, int receiverId, byte[] array, int length) {
             dataFrameCount += lane == PROBE_LANE ? 0 : 1;
+            probeFrameCount += lane == PROBE_LANE ? 1 : 0;
             endpoints.get(receiverId - 1).transport.receiveFrame(nodeId, Arrays.copyOf(array, length));
         }
 

@@ -3,6 +3,9 @@ package wold.simulation;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wold.transport.SharedLinks;
+import wold.transport.Transport;
 import wold.node.NodeLoop;
 import wold.runtime.ResourceMeter;
 import wold.transaction.client.Database;
@@ -18,6 +21,7 @@ final class SimulatedLoop implements Executor, ResourceMeter {
     private final SimulationSettings settings;
     private final int loopIndex;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private @Nullable SharedLinks links;
     private boolean iterationScheduled;
     private long tickDueNanos;
     private long chargedNanos;
@@ -42,6 +46,15 @@ final class SimulatedLoop implements Executor, ResourceMeter {
 
     boolean ownsShard(int shard) {
         return shard % process.loops.size() == loopIndex;
+    }
+
+    /** Gives the shared links the same owners as in production. */
+    void attachLinkOwner() {
+        if (Transport.countLinkThreads(process.loops.size()) == 0) {
+            links = process.getNode().getTransport().attachLinkOwner(0, null);
+        } else if (loopIndex % Transport.LOOPS_PER_LINK_THREAD == 0) {
+            var _ = new SimulatedLinkThread(process, loopIndex / Transport.LOOPS_PER_LINK_THREAD);
+        }
     }
 
     void startLoop() {
@@ -119,6 +132,9 @@ final class SimulatedLoop implements Executor, ResourceMeter {
 
     private void finishIteration() {
         getNodeLoop().flush();
+        if (links != null) {
+            links.flushFrames();
+        }
         busyUntilNanos = scheduler.getNanos() + chargedNanos;
         chargedNanos = 0;
         if (getNodeLoop().getLoadControl().getQueue().hasRunnableWrites()) {

@@ -87,6 +87,7 @@ final class SimulatedProcess {
         scheduler.printTrace(() -> machine + " loopCount=" + loopCount + " " + settings.storage() + settings.raft());
         runTask(() -> {
             node = new Node(cluster.createIdentity(machine), settings, environment);
+            loops.forEach(SimulatedLoop::attachLinkOwner);
             machine.disk.isFormatted = true;
             loops.forEach(SimulatedLoop::startLoop);
         });

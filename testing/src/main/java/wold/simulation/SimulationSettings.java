@@ -167,7 +167,7 @@ record SimulationSettings(
     /** The short token window allows for the delay of one hop only. */
     private static ForwardingSettings drawForwardingSettings(Scheduler scheduler, TransactionSettings transaction) {
         return transaction.tokenRetentionMillis() != SHORT_RETENTION_MILLIS && scheduler.drawChance(0.3)
-                ? new ForwardingSettings(2, scheduler.random.nextInt(2, 5))
+                ? new ForwardingSettings(2, scheduler.random.nextInt(3))
                 : ForwardingSettings.DEFAULT;
     }
 

@@ -87,11 +87,13 @@ final class Lane {
             return;
         }
         eventLoop.schedule(() -> connectionByNodeId.remove(nodeId, connection), RECONNECT_DELAY_MILLIS, MILLISECONDS);
-        if (!failed || laneIndex != Network.PROBE_LANE) {
+        PeerIdentity peer = network.findIdentity(nodeId);
+        boolean isInOwnSite = peer != null && peer.site().equals(network.settings.self().site());
+        boolean carriesProbes = laneIndex == Network.PROBE_LANE || (laneIndex == Network.FIRST_LINK_LANE && isInOwnSite);
+        if (!failed || !carriesProbes) {
             return;
         }
         InjectedConditions conditions = network.settings.conditions();
-        PeerIdentity peer = network.findIdentity(nodeId);
         if (peer == null || !conditions.isPartitioned(network.settings.self(), peer)) {
             long delayNanos = peer == null ? 0 : conditions.getDelayNanos(peer);
             eventLoop.schedule(() -> network.getReceiver().onConnectionFailed(nodeId), delayNanos, NANOSECONDS);

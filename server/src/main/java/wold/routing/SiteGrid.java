@@ -1,0 +1,154 @@
+package wold.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.agrona.collections.Int2IntHashMap;
+
+/**
+ * The paths inside one site, as one of its nodes sees them. Each machine is a vertex of a grid, and its coordinates are the
+ * digits of its index in base {@code radix}. It has a link to each machine that differs in one digit, so a message takes
+ * one hop per digit. The machine's first node, its <em>relay</em>, holds those links for all its nodes.
+ *
+ * <p>In a site whose nodes can all have a link to each other, every node is a vertex and the grid has one dimension.
+ */
+final class SiteGrid {
+    /** A relay whose round trips exceed the lowest one by more is used only if every other dimension's is slower. */
+    private static final long SLOW_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+    private final int ownId;
+    private final IntPredicate isSuspected;
+    private final IntToLongFunction delayNanos;
+    private final int[][] nodeIdsByVertex;
+    private final Int2IntHashMap vertexByNodeId = new Int2IntHashMap(-1);
+    private final int ownVertex;
+    private final int radix;
+    private final int[] neighborIds;
+
+    /** {@code members} includes the node {@code ownId}. {@code delayNanos} is negative until a node has answered a ping. */
+    SiteGrid(int ownId, List<Member> members, int maxLinkCount, IntPredicate isSuspected, IntToLongFunction delayNanos) {
+        this.ownId = ownId;
+        this.isSuspected = isSuspected;
+        this.delayNanos = delayNanos;
+        Function<Member, String> vertexKey = members.size() - 1 <= maxLinkCount ? Member::name : SiteGrid::getHost;
+        nodeIdsByVertex = members.stream()
+                .collect(Collectors.groupingBy(vertexKey, LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .map(group -> group.stream()
+                        .sorted(Comparator.comparing(Member::gatewayOnly))
+                        .mapToInt(Member::id)
+                        .toArray())
+                .toArray(int[][]::new);
+        for (int vertex = 0; vertex < nodeIdsByVertex.length; vertex++) {
+            for (int nodeId : nodeIdsByVertex[vertex]) {
+                vertexByNodeId.put(nodeId, vertex);
+            }
+        }
+        ownVertex = vertexByNodeId.get(ownId);
+        radix = selectRadix(nodeIdsByVertex.length, maxLinkCount);
+        neighborIds = IntStream.range(0, nodeIdsByVertex.length)
+                .filter(vertex -> countDifferentDigits(vertex) == 1)
+                .map(vertex -> nodeIdsByVertex[vertex][0])
+                .toArray();
+    }
+
+    /** Returns the number of the machine's links to other machines. */
+    int getLinkCount() {
+        return neighborIds.length;
+    }
+
+    boolean hasNode(int nodeId) {
+        return vertexByNodeId.containsKey(nodeId);
+    }
+
+    boolean isInOwnVertex(int nodeId) {
+        return vertexByNodeId.get(nodeId) == ownVertex;
+    }
+
+    /** Queries the next hops, which keeps them monitored. Otherwise a message on an idle path finds dead ones in turn. */
+    void refreshMonitors() {
+        if (selectOwnRelay() == ownId) {
+            for (int nodeId : neighborIds) {
+                boolean _ = isSuspected.test(nodeId);
+            }
+        }
+    }
+
+    /** Returns {@code nodeId} itself if it is not in the grid, or if the relays of all shortest paths are suspected. */
+    int getNextHop(int nodeId) {
+        int vertex = vertexByNodeId.get(nodeId);
+        if (vertex < 0 || vertex == ownVertex) {
+            return nodeId;
+        }
+        int ownRelayId = selectOwnRelay();
+        if (ownRelayId != ownId) {
+            return ownRelayId;
+        }
+        int bestId = nodeId;
+        long bestDelayNanos = Long.MAX_VALUE;
+        for (int stride = 1; stride < nodeIdsByVertex.length && bestDelayNanos > SLOW_DELAY_NANOS; stride *= radix) {
+            int nextVertex = ownVertex + (vertex / stride % radix - ownVertex / stride % radix) * stride;
+            if (nextVertex == vertex) {
+                return selectLastHop(nodeIdsByVertex[vertex][0], nodeId);
+            }
+            // The grid's last row is incomplete, but at least one dimension leads to a vertex that exists.
+            if (nextVertex != ownVertex && nextVertex < nodeIdsByVertex.length) {
+                int relayId = nodeIdsByVertex[nextVertex][0];
+                long relayDelayNanos = isSuspected.test(relayId) ? Long.MAX_VALUE : delayNanos.applyAsLong(relayId);
+                if (relayDelayNanos < bestDelayNanos) {
+                    bestId = relayId;
+                    bestDelayNanos = relayDelayNanos;
+                }
+            }
+        }
+        return bestId;
+    }
+
+    /** The nodes of a machine mostly fail together, so a suspected relay stands for them until they have answered. */
+    private int selectLastHop(int relayId, int nodeId) {
+        return relayId == nodeId || (isSuspected.test(relayId) && delayNanos.applyAsLong(nodeId) >= 0)
+                ? nodeId
+                : relayId;
+    }
+
+    private int selectOwnRelay() {
+        for (int nodeId : nodeIdsByVertex[ownVertex]) {
+            if (nodeId == ownId || !isSuspected.test(nodeId)) {
+                return nodeId;
+            }
+        }
+        return ownId;
+    }
+
+    private int countDifferentDigits(int vertex) {
+        int digitCount = 0;
+        for (int stride = 1; stride < nodeIdsByVertex.length; stride *= radix) {
+            digitCount += vertex / stride % radix == ownVertex / stride % radix ? 0 : 1;
+        }
+        return digitCount;
+    }
+
+    /** Returns the radix of the grid with the fewest dimensions that needs at most {@code maxLinkCount} links, or 2. */
+    private static int selectRadix(int vertexCount, int maxLinkCount) {
+        int radix = vertexCount;
+        for (int dimensionCount = 1; radix > 2 && dimensionCount * (radix - 1) > maxLinkCount; ) {
+            dimensionCount++;
+            while (Math.pow(radix - 1, dimensionCount) >= vertexCount) {
+                radix--;
+            }
+        }
+        return radix;
+    }
+
+    private static String getHost(Member member) {
+        return member.peerAddress().substring(0, member.peerAddress().lastIndexOf(':') + 1);
+    }
+}
