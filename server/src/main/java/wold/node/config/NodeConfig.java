@@ -92,7 +92,7 @@ public record NodeConfig(
 
     public List<String> createJvmOptions() {
         return Stream.concat(
-                        resources.createJvmOptions(identity.self().gatewayOnly()).stream(),
+                        resources.createJvmOptions().stream(),
                         warmUp ? WarmUp.JVM_OPTIONS.stream() : Stream.of())
                 .toList();
     }

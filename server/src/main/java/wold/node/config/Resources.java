@@ -124,7 +124,7 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
     }
 
     /** Returns the options of the node's JVM. journal/event-loop.md has the reasons. */
-    public List<String> createJvmOptions(boolean isGatewayOnly) {
+    public List<String> createJvmOptions() {
         long heapMib = getHeapBytes() >> 20;
         List<String> options = new ArrayList<>(COMMON_JVM_OPTIONS);
         options.addAll(List.of(
@@ -156,9 +156,8 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
                 "-Dio.netty.leakDetection.level=disabled",
                 "-Dio.netty.allocator.type=pooled"));
         if (sharesCore) {
-            // On a part of a core the optimizing compiler takes minutes for all but a relay's little code
-            // (journal/thousand-machines.md).
-            options.add("-XX:TieredStopAtLevel=" + (isGatewayOnly ? 4 : 1));
+            // On a part of a core the optimizing compiler takes minutes (journal/thousand-machines.md).
+            options.add("-XX:TieredStopAtLevel=1");
             // The defaults cause full collections while classes are loaded and compiled.
             options.addAll(List.of("-XX:MetaspaceSize=128m", "-XX:ReservedCodeCacheSize=256m"));
         } else {

@@ -73,12 +73,14 @@ final class Lane {
      * Sends over an accepted connection too, so that TCP acknowledgements travel with data. If both nodes dialed, both
      * settle on the connection that the lower node id opened, and the other one closes when it is idle.
      */
-    void adoptConnection(int nodeId, PeerConnection accepted) {
+    void adoptConnection(int nodeId, PeerConnection established) {
         PeerConnection current = connectionByNodeId.get(nodeId);
-        if (current == null
-                || !current.isEstablishedByDialing()
-                || nodeId < network.settings.self().nodeId()) {
-            connectionByNodeId.put(nodeId, accepted);
+        boolean hasLowerId = network.settings.self().nodeId() < nodeId;
+        boolean isPreferred = established.isEstablishedByDialing()
+                ? hasLowerId
+                : !hasLowerId || current == null || !current.isEstablishedByDialing();
+        if (isPreferred) {
+            connectionByNodeId.put(nodeId, established);
         }
     }
 
