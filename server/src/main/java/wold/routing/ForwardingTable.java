@@ -13,16 +13,19 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import wold.runtime.Clock;
+import wold.runtime.PeerStatus;
 import wold.runtime.Routes;
 
 /**
  * Bounds the number of nodes that one node exchanges transaction messages with, so that they batch.
  *
- * <p>A message for another site crosses to a replica peer there, on a link that carries the log anyway. Inside a site it
- * follows the {@link SiteGrid}. A suspected hop is skipped. Nodes need not agree on the hops, because every node forwards
- * whatever it receives.
+ * <p>Inside a site, a message follows the {@link SiteGrid}. It crosses between sites from one replica peer to another, on
+ * a link that carries the log anyway: at once, or from an exit node if the destination's site leads and has relays. A
+ * request and its reply then both use the followers' grid, which has more spare CPU. A suspected hop is skipped. Nodes
+ * need not agree on the hops, because every node forwards whatever it receives.
  */
 public final class ForwardingTable implements Routes {
     private static final int ENTRY_NODE_COUNT = 3;
@@ -39,6 +42,7 @@ public final class ForwardingTable implements Routes {
     /** For a node of another site, how messages enter that site. */
     private final Int2ObjectHashMap<EntryPath> entryPathByNodeId = new Int2ObjectHashMap<>();
 
+    private final Int2IntHashMap exitIdByNodeId = new Int2IntHashMap(PeerStatus.NO_NODE);
     private SiteGrid grid;
     private double crossSiteWeight;
     private boolean forwardsMessages;
@@ -68,19 +72,29 @@ public final class ForwardingTable implements Routes {
                         Stream.of(self))
                 .sorted(Comparator.comparingInt(Member::id))
                 .collect(Collectors.groupingBy(Member::site));
-        int largestNodeCount = membersBySite.values().stream().mapToInt(List::size).max().orElseThrow();
+        int largestNodeCount =
+                membersBySite.values().stream().mapToInt(List::size).max().orElseThrow();
         forwardsMessages = largestNodeCount >= settings.minForwardingNodeCount();
-        hasRelays = forwardsMessages && largestNodeCount - 1 > settings.maxLinkCount();
+        hasRelays = settings.needsRelays(largestNodeCount);
         List<Member> ownMembers = Objects.requireNonNull(membersBySite.remove(self.site()));
         grid = new SiteGrid(self.id(), ownMembers, settings.maxLinkCount(), isSuspected, delayNanos);
         Int2IntCounterMap shardCountByPeerId = countCommonShards(topology);
         // A transaction waits about equally often for both kinds of link. The mean wait is lowest when each link's
         // frame rate follows the square root of its message rate.
-        crossSiteWeight = Math.max(1, Math.sqrt((double) grid.getLinkCount() / Math.max(2, shardCountByPeerId.size() - 1)));
+        crossSiteWeight =
+                Math.max(1, Math.sqrt((double) grid.getLinkCount() / Math.max(2, shardCountByPeerId.size() - 1)));
         entryPathByNodeId.clear();
         for (List<Member> members : membersBySite.values()) {
             if (members.size() >= settings.minForwardingNodeCount()) {
                 assignEntryNodes(topology, members, shardCountByPeerId);
+            }
+        }
+        exitIdByNodeId.clear();
+        List<String> sites = topology.getLeaderSites();
+        for (int rank = 0; rank < sites.indexOf(self.site()); rank++) {
+            if (settings.needsRelays(
+                    membersBySite.getOrDefault(sites.get(rank), List.of()).size())) {
+                assignExits(topology, sites.get(rank));
             }
         }
     }
@@ -98,7 +112,14 @@ public final class ForwardingTable implements Routes {
             return nodeId;
         }
         EntryPath entryPath = entryPathByNodeId.get(nodeId);
-        return entryPath == null ? grid.getNextHop(nodeId) : entryPath.entryNodes().selectHop(entryPath.preferredId());
+        return entryPath == null
+                ? grid.getNextHop(nodeId)
+                : entryPath.entryNodes().selectHop(entryPath.preferredId());
+    }
+
+    @Override
+    public int getExit(int nodeId) {
+        return hasRelays ? exitIdByNodeId.get(nodeId) : PeerStatus.NO_NODE;
     }
 
     @Override
@@ -130,6 +151,21 @@ public final class ForwardingTable implements Routes {
             }
         }
         return shardCountByPeerId;
+    }
+
+    /** The senders of a site use each replica peer of a destination in proportion to their common shards. */
+    private void assignExits(Topology topology, String site) {
+        Map<Integer, List<Integer>> peerIdsByNodeId = IntStream.rangeClosed(0, topology.getShardCount())
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        shard -> topology.getFirstReplica(shard, site),
+                        Collectors.mapping(
+                                shard -> topology.getFirstReplica(shard, self.site()), Collectors.toList())));
+        peerIdsByNodeId.forEach((nodeId, peerIds) -> {
+            if (!peerIds.contains(self.id())) {
+                exitIdByNodeId.put(nodeId, peerIds.get(Math.floorMod(Hashing.hash(self.id()), peerIds.size())));
+            }
+        });
     }
 
     private void assignEntryNodes(Topology topology, List<Member> members, Int2IntCounterMap shardCountByPeerId) {

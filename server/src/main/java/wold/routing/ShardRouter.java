@@ -43,6 +43,7 @@ public final class ShardRouter implements Router {
     private int[] fallbackProbeIds = {};
 
     private boolean majorityReachable = true;
+    private boolean majorityQueried;
     private long nextProbeRefreshNanos = Long.MIN_VALUE;
 
     public ShardRouter(
@@ -105,13 +106,23 @@ public final class ShardRouter implements Router {
         return probeIds;
     }
 
-    /** Each query costs a ping, so the probes after the first reachable one are only kept monitored. */
+    /** Each query costs a ping, so a loop without requests queries its probes only to keep them monitored. */
     public void tick() {
-        boolean reachable = probeIds.length == 0;
         boolean refreshesProbes = clock.getNanos() >= nextProbeRefreshNanos;
         if (refreshesProbes) {
             nextProbeRefreshNanos = clock.getNanos() + PROBE_REFRESH_NANOS;
         }
+        if (refreshesProbes || majorityQueried || !majorityReachable) {
+            majorityQueried = false;
+            majorityReachable = canReachProbe(refreshesProbes);
+        }
+        suspectedSinceNanosByNodeId
+                .keySet()
+                .removeIf(nodeId -> topology.hasState(nodeId, NodeEntry.State.REMOVED) || !isSuspected.test(nodeId));
+    }
+
+    private boolean canReachProbe(boolean refreshesProbes) {
+        boolean reachable = probeIds.length == 0;
         for (int nodeId : probeIds) {
             if (!reachable || refreshesProbes) {
                 reachable |= !isSuspected.test(nodeId);
@@ -120,10 +131,7 @@ public final class ShardRouter implements Router {
         for (int index = 0; !reachable && index < fallbackProbeIds.length; index++) {
             reachable = !isSuspected.test(fallbackProbeIds[index]);
         }
-        majorityReachable = reachable;
-        suspectedSinceNanosByNodeId
-                .keySet()
-                .removeIf(nodeId -> topology.hasState(nodeId, NodeEntry.State.REMOVED) || !isSuspected.test(nodeId));
+        return reachable;
     }
 
     @Override
@@ -182,6 +190,7 @@ public final class ShardRouter implements Router {
 
     @Override
     public boolean canReachMajority() {
+        majorityQueried = true;
         return majorityReachable;
     }
 

@@ -33,20 +33,22 @@ final class SiteGrid {
     private final int[] neighborIds;
 
     /** {@code members} includes the node {@code ownId}. {@code delayNanos} is negative until a node has answered a ping. */
-    SiteGrid(int ownId, List<Member> members, int maxLinkCount, IntPredicate isSuspected, IntToLongFunction delayNanos) {
+    SiteGrid(
+            int ownId, List<Member> members, int maxLinkCount, IntPredicate isSuspected, IntToLongFunction delayNanos) {
         this.ownId = ownId;
         this.isSuspected = isSuspected;
         this.delayNanos = delayNanos;
         Function<Member, String> vertexKey = members.size() - 1 <= maxLinkCount ? Member::name : SiteGrid::getHost;
-        nodeIdsByVertex = members.stream()
-                .collect(Collectors.groupingBy(vertexKey, LinkedHashMap::new, Collectors.toList()))
-                .values()
-                .stream()
-                .map(group -> group.stream()
-                        .sorted(Comparator.comparing(Member::gatewayOnly))
-                        .mapToInt(Member::id)
-                        .toArray())
-                .toArray(int[][]::new);
+        nodeIdsByVertex =
+                members.stream()
+                        .collect(Collectors.groupingBy(vertexKey, LinkedHashMap::new, Collectors.toList()))
+                        .values()
+                        .stream()
+                        .map(group -> group.stream()
+                                .sorted(Comparator.comparing(Member::gatewayOnly))
+                                .mapToInt(Member::id)
+                                .toArray())
+                        .toArray(int[][]::new);
         for (int vertex = 0; vertex < nodeIdsByVertex.length; vertex++) {
             for (int nodeId : nodeIdsByVertex[vertex]) {
                 vertexByNodeId.put(nodeId, vertex);

@@ -8,6 +8,12 @@ public interface Routes {
     /** Returns the node to which a message for {@code nodeId} is sent, which is {@code nodeId} on a direct path. */
     int getNextHop(int nodeId);
 
+    /**
+     * Returns the node of the own site from which a message for {@code nodeId} should cross to that node's site, or
+     * {@link PeerStatus#NO_NODE} if the message starts with {@link #getNextHop}.
+     */
+    int getExit(int nodeId);
+
     /** Returns whether the node's loops send together and at a limited rate, not each by itself. */
     boolean sharesLinks();
 

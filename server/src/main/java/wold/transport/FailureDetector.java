@@ -33,7 +33,8 @@ final class FailureDetector implements PeerStatus {
     private long lastTickNanos;
     private long previousElapsedNanos;
 
-    FailureDetector(LoopContext context, FrameOutbox.Sink probeSink, TransportSettings settings, ClusterClock clusterClock) {
+    FailureDetector(
+            LoopContext context, FrameOutbox.Sink probeSink, TransportSettings settings, ClusterClock clusterClock) {
         this.clusterClock = clusterClock;
         this.context = context;
         this.settings = settings;

@@ -11,7 +11,7 @@ import wold.runtime.Routes;
 
 /**
  * One loop's outbox for messages that follow {@link Routes}. On an indirect path a message travels in an envelope with
- * the same address: the destination, the source, the number of hops so far, the type and the body.
+ * the same address: the destination, the source, the exit node that it has yet to pass, the number of hops so far, the type and the body.
  */
 public final class Forwarder implements Outbox {
     static final int ENVELOPE = 2;
@@ -19,8 +19,8 @@ public final class Forwarder implements Outbox {
     /** The body is the id of a node whose next hop a forwarding node suspects. */
     private static final int UNREACHABLE = 3;
 
-    /** The longest path in three dimensions has six hops. Nodes with different maps or suspicions can add more, or form a cycle. */
-    private static final int MAX_HOP_COUNT = 12;
+    /** A path has up to 6 hops, or 16 if its exit node returns it. Nodes with different maps can form a cycle. */
+    private static final int MAX_HOP_COUNT = 16;
 
     private final LoopContext context;
     private final LoopTransport links;
@@ -38,10 +38,11 @@ public final class Forwarder implements Outbox {
 
     @Override
     public ByteWriter beginMessage(int nodeId, int address, int type) {
-        int hopId = routes.getNextHop(nodeId);
+        int exitId = updateExit(routes.getExit(nodeId), nodeId, context.nodeId());
+        int hopId = getNextHop(nodeId, exitId);
         return hopId == nodeId
                 ? links.beginMessage(nodeId, address, type)
-                : beginEnvelope(hopId, address, nodeId, context.nodeId(), 1, type);
+                : beginEnvelope(hopId, address, nodeId, context.nodeId(), exitId, 1, type);
     }
 
     @Override
@@ -59,6 +60,7 @@ public final class Forwarder implements Outbox {
     void handleEnvelope(int address, ByteReader envelope, MessageHandler handler) {
         int destinationId = envelope.readVarint();
         int sourceId = envelope.readVarint();
+        int exitId = envelope.readVarint();
         int hopCount = envelope.readByte();
         int type = envelope.readByte();
         if (destinationId <= PeerStatus.NO_NODE || sourceId <= PeerStatus.NO_NODE || destinationId == sourceId) {
@@ -69,8 +71,9 @@ public final class Forwarder implements Outbox {
                 counters.droppedFrames().increment();
                 return;
             }
-            int hopId = routes.getNextHop(destinationId);
-            beginEnvelope(hopId, address, destinationId, sourceId, hopCount + 1, type)
+            exitId = updateExit(exitId, destinationId, sourceId);
+            int hopId = getNextHop(destinationId, exitId);
+            beginEnvelope(hopId, address, destinationId, sourceId, exitId, hopCount + 1, type)
                     .writeRaw(envelope.getArray(), envelope.getPosition(), envelope.getRemaining());
             links.endMessage();
             if (type > Transport.MAX_TRANSPORT_TYPE && sourceId != context.nodeId() && detector.isSuspected(hopId)) {
@@ -87,16 +90,35 @@ public final class Forwarder implements Outbox {
         }
     }
 
+    private int getNextHop(int destinationId, int exitId) {
+        return routes.getNextHop(exitId == PeerStatus.NO_NODE ? destinationId : exitId);
+    }
+
+    /**
+     * A message leaves the site here if this node is its exit or suspects the way there. If this node suspects the other
+     * site too, the source becomes the exit, so that one node's broken link affects no other node's requests.
+     */
+    private int updateExit(int exitId, int destinationId, int sourceId) {
+        if (exitId == PeerStatus.NO_NODE
+                || (exitId != context.nodeId() && !detector.isSuspected(routes.getNextHop(exitId)))) {
+            return exitId;
+        }
+        boolean canReturn = exitId != sourceId && sourceId != context.nodeId();
+        return canReturn && detector.isSuspected(routes.getNextHop(destinationId)) ? sourceId : PeerStatus.NO_NODE;
+    }
+
     private void reportUnreachable(int destinationId, int sourceId) {
-        beginEnvelope(routes.getNextHop(sourceId), 0, sourceId, context.nodeId(), 1, UNREACHABLE)
+        beginEnvelope(routes.getNextHop(sourceId), 0, sourceId, context.nodeId(), PeerStatus.NO_NODE, 1, UNREACHABLE)
                 .writeVarint(destinationId);
         links.endMessage();
     }
 
-    private ByteWriter beginEnvelope(int hopId, int address, int destinationId, int sourceId, int hopCount, int type) {
+    private ByteWriter beginEnvelope(
+            int hopId, int address, int destinationId, int sourceId, int exitId, int hopCount, int type) {
         return links.beginMessage(hopId, address, ENVELOPE)
                 .writeVarint(destinationId)
                 .writeVarint(sourceId)
+                .writeVarint(exitId)
                 .writeByte(hopCount)
                 .writeByte(type);
     }

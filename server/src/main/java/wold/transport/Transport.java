@@ -42,7 +42,8 @@ public final class Transport implements Network.Receiver {
         this.network = network;
         clock = contexts.getFirst().clock();
         sharedFramesPerSecond = settings.sharedFramesPerSecond();
-        detector = new FailureDetector(contexts.getFirst(), (nodeId, frame) -> getLoop(0).sendProbes(nodeId, frame), settings, clusterClock);
+        detector = new FailureDetector(
+                contexts.getFirst(), (nodeId, frame) -> getLoop(0).sendProbes(nodeId, frame), settings, clusterClock);
         for (LoopContext context : contexts) {
             loops.add(new LoopTransport(this, context, settings));
         }

@@ -9,7 +9,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,13 +82,16 @@ class ForwardingTableTest {
     @Test
     void crossesIncompleteGridAroundAnyTwoSuspectedRelays() {
         createTables(Topologies.createMembers(23));
-        List<Integer> nodeIds = IntStream.range(0, 23).mapToObj(index -> 3 * index + 1).toList();
+        List<Integer> nodeIds =
+                IntStream.range(0, 23).mapToObj(index -> 3 * index + 1).toList();
         assertThat(findPath(1, 22)).containsExactly(7, 22);
         for (int firstId : nodeIds) {
             for (int secondId : nodeIds) {
                 suspectedIds.clear();
                 suspectedIds.addAll(List.of(firstId, secondId));
-                List<Integer> liveIds = nodeIds.stream().filter(nodeId -> !suspectedIds.contains(nodeId)).toList();
+                List<Integer> liveIds = nodeIds.stream()
+                        .filter(nodeId -> !suspectedIds.contains(nodeId))
+                        .toList();
                 for (int sourceId : liveIds) {
                     for (int destinationId : liveIds) {
                         List<Integer> path = findPath(sourceId, destinationId);
@@ -131,6 +133,15 @@ class ForwardingTableTest {
         assertThat(tableByNodeId.get(1).getNextHop(103)).isEqualTo(102);
         delayMillisByNodeId.clear();
         assertThat(findPath(1, 103)).containsExactly(103);
+    }
+
+    @Test
+    void leavesFollowerSiteFromReplicaPeerOfDestination() {
+        createTables(Topologies.createMembers(25));
+        assertThat(tableByNodeId.get(2).getExit(22)).isEqualTo(23);
+        assertThat(tableByNodeId.get(23).getExit(22)).isZero();
+        assertThat(tableByNodeId.get(22).getExit(2)).isZero();
+        assertThat(findPath(22, 2)).containsExactly(23, 17, 2);
     }
 
     @Test

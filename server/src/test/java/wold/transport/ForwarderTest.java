@@ -10,8 +10,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import wold.runtime.FaultInjector;
 import wold.runtime.LoopContext;
 import wold.runtime.ManualClock;
@@ -72,6 +70,25 @@ class ForwarderTest {
     }
 
     @Test
+    void crossesFromExitNodeOrElseFromSource() {
+        middle.exitId = 3;
+        middle.isolatedId = 1;
+        middle.sendValue(0, 1, 0, 1);
+        advanceTime(10 * MILLISECOND, () -> {});
+        assertThat(first.deliveries).containsExactly(new Delivery(0, 2, 0, 1));
+
+        middle.isolatedId = 0;
+        last.isolatedId = 1;
+        advanceTime(1000 * MILLISECOND, () -> middle.sendValue(0, 1, 0, 2));
+        assertThat(first.deliveries.getLast().value()).isEqualTo(2);
+        assertThat(middle.forwarders.getFirst().isSuspected(1)).isFalse();
+
+        last.paused = true;
+        advanceTime(1000 * MILLISECOND, () -> middle.sendValue(0, 1, 0, 3));
+        assertThat(first.deliveries.getLast().value()).isEqualTo(3);
+    }
+
+    @Test
     void dropsMessageThatTravelsInCycle() {
         first.sendValue(0, 4, 0, 1);
         advanceTime(100 * MILLISECOND, () -> {});
@@ -98,6 +115,8 @@ class ForwarderTest {
         final List<Forwarder> forwarders = new ArrayList<>();
         final List<Delivery> deliveries = new ArrayList<>();
         final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+        int exitId;
+        int isolatedId;
         boolean paused;
         int dataFrameCount;
         int probeFrameCount;
@@ -141,7 +160,12 @@ class ForwarderTest {
 
         @Override
         public int getNextHop(int destinationId) {
-            return nodeId == 2 ? Math.min(destinationId, 3) : 2;
+            return nodeId == 2 || nodeId == middle.exitId ? Math.min(destinationId, 3) : 2;
+        }
+
+        @Override
+        public int getExit(int destinationId) {
+            return exitId;
         }
 
         @Override
@@ -163,7 +187,9 @@ class ForwarderTest {
         public void sendFrame(int lane, int receiverId, byte[] array, int length) {
             dataFrameCount += lane == PROBE_LANE ? 0 : 1;
             probeFrameCount += lane == PROBE_LANE ? 1 : 0;
-            endpoints.get(receiverId - 1).transport.receiveFrame(nodeId, Arrays.copyOf(array, length));
+            if (receiverId != isolatedId) {
+                endpoints.get(receiverId - 1).transport.receiveFrame(nodeId, Arrays.copyOf(array, length));
+            }
         }
 
         @Override

@@ -4,11 +4,11 @@ import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import wold.transport.SharedLinks;
-import wold.transport.Transport;
 import wold.node.NodeLoop;
 import wold.runtime.ResourceMeter;
 import wold.transaction.client.Database;
+import wold.transport.SharedLinks;
+import wold.transport.Transport;
 
 /**
  * Drives one {@link NodeLoop} as its thread does in production: tasks, a tick when one is due, then the flush. The CPU time

@@ -91,9 +91,7 @@ public record NodeConfig(
     }
 
     public List<String> createJvmOptions() {
-        return Stream.concat(
-                        resources.createJvmOptions().stream(),
-                        warmUp ? WarmUp.JVM_OPTIONS.stream() : Stream.of())
+        return Stream.concat(resources.createJvmOptions().stream(), warmUp ? WarmUp.JVM_OPTIONS.stream() : Stream.of())
                 .toList();
     }
 

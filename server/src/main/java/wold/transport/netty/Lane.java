@@ -90,8 +90,10 @@ final class Lane {
         }
         eventLoop.schedule(() -> connectionByNodeId.remove(nodeId, connection), RECONNECT_DELAY_MILLIS, MILLISECONDS);
         PeerIdentity peer = network.findIdentity(nodeId);
-        boolean isInOwnSite = peer != null && peer.site().equals(network.settings.self().site());
-        boolean carriesProbes = laneIndex == Network.PROBE_LANE || (laneIndex == Network.FIRST_LINK_LANE && isInOwnSite);
+        boolean isInOwnSite =
+                peer != null && peer.site().equals(network.settings.self().site());
+        boolean carriesProbes =
+                laneIndex == Network.PROBE_LANE || (laneIndex == Network.FIRST_LINK_LANE && isInOwnSite);
         if (!failed || !carriesProbes) {
             return;
         }
