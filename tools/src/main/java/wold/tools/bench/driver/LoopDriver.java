@@ -45,6 +45,7 @@ final class LoopDriver {
     final RequestDigests digests = new RequestDigests();
     final Audit audit = Audit.createEmpty();
     final LoopClient client;
+    final SettlementQueue settlements;
 
     /** Completes after the last arrival, once no request, retry, duplicate or settlement remains. */
     final CompletableFuture<Boolean> drained = new CompletableFuture<>();
@@ -75,6 +76,7 @@ final class LoopDriver {
         this.share = share;
         this.startNanos = startNanos;
         random = new SplittableRandom(share.randomSeed());
+        settlements = new SettlementQueue(share.ratePerSecond());
         policy = plan.policy();
         clientKind = plan.clientKind();
         writer = new RequestWriter(plan.dataset());
@@ -98,6 +100,7 @@ final class LoopDriver {
         long nowNanos = System.nanoTime();
         long endNanos = startNanos + MILLISECONDS.toNanos(plan.schedule().getEndMillis());
         runDueSteps(nowNanos);
+        settlements.startSettlements(nowNanos, nowNanos >= endNanos);
         if (plan.closedLoopClientCount() > 0) {
             nextArrivalNanos = nowNanos;
             double clientCount = share.clientCount() * plan.schedule().getLoadFactor((double) toRunMillis(nowNanos));

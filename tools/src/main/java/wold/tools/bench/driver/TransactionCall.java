@@ -116,7 +116,7 @@ final class TransactionCall extends ScheduledCall {
         recordArrival(true);
         if (token.isUnsettled()) {
             incrementCounter(Counter.SETTLED);
-            settleToken();
+            driver.settlements.addSettlement(arrivalNanos, this::settleToken);
         }
         driver.releaseClient();
     }
@@ -129,12 +129,15 @@ final class TransactionCall extends ScheduledCall {
     private void settleToken() {
         if (System.nanoTime() - arrivalNanos > SETTLEMENT_LIMIT_NANOS) {
             driver.audit.recordViolation("the outcome of token " + token.id + " stayed unknown for 9 minutes");
+            driver.settlements.finishSettlement();
             return;
         }
         driver.send(site, fallbackOffset, 1, CANCEL_TARGET, token.requestCancellation(), reply -> {
             token.acceptCancelReply(reply);
             if (token.isUnsettled()) {
                 driver.runLater(driver.random.nextInt(MAX_SETTLEMENT_BACKOFF_MILLIS), this::settleToken);
+            } else {
+                driver.settlements.finishSettlement();
             }
         });
     }
