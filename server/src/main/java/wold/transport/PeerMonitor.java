@@ -52,6 +52,9 @@ final class PeerMonitor {
     private long windowRoundTripNanos = Long.MAX_VALUE;
     /** For how long the oldest unanswered ping had waited at the last tick, without this node's own stalls. */
     private long pingWaitNanos;
+
+    /** Whether the peer sent no frame for longer than the maximum timeout during that wait. */
+    private boolean hadOutage;
     /** The timeout that the peer's stalls require. It decreases by the time during which no pong is overdue. */
     private long extendedTimeoutNanos;
 
@@ -111,6 +114,7 @@ final class PeerMonitor {
                 lastFrameNanos = Math.min(lastFrameNanos + stallNanos, nowNanos);
             }
             pingWaitNanos = nowNanos - unansweredSinceNanos;
+            hadOutage |= Math.min(pingWaitNanos, nowNanos - lastFrameNanos) > getMaxTimeoutNanos();
             suspected = suspected || isTimedOut(nowNanos);
             if (delayNanos >= 0) {
                 delayNanos = Math.max(meanDelayNanos, pingWaitNanos - roundTripNanos);
@@ -164,7 +168,8 @@ final class PeerMonitor {
         meanDelayNanos +=
                 (Math.min(sampleNanos - roundTripNanos, settings.suspicionTimeoutNanos()) - meanDelayNanos) / 4;
         delayNanos = meanDelayNanos;
-        if (pingWaitNanos > getMaxTimeoutNanos()) {
+        if (hadOutage) {
+            hadOutage = false;
             extendedTimeoutNanos = 0;
             backlogEndNanos = nowNanos + BACKLOG_FACTOR * settings.suspicionTimeoutNanos();
         } else if (echoNanos >= backlogEndNanos) {
