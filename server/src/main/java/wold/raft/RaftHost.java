@@ -215,7 +215,9 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
             return;
         }
         if (type == RaftMessage.CLOCK_STAMP) {
-            loop.rollbackDetector.handleStamp(senderId, body);
+            if (loop.rollbackDetector.handleStamp(senderId, body)) {
+                loop.sendClockStamp(senderId, address);
+            }
             pollRollback();
             return;
         }

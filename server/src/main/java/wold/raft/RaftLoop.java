@@ -35,7 +35,7 @@ public final class RaftLoop {
     public final PeerStatus peerStatus;
     public final LoopStorage storage;
     public final CommitWitness witness;
-    final RollbackDetector rollbackDetector;
+    public final RollbackDetector rollbackDetector;
     public final ShardPlacement placement;
     final StateMachine.Factory stateMachines;
     public final RaftSettings settings;

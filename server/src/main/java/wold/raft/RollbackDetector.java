@@ -43,10 +43,27 @@ public final class RollbackDetector {
         long boundNanos;
         long boundLocalNanos;
 
-        PeerClock(long processId, long firstNanos) {
+        /** The local time of the last contact. */
+        long contactNanos;
+
+        /** Whether a silence ended at {@code silenceEndNanos}, and the peer has echoed no later stamp. */
+        boolean awaitsEcho;
+
+        long silenceEndNanos;
+
+        PeerClock(long processId, long firstNanos, long localNanos) {
+            contactNanos = localNanos;
             latestNanos = firstNanos;
             beforeGapNanos = firstNanos;
             this.processId = processId;
+        }
+
+        void recordContact(long localNanos) {
+            if (localNanos - contactNanos > MIN_GAP_NANOS) {
+                awaitsEcho = true;
+                silenceEndNanos = localNanos;
+            }
+            contactNanos = localNanos;
         }
 
         long computeUpperBound(long localNanos) {
@@ -84,7 +101,18 @@ public final class RollbackDetector {
         }
     }
 
-    synchronized void handleStamp(int senderId, ByteReader body) {
+    /** Returns whether {@code nodeId} was silent, and may have been restored without having detected that yet. */
+    public synchronized boolean isAwaitingEcho(int nodeId) {
+        PeerClock peer = clocksByNodeId.get(nodeId);
+        if (peer == null) {
+            return false;
+        }
+        peer.recordContact(clock.getNanos());
+        return peer.awaitsEcho;
+    }
+
+    /** Returns whether to answer with a stamp at once, which shortens {@link #isAwaitingEcho} on both nodes. */
+    synchronized boolean handleStamp(int senderId, ByteReader body) {
         long peerProcessId = body.readLong();
         long peerNanos = body.readLong();
         boolean hasEcho = body.hasRemaining() && body.readLong() == processId;
@@ -93,13 +121,16 @@ public final class RollbackDetector {
         long nowNanos = readClock();
         PeerClock peer = clocksByNodeId.get(senderId);
         if (peer == null || peer.processId != peerProcessId) {
-            peer = new PeerClock(peerProcessId, peerNanos);
+            peer = new PeerClock(peerProcessId, peerNanos, nowNanos);
             clocksByNodeId.put(senderId, peer);
         }
         if (peerNanos - peer.latestNanos > MIN_GAP_NANOS) {
             peer.beforeGapNanos = peer.latestNanos;
         }
         peer.latestNanos = Math.max(peer.latestNanos, peerNanos);
+        peer.recordContact(nowNanos);
+        boolean needsAnswer = peer.awaitsEcho;
+        peer.awaitsEcho &= !hasEcho || echoNanos < peer.silenceEndNanos;
         if (hasEcho && (echoNanos > nowNanos || isInGap(echoNanos) || isInGap(earlierEchoNanos))) {
             recordRollback("node=" + senderId + " has a message that this process has not sent");
         } else if (peerNanos - TOLERANCE_NANOS > peer.computeUpperBound(nowNanos)) {
@@ -109,6 +140,7 @@ public final class RollbackDetector {
             peer.boundNanos = peerNanos;
             peer.boundLocalNanos = echoNanos;
         }
+        return needsAnswer;
     }
 
     private boolean isInGap(long nanos) {

@@ -24,6 +24,9 @@ public final class Follower {
     /** Identifies the leader's loop. Valid unless {@code matchLeaderBatch} has been 0 throughout the term. */
     private long leaderNonce;
 
+    /** Whether the leader may have been restored from a memory snapshot. Its entries could then replace committed ones. */
+    private boolean isLeaderUnverified;
+
     private long round;
     private long retainedIndex;
     private long contactNanos;
@@ -237,12 +240,15 @@ public final class Follower {
                         "two leaders: shard=%d, term=%d, senderId=%d, leaderId=%d",
                         group.shard, term, senderId, group.getLeader() != null ? loop.nodeId : sourceId);
             }
-            sourceId = senderId;
+
             loop.sendClockStamp(senderId, group.shard);
+            isLeaderUnverified = true;
+            sourceId = senderId;
             group.transitionToFollower(senderId);
         }
         recordContact();
-        return true;
+        isLeaderUnverified = isLeaderUnverified && loop.rollbackDetector.isAwaitingEcho(senderId);
+        return !isLeaderUnverified;
     }
 
     private void rejectAppend(int epoch, long previousTerm, long previousIndex) {
