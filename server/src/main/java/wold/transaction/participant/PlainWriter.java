@@ -53,13 +53,18 @@ public final class PlainWriter {
                     freeKey = key;
                 } else if (id.matchesEntry(payload, entry.payload())) {
                     if (id.isOvertakenBy(payload, entry.payload())) {
-                        LedgerEntry claim = tokens.findEntry(leader, WriteId.getClaimKey(key));
+                        Digest claimKey = WriteId.getClaimKey(key, payload);
+                        LedgerEntry claim = tokens.findEntry(leader, claimKey);
                         if (claim == null) {
-                            claimRetry(leader, caller, write, WriteId.getClaimKey(key), id.addNonce(payload));
+                            claimRetry(leader, caller, write, claimKey, id.addNonce(payload));
                             return;
                         }
                         if (!id.matchesEntry(payload, claim.payload())) {
                             continue;
+                        }
+                        if (!tokens.isCommitted(leader, claimKey)) {
+                            leader.awaitCommit(() -> resumeWrite(leader, caller, write));
+                            return;
                         }
                     }
                     tokens.replayEntry(leader, caller, key, entry);

@@ -12,8 +12,9 @@ import wold.item.Digest;
  */
 public record WriteId(Digest digest, int firstAttemptNonce) {
     /** Returns the key whose entry has the nonce of the first attempt that the retry at {@code ledgerKey} overtook. */
-    public static Digest getClaimKey(Digest ledgerKey) {
-        return new Digest(~ledgerKey.high(), ~ledgerKey.low());
+    public static Digest getClaimKey(Digest ledgerKey, Digest payload) {
+        // A claim outlives its retry's entry, whose key another payload may then take.
+        return new Digest(~ledgerKey.high() ^ payload.low(), ~ledgerKey.low() ^ payload.high());
     }
 
     /** Returns the ledger keys that the write may have. It takes the first one that no other call has. */

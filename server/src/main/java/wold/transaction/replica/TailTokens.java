@@ -101,12 +101,17 @@ public final class TailTokens {
 
     /** Sends a result that depends on the token's ledger entry. */
     public void replyFromEntry(ShardLeader leader, Caller caller, Digest token, Result result) {
-        UnappliedRecord unapplied = findUnapplied(leader, token);
-        if (unapplied != null && !leader.isCommitted(unapplied.index)) {
+        if (!isCommitted(leader, token)) {
             leader.replyAfterCommit(caller, result);
         } else {
             leader.sendReply(caller, result);
         }
+    }
+
+    /** The token must have an entry. */
+    public boolean isCommitted(ShardLeader leader, Digest token) {
+        UnappliedRecord unapplied = findUnapplied(leader, token);
+        return unapplied == null || leader.isCommitted(unapplied.index);
     }
 
     private @Nullable UnappliedRecord findUnapplied(ShardLeader leader, Digest token) {
