@@ -84,6 +84,11 @@ final class KeySpace {
         return registerKey(partition + "." + generation + "/" + random.nextInt(SORT_KEY_COUNT));
     }
 
+    /** Returns a key of the second table that {@link #drawKey} never returns, in a partition of its own. */
+    String createFreshKeyInSecondTable() {
+        return registerKey(SECOND_TABLE_PREFIX + "fresh" + lastFreshIndex.incrementAndGet() + "/0");
+    }
+
     /** Returns a key that {@link #drawKey} never returns, in a partition of its own. */
     String createFreshKey() {
         return registerKey("fresh" + lastFreshIndex.incrementAndGet() + "/0");

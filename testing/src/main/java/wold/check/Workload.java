@@ -125,6 +125,8 @@ final class Workload implements AutoCloseable {
             runWrite(writes.drawPlainWrite());
         } else if (percentile < 60) {
             runTokenCall();
+        } else if (percentile < 63) {
+            writes.createWriteSkewPair().forEach(write -> startTask(() -> runWrite(write)));
         } else {
             runRead(clients.drawNode(), writes.drawKeys());
         }

@@ -65,6 +65,16 @@ final class WriteFactory {
         return new TrackedWrite(request, false, original.tokenCreationNanos());
     }
 
+    /** Returns two transactions that each create the item whose absence the other checks, so at most one may commit. */
+    List<TrackedWrite> createWriteSkewPair() {
+        List<String> pair =
+                Stream.generate(keys::createFreshKeyInSecondTable).limit(2).toList();
+        return Stream.of(pair, pair.reversed())
+                .map(order -> createTransaction(List.of(
+                        Mutation.createCheck(order.getFirst(), new Condition.Absent()), createCredit(order.getLast()))))
+                .toList();
+    }
+
     /** Returns a transaction without conditions, which only a conflict can cancel. */
     TrackedWrite createCredits(List<String> creditedKeys) {
         return createTransaction(
