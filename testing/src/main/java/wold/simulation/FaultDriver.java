@@ -27,13 +27,15 @@ final class FaultDriver {
     private static final int STORM_LEADER_COUNT = 6;
     private static final long MAX_CLOCK_JUMP_MILLIS = 3_600_000;
 
+    private record DiskCopy(SimulatedDisk.Image image, Runnable restoreMarker) {}
+
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final FaultPlan plan;
     private final ClusterInspector inspector;
     private final NetworkFaults networkFaults;
     private final SimulatedOperator operator;
-    private final Map<Integer, SimulatedDisk.Image> imageByNodeId = new HashMap<>();
+    private final Map<Integer, DiskCopy> copyByNodeId = new HashMap<>();
     private final List<Runnable> pendingRepairs = new ArrayList<>();
     private int damagedSite;
     private boolean active = true;
@@ -258,16 +260,19 @@ final class FaultDriver {
         if (hasUnmountedDisks) {
             return;
         }
-        SimulatedDisk.Image image = imageByNodeId.get(machine.getId());
-        if (image != null) {
+        DiskCopy copy = copyByNodeId.get(machine.getId());
+        if (copy != null) {
             damageDisk(machine, durationNanos, target -> {
-                target.disk.restoreImage(image);
+                target.disk.restoreImage(copy.image());
+                if (scheduler.random.nextBoolean()) {
+                    copy.restoreMarker().run();
+                }
                 inspector.recordRestoredDisk(target);
             });
         }
         for (SimulatedMachine other : cluster.listMachines(ANY_MACHINE)) {
-            if (!other.disk.isDamaged() && (!imageByNodeId.containsKey(other.getId()) || scheduler.drawChance(0.3))) {
-                imageByNodeId.put(other.getId(), other.disk.createImage());
+            if (!other.disk.isDamaged() && (!copyByNodeId.containsKey(other.getId()) || scheduler.drawChance(0.3))) {
+                copyByNodeId.put(other.getId(), new DiskCopy(other.disk.createImage(), other.copyMarker()));
             }
         }
     }

@@ -31,6 +31,7 @@ final class RandomWorkload {
     private final RecordingClient client;
     private final List<TableDefinition> tables;
     private final TableChurn tableChurn;
+    private final CollidingCalls collidingCalls;
 
     private final List<String> keys = new ArrayList<>();
     private final List<SentWrite> sentWrites = new ArrayList<>();
@@ -51,6 +52,7 @@ final class RandomWorkload {
         this.tables = tables;
         this.tableChurn = new TableChurn(cluster, client.model);
 
+        this.collidingCalls = new CollidingCalls(cluster);
         int sortKeyCount = scheduler.random.nextInt(1, 4);
         for (long partition = scheduler.drawLogUniform(2, 16); partition > 0; partition--) {
             String partitionName = "p" + partition + (char) scheduler.random.nextInt('a', 'z');
@@ -86,12 +88,16 @@ final class RandomWorkload {
         if (scheduler.drawChance(0.2)) {
             tableChurn.createNextTable();
         }
+        if (scheduler.drawChance(0.3)) {
+            collidingCalls.startCalls();
+        }
     }
 
     /** Starts no further operation; the requests without an outcome are still resent. */
     void stopClients() {
         active = false;
         tableChurn.stopChurn();
+        collidingCalls.stopCalls();
     }
 
     boolean isIdle() {

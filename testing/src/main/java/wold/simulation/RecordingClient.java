@@ -4,15 +4,18 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import wold.history.Event;
 import wold.history.ItemState;
+import wold.history.Mutation;
 import wold.history.RecordedOutcome;
 import wold.history.RecordedOutcome.ReasonCode;
 import wold.history.RecordedOutcome.Status;
@@ -43,6 +46,7 @@ final class RecordingClient {
     private final Scheduler scheduler;
     private final Map<String, ItemState> lastSeenByKey = new HashMap<>();
     private final Map<String, Long> firstUseNanosByToken = new HashMap<>();
+    private final Set<Long> requestIdsWithFirstAttempt = new HashSet<>();
 
     RecordingClient(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -64,16 +68,16 @@ final class RecordingClient {
     void sendWrite(SimulatedLoop loop, Write write, Consumer<Result> callback) {
         WriteRequest request = write.request();
         String token = request.token();
-        Digest digest = token == null ? null : computeDigest(token);
+
         long nowNanos = scheduler.getNanos();
         long firstUseNanos = token == null ? nowNanos : firstUseNanosByToken.computeIfAbsent(token, _ -> nowNanos);
         BiConsumer<Database, Consumer<Result>> call = write.isPlain()
                 ? (database, answer) -> database.writeItem(
-                        digest == null ? null : new WriteId(digest, 0),
+                        token == null ? null : drawWriteId(request),
                         write.operations().getFirst(),
                         answer)
                 : (database, answer) -> database.writeTransaction(
-                        Objects.requireNonNull(digest),
+                        computeDigest(Objects.requireNonNull(token)),
                         Operation.computeDigest(write.operations(), new ByteWriter(256)),
                         write.operations(),
                         answer);
@@ -92,6 +96,19 @@ final class RecordingClient {
                 recordRead(firstUseNanos, Map.of(key, state));
             }
         });
+    }
+
+    /**
+     * Many calls on one item share an invocation id. Any one send of a call may be its first attempt, since retries can overtake that.
+     */
+    private WriteId drawWriteId(WriteRequest request) {
+        boolean isFirstAttempt = scheduler.random.nextBoolean() && requestIdsWithFirstAttempt.add(request.id());
+        Mutation mutation = request.mutations().getFirst();
+        // Two deletes can have one payload, and would then be one call.
+        long invocationId = mutation.action() == Mutation.Action.DELETE ? request.id() : request.id() % 2;
+        return new WriteId(
+                computeDigest(mutation.key() + "#" + invocationId),
+                isFirstAttempt ? scheduler.random.nextInt() | 1 : 0);
     }
 
     void sendLookup(SimulatedLoop loop, String token, boolean revoking, Consumer<Result> callback) {

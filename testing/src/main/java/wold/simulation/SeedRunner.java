@@ -79,6 +79,9 @@ final class SeedRunner {
         scheduler.printTrace(() -> "== liveness phase");
         faults.stopFaults();
         simulation.firstFaultNanos = faults.getFirstFaultNanos();
+        if (!plan.losesMachines() && !plan.changesMembers() && scheduler.drawChance(0.15)) {
+            MemorySnapshotFault.injectFault(cluster, simulation.inspector);
+        }
         workload.stopClients();
         conflictModes.stopChanges();
         snapshots.stopClients();

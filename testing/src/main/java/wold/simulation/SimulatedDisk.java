@@ -107,6 +107,16 @@ final class SimulatedDisk implements Disk {
         isFormatted = image.isFormatted();
     }
 
+    /** Continues on a copy. The returned action brings the original files back, with their handles and unsynced writes. */
+    Runnable saveContents() {
+        Map<String, SimulatedFile> originals = Map.copyOf(files);
+        files.replaceAll((_, file) -> file.createCopy());
+        return () -> {
+            files.clear();
+            files.putAll(originals);
+        };
+    }
+
     /** Damages or removes one file, or removes all files of the store. */
     void corruptContents() {
         damaged = true;

@@ -2,12 +2,15 @@ package wold.simulation;
 
 import static wold.simulation.Scheduler.MICROSECOND;
 
+import java.lang.foreign.MemorySegment;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import wold.node.NodeSettings;
 import wold.routing.Member;
 import wold.runtime.CommitWitness;
 import wold.runtime.Marker;
+import wold.storage.file.MarkerSeal;
 
 /** One machine: a disk, a marker, a wall clock, and at most one process of its node at a time. */
 final class SimulatedMachine {
@@ -42,6 +45,11 @@ final class SimulatedMachine {
     private @Nullable SimulatedProcess process;
     private long markerIdentity;
     private long markerPosition;
+
+    /** Stands for the marker file's {@code ctime}, which every copy over the file changes. */
+    private long markerChangeCount;
+
+    private long sealedChangeCount;
     private long stopCount;
     private boolean poweredOn;
     private boolean destroyed;
@@ -118,6 +126,60 @@ final class SimulatedMachine {
         return () -> {
             restart.run();
             disk.restoreImage(image);
+        };
+    }
+
+    /** Returns the action that copies the present marker file back, with its seal. */
+    Runnable copyMarker() {
+        Runnable restoreMarker = saveMarker();
+        return () -> {
+            restoreMarker.run();
+            markerChangeCount++;
+        };
+    }
+
+    /** Checks and renews the marker's seal, as a node does at its start. */
+    void sealMarker() {
+        if (MarkerSeal.clearUnsealedMarker(
+                marker,
+                MemorySegment.ofArray(new long[] {sealedChangeCount}),
+                MemorySegment.ofArray(new long[] {markerChangeCount}))) {
+            cluster.scheduler.recordEvent("marker.unsealed", this);
+        }
+        sealedChangeCount = markerChangeCount;
+    }
+
+    /**
+     * Returns the process, its clocks, the disk, the marker and the witness to their present state after {@code ageNanos}.
+     * A process cannot be copied, so this one is suspended, and a new one runs on a copy of the rest until then.
+     */
+    void restoreMemorySnapshotAfter(long ageNanos) {
+        SimulatedProcess savedProcess = Objects.requireNonNull(process);
+        CommitWitness savedWitness = witness;
+        Runnable restoreDisk = disk.saveContents();
+        Runnable restoreMarker = saveMarker();
+        cluster.scheduler.scheduleTask(ageNanos, () -> {
+            killProcess(UNTIL_STARTED);
+            restoreDisk.run();
+            restoreMarker.run();
+            witness = savedWitness;
+            process = savedProcess;
+        });
+        savedProcess.suspendFor(ageNanos + 1);
+        witness = CommitWitness.decodeRecords(cluster.settings.shardCount() + 1, witness.encodeRecords());
+        process = null;
+        cluster.network.resetConnections(this);
+        startProcess();
+    }
+
+    private Runnable saveMarker() {
+        long identity = markerIdentity;
+        long position = markerPosition;
+        long seal = sealedChangeCount;
+        return () -> {
+            markerIdentity = identity;
+            markerPosition = position;
+            sealedChangeCount = seal;
         };
     }
 

@@ -86,6 +86,7 @@ final class SimulatedProcess {
         NodeSettings settings = machine.adjustSettings.apply(cluster.settings.drawNodeSettings(scheduler));
         scheduler.printTrace(() -> machine + " loopCount=" + loopCount + " " + settings.storage() + settings.raft());
         runTask(() -> {
+            machine.sealMarker();
             node = new Node(cluster.createIdentity(machine), settings, environment);
             loops.forEach(SimulatedLoop::attachLinkOwner);
             machine.disk.isFormatted = true;

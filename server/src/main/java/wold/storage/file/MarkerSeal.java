@@ -40,22 +40,29 @@ public final class MarkerSeal {
         try (FileChannel channel = FileChannel.open(file, READ, WRITE, NOFOLLOW_LINKS)) {
             MemorySegment seal = channel.map(FileChannel.MapMode.READ_WRITE, MappedMarker.BYTES, SEAL_BYTES, arena);
             String fileSystemType = Files.getFileStore(file).type();
-            long diskIdentity = marker.getDiskIdentity();
             if (!fileSystemType.equals("tmpfs")) {
                 LOG.warn("marker file={} is on {}, not tmpfs, so every start counts as a reboot", file, fileSystemType);
-                diskIdentity = 0;
-            } else if (diskIdentity != 0 && seal.mismatch(computeSeal(file, bootIdFile)) >= 0) {
+                marker.write(0, 0);
+            } else if (clearUnsealedMarker(marker, seal, computeSeal(file, bootIdFile))) {
                 LOG.warn("ignoring marker file={}, which was copied, modified or written before this boot", file);
-                diskIdentity = 0;
             }
             // The first store through each mapping may change the ctime, so both precede the new seal.
-            marker.write(diskIdentity, marker.getPosition());
+            marker.write(marker.getDiskIdentity(), marker.getPosition());
             seal.set(JAVA_BYTE, 0, (byte) 0);
             seal.copyFrom(computeSeal(file, bootIdFile));
             return marker;
         } catch (IOException e) {
             throw FileDisk.translateFailure("cannot seal marker file=" + file, e);
         }
+    }
+
+    /** Clears a marker whose {@code seal} differs from {@code expectedSeal}, and returns whether it did. */
+    public static boolean clearUnsealedMarker(Marker marker, MemorySegment seal, MemorySegment expectedSeal) {
+        boolean isUnsealed = marker.getDiskIdentity() != 0 && seal.mismatch(expectedSeal) >= 0;
+        if (isUnsealed) {
+            marker.write(0, 0);
+        }
+        return isUnsealed;
     }
 
     private static MemorySegment computeSeal(Path file, Path bootIdFile) throws IOException {
