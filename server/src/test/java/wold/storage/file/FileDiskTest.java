@@ -8,10 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import wold.runtime.StorageException;
 
 class FileDiskTest {
@@ -38,8 +40,22 @@ class FileDiskTest {
                 .isEqualTo(expectedKind);
     }
 
-    @Test
-    void recognizesTheMessageOfARealFullDevice() {
+    /** The C library reads the language once. Without its German translations, both cases are English. */
+    @ParameterizedTest
+    @ValueSource(strings = {"en", "de"})
+    void recognizesTheMessageOfARealFullDevice(String language) throws IOException, InterruptedException {
+        var builder = new ProcessBuilder(
+                System.getProperty("java.home") + "/bin/java",
+                "-cp",
+                System.getProperty("java.class.path"),
+                FileDiskTest.class.getName());
+        builder.environment().putAll(Map.of("LC_ALL", "C.UTF-8", "LANGUAGE", language));
+        Process process = builder.redirectErrorStream(true).start();
+        String output = process.inputReader().readAllAsString();
+        assertThat(process.waitFor()).as(output).isZero();
+    }
+
+    public static void main(String[] arguments) {
         Path device = Path.of("/dev/full");
         assertThatThrownBy(() -> FileDisk.performOperation(
                         "write", device, () -> Files.write(device, new byte[1], StandardOpenOption.WRITE)))

@@ -3,6 +3,9 @@ package wold.tools.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -24,7 +27,7 @@ import wold.api.SmallCluster;
 import wold.client.WoldClient;
 import wold.gateway.signature.RequestSigner;
 import wold.gateway.signature.SignatureHeaders;
-import wold.tools.cluster.AdminClient;
+import wold.tools.Main;
 import wold.tools.cluster.ClusterFile;
 import wold.tools.cluster.LocalCluster;
 
@@ -122,6 +125,8 @@ class ReplayClusterTest {
     @Test
     void createsNoItemForUpdateThatOnlyRemoves() {
         String request = "{'TableName':'counters','Key':{'id':{'S':'absent'}}";
+        assertThat(sendRequest("UpdateItem", request + ",'UpdateExpression':'REMOVE a','ReturnValues':'ALL_NEW'}"))
+                .hasToString("{}");
         assertThat(
                         sendRequest(
                                 "UpdateItem",
@@ -170,13 +175,38 @@ class ReplayClusterTest {
         assertThat(cancelTransaction("paid")).isEqualTo("COMMITTED");
     }
 
+    @Test
+    void exampleRefusesReusedOrderIdWhoseTokenIsNotInTheLedger() throws IOException {
+        assertThat(runPythonExample("new")).endsWith("new: committed, balance 70\n");
+        sendRequest(
+                "PutItem",
+                "{'TableName':'example_payments','Item':{'idempotency_key':{'S':'reused'},'payload_digest':{'S':'other'}}}");
+        assertThat(runPythonExample("reused")).contains("reused: refused", "balance 70");
+    }
+
+    private static String runPythonExample(String orderId) throws IOException {
+        Process process = new ProcessBuilder(
+                        "python3",
+                        "../examples/python/purchase.py",
+                        cluster.getClusterFilePath().toString(),
+                        orderId)
+                .redirectErrorStream(true)
+                .start();
+        return new String(process.getInputStream().readAllBytes(), UTF_8);
+    }
+
     private static String cancelTransaction(String id) {
-        try (var client = new AdminClient(cluster.getClusterFile())) {
-            return new TransactionResolver(client::callCluster, id)
-                    .resolveTransaction(null, true)
-                    .get("Status")
-                    .asString();
+        PrintStream standardOutput = System.out;
+        var output = new ByteArrayOutputStream();
+        System.setOut(new PrintStream(output, true, UTF_8));
+        try {
+            assertThat(Main.createCommandLine()
+                            .execute("transaction", "cancel", "--cluster=" + cluster.getClusterFilePath(), id))
+                    .isZero();
+        } finally {
+            System.setOut(standardOutput);
         }
+        return JsonMapper.shared().readTree(output.toByteArray()).get("Status").asString();
     }
 
     private void createTable(String name, String keyName) {

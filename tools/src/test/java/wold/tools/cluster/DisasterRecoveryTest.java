@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import wold.node.ResetPlan;
 import wold.node.config.NodeConfig;
+import wold.tools.Main;
 
 /** Real node processes whose data directories are replaced. */
 class DisasterRecoveryTest {
@@ -115,7 +116,8 @@ class DisasterRecoveryTest {
         ResetPlan plan = recovery.createPlan();
         assertThat(plan.orders()).hasSize(SHARD_COUNT + 1);
         assertThat(recovery.describePlan(plan)).contains("Restart from the data of c0");
-        recovery.executePlan(plan);
+        assertThat(Main.createCommandLine().execute("cluster", "recover", "--dir=" + directory, "--accept-data-loss"))
+                .isZero();
         cluster.waitUntilServing();
         createTable("invoices");
         commitTransactions("invoices", "new");

@@ -1,0 +1,33 @@
+package wold.tools;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import wold.runtime.Versions;
+
+class MainTest {
+    @Test
+    void printsReleaseDataFormatAndPeerProtocol() {
+        var output = new StringWriter();
+        var writer = new PrintWriter(output, true);
+
+        Main.createCommandLine().setOut(writer).setErr(writer).execute("--version");
+
+        assertThat(output.toString())
+                .contains(
+                        Versions.RELEASE,
+                        "data format " + Versions.DATA_FORMAT,
+                        "peer protocol " + Versions.PEER_PROTOCOL);
+    }
+
+    @Test
+    void changelogHasThisReleaseAndLinksToTheUpgradeProcedure() {
+        assertThat(Path.of("../CHANGELOG.md"))
+                .content()
+                .contains("## " + Versions.RELEASE, "docs/operations.md#upgrading");
+        assertThat(Path.of("../docs/operations.md")).content().contains("# Upgrading\n");
+    }
+}
