@@ -20,6 +20,7 @@ public final class Applier {
     private static final int MAX_DEFERRED_ENTRIES = 1024;
 
     private static final int CATCH_UP_BATCH_ENTRIES = 512;
+    private static final int PREFETCHED_ENTRIES = 256;
     private static final byte[] NO_BYTES = {};
     /** A leader keeps its tail state until it has applied it, but no request waits for a follower to apply. */
     private static final int INTERVALS_PER_FOLLOWER_BATCH = 3;
@@ -196,10 +197,14 @@ public final class Applier {
         if (entryCount == 0) {
             return;
         }
-        loop.prefetcher.prefetchSpan(log, appliedIndex, appliedIndex + entryCount);
         // A reader in the young generation needs no write barrier when it is pointed at the log's array.
         ByteReader reader = new ByteReader(NO_BYTES);
+        long prefetchedIndex = appliedIndex;
         for (long endIndex = appliedIndex + entryCount; appliedIndex < endIndex; ) {
+            if (appliedIndex == prefetchedIndex) {
+                prefetchedIndex = Math.min(endIndex, appliedIndex + PREFETCHED_ENTRIES);
+                loop.prefetcher.prefetchSpan(log, appliedIndex, prefetchedIndex);
+            }
             long index = ++appliedIndex;
             int kind = log.readEntry(index, reader);
             if (kind == RaftLog.COMMAND) {

@@ -1,11 +1,17 @@
 package wold.runtime;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+
 /** Java has no prefetch instruction, but the cache misses of independent reads overlap. */
 public final class CacheLines {
     public static final int BYTES = 64;
 
     /** More would evict the first lines before they are used. */
     private static final int MAX_PREFETCHED_BYTES = 64 << 10;
+
+    /** The processor prefetches the rest of a longer row while it is copied. */
+    private static final int MAX_PREFETCHED_ROW_BYTES = 320;
 
     private CacheLines() {}
 
@@ -15,6 +21,17 @@ public final class CacheLines {
         long sum = 0;
         for (int offset = startOffset; offset < limit; offset += BYTES) {
             sum += array[offset];
+        }
+        return sum;
+    }
+
+    /** Like {@link #prefetchBytes}, for the lines after the first of a row of {@code byteCount > 0} bytes. */
+    public static int prefetchRow(MemorySegment segment, long startOffset, int byteCount) {
+        long lastOffset = startOffset + Math.min(byteCount, MAX_PREFETCHED_ROW_BYTES) - 1;
+        int sum = 0;
+        // A constant iteration count avoids a mispredicted branch for each row.
+        for (int offset = BYTES; offset <= MAX_PREFETCHED_ROW_BYTES; offset += BYTES) {
+            sum += segment.get(ValueLayout.JAVA_BYTE, Math.min(startOffset + offset, lastOffset));
         }
         return sum;
     }

@@ -7,6 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
+import wold.runtime.CacheLines;
 
 /**
  * Reads the rows of a {@link WriteBuffer}. A row is its key length, its value length (-1 for a deletion), its engine key
@@ -17,10 +18,10 @@ public record BufferedRows(MemorySegment[] pages) {
     static final int HEADER_BYTES = 8;
     static final int HASH_SHIFT = 40;
 
-    private static final int CACHE_LINE_BYTES = 64;
     private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(PagePool.MAX_PAGE_BYTES);
     static final int MAX_PAGE_COUNT = 1 << (HASH_SHIFT - OFFSET_BITS);
     private static final ValueLayout.OfInt BIG_ENDIAN_INT = JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+    private static final ValueLayout.OfLong BIG_ENDIAN_LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
     static long createAddress(int pageIndex, int offset) {
         return (long) pageIndex << OFFSET_BITS | offset;
@@ -57,17 +58,27 @@ public record BufferedRows(MemorySegment[] pages) {
         return word;
     }
 
-    /**
-     * Loads the first three cache lines of a row. The loads of consecutive calls overlap. The caller keeps the result,
-     * so that the compiler keeps the loads.
-     */
-    public int prefetchRow(long reference) {
-        MemorySegment page = getPage(reference);
-        long offset = (long) getKeyOffset(reference) - HEADER_BYTES;
-        long lastOffset = page.byteSize() - 1;
-        return page.get(JAVA_BYTE, offset)
-                + page.get(JAVA_BYTE, Math.min(offset + CACHE_LINE_BYTES, lastOffset))
-                + page.get(JAVA_BYTE, Math.min(offset + 2 * CACHE_LINE_BYTES, lastOffset));
+    /** Loads the first 64 bytes of each row. The caller stores the result; see {@link CacheLines}. */
+    int prefetchKeys(long[] references, int fromIndex, int toIndex) {
+        int sum = 0;
+        for (int i = fromIndex; i < toIndex; i++) {
+            MemorySegment page = getPage(references[i]);
+            long offset = (long) getKeyOffset(references[i]) - HEADER_BYTES;
+            sum += page.get(JAVA_BYTE, offset)
+                    + page.get(JAVA_BYTE, Math.min(offset + CacheLines.BYTES, page.byteSize()) - 1);
+        }
+        return sum;
+    }
+
+    /** Like {@link #prefetchKeys}, with the values. */
+    public int prefetchRows(long[] references, int fromIndex, int toIndex) {
+        int sum = prefetchKeys(references, fromIndex, toIndex);
+        for (int i = fromIndex; i < toIndex; i++) {
+            long reference = references[i];
+            sum += CacheLines.prefetchRow(
+                    getPage(reference), getKeyOffset(reference), getKeyLength(reference) + getValueLength(reference));
+        }
+        return sum;
     }
 
     byte[] copyKey(long reference) {
@@ -96,11 +107,22 @@ public record BufferedRows(MemorySegment[] pages) {
         long offset = getKeyOffset(reference);
         int length = getKeyLength(reference);
         int commonLength = Math.min(length, otherLength);
-        long index = MemorySegment.mismatch(
-                page, offset, offset + commonLength, other, otherOffset, otherOffset + commonLength);
-        return index < 0
-                ? length - otherLength
-                : Byte.compareUnsigned(page.get(JAVA_BYTE, offset + index), other.get(JAVA_BYTE, otherOffset + index));
+        // MemorySegment.mismatch takes three times as long for a typical key.
+        int index = 0;
+        for (; index + Long.BYTES <= commonLength; index += Long.BYTES) {
+            long word = page.get(BIG_ENDIAN_LONG, offset + index);
+            long otherWord = other.get(BIG_ENDIAN_LONG, otherOffset + index);
+            if (word != otherWord) {
+                return Long.compareUnsigned(word, otherWord);
+            }
+        }
+        for (; index < commonLength; index++) {
+            int order = Byte.compareUnsigned(page.get(JAVA_BYTE, offset + index), other.get(JAVA_BYTE, otherOffset + index));
+            if (order != 0) {
+                return order;
+            }
+        }
+        return length - otherLength;
     }
 
     public MemorySegment getPage(long reference) {

@@ -22,7 +22,7 @@ final class RowSorter {
     private int[] cachedWords = new int[0];
     private int firstWriteIndex;
 
-    /** Never read; see {@link BufferedRows#prefetchRow}. */
+    /** Never read; see {@link BufferedRows#prefetchKeys}. */
     int prefetchSum;
 
     RowSorter(BufferedRows rows, long[] writes) {
@@ -38,6 +38,9 @@ final class RowSorter {
         firstWriteIndex = fromIndex;
         cachedWords = new int[2 * items.length];
         for (int i = 0; i < items.length; i++) {
+            if (i % PREFETCH_ITEM_COUNT == 0) {
+                prefetchSum += rows.prefetchKeys(writes, fromIndex + i, Math.min(fromIndex + i + PREFETCH_ITEM_COUNT, toIndex));
+            }
             cachedWords[2 * i] = rows.getKeyWord(writes[fromIndex + i], EngineLayout.PREFIX_BYTES);
             cachedWords[2 * i + 1] = rows.getKeyWord(writes[fromIndex + i], EngineLayout.PREFIX_BYTES + Integer.BYTES);
         }
@@ -84,13 +87,19 @@ final class RowSorter {
         return hasBytes;
     }
 
+    /** Collects the rows first, because an unpredictable branch would keep their loads from overlapping. */
     private void prefetchTiedRows(long[] items, int start, int end) {
-        for (int i = start; i < end; i++) {
-            if (hasSameWord(items[i - 1], items[i])) {
-                prefetchSum +=
-                        rows.getKeyLength(getReference(items[i - 1])) + rows.getKeyLength(getReference(items[i]));
+        long[] tiedReferences = new long[end - start + 1];
+        int tiedCount = 0;
+        for (int i = start - 1; i < end; i++) {
+            if ((i >= start && hasSameWord(items[i - 1], items[i])) || (i + 1 < end && hasSameWord(items[i], items[i + 1]))) {
+                tiedReferences[tiedCount++] = items[i];
             }
         }
+        for (int i = 0; i < tiedCount; i++) {
+            tiedReferences[i] = getReference(tiedReferences[i]);
+        }
+        prefetchSum += rows.prefetchKeys(tiedReferences, 0, tiedCount);
     }
 
     private static boolean hasSameWord(long left, long right) {

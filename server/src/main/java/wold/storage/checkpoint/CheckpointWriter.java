@@ -37,7 +37,7 @@ final class CheckpointWriter {
     private byte[] row = new byte[256];
     private long rowCount;
 
-    /** Never read; see {@link BufferedRows#prefetchRow}. */
+    /** Never read; see {@link BufferedRows#prefetchRows}. */
     int prefetchSum;
 
     CheckpointWriter(Engine engine, List<WriteBuffer> buffers, StoreMetadata.Checkpoint checkpoint) {
@@ -85,9 +85,7 @@ final class CheckpointWriter {
         long[] references = run.references();
         for (int stepBytes = 0; stepBytes < STEP_BYTES && runIndex < references.length; runIndex++) {
             if (runIndex % PREFETCH_ROW_COUNT == 0) {
-                for (int i = runIndex; i < Math.min(runIndex + PREFETCH_ROW_COUNT, references.length); i++) {
-                    prefetchSum += rows.prefetchRow(references[i]);
-                }
+                prefetchSum += rows.prefetchRows(references, runIndex, Math.min(runIndex + PREFETCH_ROW_COUNT, references.length));
             }
             long reference = references[runIndex];
             int keyLength = rows.getKeyLength(reference);
