@@ -21,7 +21,8 @@ public record BufferedRows(MemorySegment[] pages) {
     private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(PagePool.MAX_PAGE_BYTES);
     static final int MAX_PAGE_COUNT = 1 << (HASH_SHIFT - OFFSET_BITS);
     private static final ValueLayout.OfInt BIG_ENDIAN_INT = JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
-    private static final ValueLayout.OfLong BIG_ENDIAN_LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+    private static final ValueLayout.OfLong BIG_ENDIAN_LONG =
+            ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
     static long createAddress(int pageIndex, int offset) {
         return (long) pageIndex << OFFSET_BITS | offset;
@@ -117,7 +118,8 @@ public record BufferedRows(MemorySegment[] pages) {
             }
         }
         for (; index < commonLength; index++) {
-            int order = Byte.compareUnsigned(page.get(JAVA_BYTE, offset + index), other.get(JAVA_BYTE, otherOffset + index));
+            int order = Byte.compareUnsigned(
+                    page.get(JAVA_BYTE, offset + index), other.get(JAVA_BYTE, otherOffset + index));
             if (order != 0) {
                 return order;
             }

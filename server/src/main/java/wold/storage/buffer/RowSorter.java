@@ -39,7 +39,8 @@ final class RowSorter {
         cachedWords = new int[2 * items.length];
         for (int i = 0; i < items.length; i++) {
             if (i % PREFETCH_ITEM_COUNT == 0) {
-                prefetchSum += rows.prefetchKeys(writes, fromIndex + i, Math.min(fromIndex + i + PREFETCH_ITEM_COUNT, toIndex));
+                prefetchSum += rows.prefetchKeys(
+                        writes, fromIndex + i, Math.min(fromIndex + i + PREFETCH_ITEM_COUNT, toIndex));
             }
             cachedWords[2 * i] = rows.getKeyWord(writes[fromIndex + i], EngineLayout.PREFIX_BYTES);
             cachedWords[2 * i + 1] = rows.getKeyWord(writes[fromIndex + i], EngineLayout.PREFIX_BYTES + Integer.BYTES);
@@ -92,7 +93,8 @@ final class RowSorter {
         long[] tiedReferences = new long[end - start + 1];
         int tiedCount = 0;
         for (int i = start - 1; i < end; i++) {
-            if ((i >= start && hasSameWord(items[i - 1], items[i])) || (i + 1 < end && hasSameWord(items[i], items[i + 1]))) {
+            if ((i >= start && hasSameWord(items[i - 1], items[i]))
+                    || (i + 1 < end && hasSameWord(items[i], items[i + 1]))) {
                 tiedReferences[tiedCount++] = items[i];
             }
         }

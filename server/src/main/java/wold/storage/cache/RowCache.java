@@ -7,7 +7,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import java.lang.foreign.MemorySegment;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
-import wold.runtime.CacheLines;
 import wold.runtime.ShardStore;
 import wold.storage.buffer.LookupKey;
 
@@ -18,6 +17,7 @@ import wold.storage.buffer.LookupKey;
  */
 public final class RowCache {
     private static final int ALIGNMENT_BYTES = 16;
+    private static final int CACHE_LINE_BYTES = 64;
     private static final int HASH_OFFSET = 0;
     private static final int SIZE_OFFSET = 4;
     private static final int VALUE_LENGTH_OFFSET = 8;
@@ -155,12 +155,12 @@ public final class RowCache {
                 uncachedHashes[--firstEntryIndex] = getEntry(slot);
             }
         }
-        for (int i = firstEntryIndex; i < count; i++) {
-            sum += ring.get(JAVA_BYTE, uncachedHashes[i]);
-        }
+        long lastOffset = ring.byteSize() - 1;
         for (int i = firstEntryIndex; i < count; i++) {
             long entry = uncachedHashes[i];
-            sum += CacheLines.prefetchRow(ring, entry, ring.get(JAVA_INT_UNALIGNED, entry + SIZE_OFFSET));
+            sum += ring.get(JAVA_BYTE, entry)
+                    + ring.get(JAVA_BYTE, Math.min(entry + CACHE_LINE_BYTES, lastOffset))
+                    + ring.get(JAVA_BYTE, Math.min(entry + 2 * CACHE_LINE_BYTES, lastOffset));
         }
         prefetchSum = sum;
         return uncachedCount;

@@ -85,7 +85,8 @@ final class CheckpointWriter {
         long[] references = run.references();
         for (int stepBytes = 0; stepBytes < STEP_BYTES && runIndex < references.length; runIndex++) {
             if (runIndex % PREFETCH_ROW_COUNT == 0) {
-                prefetchSum += rows.prefetchRows(references, runIndex, Math.min(runIndex + PREFETCH_ROW_COUNT, references.length));
+                prefetchSum += rows.prefetchRows(
+                        references, runIndex, Math.min(runIndex + PREFETCH_ROW_COUNT, references.length));
             }
             long reference = references[runIndex];
             int keyLength = rows.getKeyLength(reference);
