@@ -3,6 +3,7 @@ package wold.gateway;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.api.Api;
 import wold.gateway.http.HttpMemory;
@@ -54,9 +55,9 @@ public final class Gateway {
         server.flush();
     }
 
-    /** While {@code isStarting}, API requests are refused with a status that sends clients to another node. */
-    public void setStarting(boolean isStarting) {
-        admission.setStarting(isStarting);
+    /** While {@code isCatchingUp} returns true, API requests are refused with a status that sends clients to another node. */
+    public void setCatchUpCheck(BooleanSupplier isCatchingUp) {
+        admission.setCatchUpCheck(isCatchingUp);
     }
 
     /** Asks clients to leave their connections, and keeps serving them. */

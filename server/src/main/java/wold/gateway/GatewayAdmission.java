@@ -5,6 +5,7 @@ import static wold.load.AdmissionPolicy.RETRY_HINT_STEP_MILLIS;
 
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.api.ApiError;
@@ -21,13 +22,13 @@ final class GatewayAdmission {
 
     private static final Response DRAINING =
             ApiError.UNAVAILABLE.toResponse(Failures.NOT_STARTED + "the node is shutting down");
-    private static final Response STARTING =
-            ApiError.UNAVAILABLE.toResponse(Failures.NOT_STARTED + "the node is catching up after its start");
+    private static final Response CATCHING_UP =
+            ApiError.UNAVAILABLE.toResponse(Failures.NOT_STARTED + "the node is catching up after a start or a pause");
 
     private final AdmissionPolicy policy;
     private final int maxInFlightCount;
     private int inFlightCount;
-    private boolean starting;
+    private BooleanSupplier isCatchingUp = () -> false;
     private boolean draining;
 
     GatewayAdmission(AdmissionPolicy policy, GatewaySettings settings) {
@@ -41,8 +42,8 @@ final class GatewayAdmission {
         if (draining) {
             return DRAINING;
         }
-        if (starting) {
-            return STARTING;
+        if (isCatchingUp.getAsBoolean()) {
+            return CATCHING_UP;
         }
         Refusal refusal = policy.checkInFlightCount(inFlightCount, maxInFlightCount);
         if (refusal == null && policy.isShedding()) {
@@ -72,7 +73,7 @@ final class GatewayAdmission {
         policy.recordResponse(variants != null);
         if (variants == null) {
             // A first attempt should move to another node at once, but an SDK that retries has no other node.
-            boolean isDelayed = response == STARTING && RetryHeaders.isRetry(exchange);
+            boolean isDelayed = response == CATCHING_UP && RetryHeaders.isRetry(exchange);
             exchange.sendResponse(response, isDelayed ? exchange.getMaxDelayMillis() : 0);
             return;
         }
@@ -81,8 +82,8 @@ final class GatewayAdmission {
         exchange.sendResponse(variants.get(stepCount - delayedStepCount), RETRY_HINT_STEP_MILLIS * delayedStepCount);
     }
 
-    void setStarting(boolean isStarting) {
-        starting = isStarting;
+    void setCatchUpCheck(BooleanSupplier check) {
+        isCatchingUp = check;
     }
 
     void startDraining() {

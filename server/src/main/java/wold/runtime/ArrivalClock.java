@@ -12,6 +12,7 @@ public final class ArrivalClock {
     private long lastTickMillis;
     private long lastOffsetMillis;
     private long drainEndMillis;
+    private volatile boolean isDraining;
     private boolean wasSynchronized;
     private boolean hadReference;
     private int suspensionCount;
@@ -32,7 +33,12 @@ public final class ArrivalClock {
 
     /** Returns whether {@link #getMillis} follows cluster time, so that leaders accept this loop's new writes. */
     public boolean isCurrent() {
-        return wasSynchronized && lastTickMillis >= drainEndMillis;
+        return wasSynchronized && !isDraining;
+    }
+
+    /** Any thread may call it. */
+    public boolean isDraining() {
+        return isDraining;
     }
 
     /** Returns how often cluster time has advanced by over {@code maxGapMillis} that the monotonic clock omitted. */
@@ -50,7 +56,8 @@ public final class ArrivalClock {
             drainEndMillis = nowMillis + drainMillis;
             suspensionCount += omittedMillis > maxGapMillis ? 1 : 0;
         }
-        if (nowMillis >= drainEndMillis) {
+        isDraining = nowMillis < drainEndMillis;
+        if (!isDraining) {
             arrivalMillis = nowMillis + offsetMillis;
         }
         wasSynchronized = isSynchronized;

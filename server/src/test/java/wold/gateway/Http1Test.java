@@ -245,11 +245,11 @@ class Http1Test {
 
     @Test
     void refusesRequestsWhileStarting() throws IOException {
-        server.runOnLoop(() -> server.gateway.setStarting(true));
+        server.runOnLoop(() -> server.gateway.setCatchUpCheck(() -> true));
         assertThat(exchange(formatRequest("Scan", SCAN)))
                 .startsWith("HTTP/1.1 503")
                 .contains("catching up");
-        server.runOnLoop(() -> server.gateway.setStarting(false));
+        server.runOnLoop(() -> server.gateway.setCatchUpCheck(() -> false));
         assertThat(exchange(formatRequest("Scan", SCAN))).endsWith(SCAN_RESULT);
     }
 

@@ -12,6 +12,7 @@ import wold.node.Node;
 import wold.node.NodeStatus;
 import wold.node.warmup.WarmUp;
 import wold.raft.ReplicaStatus;
+import wold.runtime.ArrivalClock;
 
 /** Keeps leaders and clients away from a started node for as long as other nodes would serve them better. */
 final class Startup {
@@ -27,6 +28,7 @@ final class Startup {
 
     private final Node node;
     private final List<ServerLoop> loops;
+    private final ArrivalClock[] arrivalClocks;
     private volatile boolean isAdmittingClients;
     private volatile boolean isWarmingUp;
     private volatile boolean isInLastWarmUpPhase;
@@ -34,6 +36,18 @@ final class Startup {
     Startup(Node node, List<ServerLoop> loops) {
         this.node = node;
         this.loops = loops;
+        arrivalClocks = loops.stream().map(loop -> loop.components.getTransactions().getArrivalClock()).toArray(ArrivalClock[]::new);
+        loops.forEach(loop -> loop.gateway.setCatchUpCheck(this::isCatchingUp));
+    }
+
+    /** While leaders refuse any loop's writes as stale after a pause, a successful read must not attract clients. */
+    private boolean isCatchingUp() {
+        for (ArrivalClock clock : arrivalClocks) {
+            if (clock.isDraining()) {
+                return true;
+            }
+        }
+        return !isAdmittingClients;
     }
 
     boolean isAdmittingClients() {
@@ -77,7 +91,6 @@ final class Startup {
             }
             LockSupport.parkNanos(SETTLE_NANOS);
         }
-        loops.forEach(loop -> loop.thread.execute(() -> loop.gateway.setStarting(false)));
         isAdmittingClients = true;
         LOG.info("admitting clients");
     }
