@@ -27,6 +27,9 @@ public interface ShardStore {
     /** A hint that {@code key} is about to be read, so that the cache misses of several reads can overlap. */
     default void queuePrefetch(byte[] key) {}
 
+    /** A hint that the shard's leader has read the row whose key is this slice of {@code source}. */
+    default void recordLeaderRead(byte[] source, int keyOffset, int keyLength) {}
+
     /** Reads rows beside the loop. During {@code onLoaded}, {@link #get} answers for {@code keys} in order, up to {@link #MAX_LOAD_BYTES}. */
     void load(List<byte[]> keys, Runnable onLoaded);
 

@@ -145,7 +145,7 @@ public final class StorageTestNode implements AutoCloseable, Clock {
         advanceClock(SETTINGS.checkpointIntervalNanos());
     }
 
-    void completeCheckpoint() {
+    public void completeCheckpoint() {
         long checkpointCount = storage.getStatistics().checkpointCount();
         makeCheckpointDue();
         runUntil(() -> storage.getStatistics().checkpointCount() > checkpointCount);
@@ -168,7 +168,7 @@ public final class StorageTestNode implements AutoCloseable, Clock {
         }
     }
 
-    void runSteps(int stepCount) {
+    public void runSteps(int stepCount) {
         for (int step = 0; step < stepCount; step++) {
             nanos += TimeUnit.MILLISECONDS.toNanos(5);
             for (int i = 0; i < syncedBatches.length; i++) {

@@ -36,7 +36,9 @@ final class Startup {
     Startup(Node node, List<ServerLoop> loops) {
         this.node = node;
         this.loops = loops;
-        arrivalClocks = loops.stream().map(loop -> loop.components.getTransactions().getArrivalClock()).toArray(ArrivalClock[]::new);
+        arrivalClocks = loops.stream()
+                .map(loop -> loop.components.getTransactions().getArrivalClock())
+                .toArray(ArrivalClock[]::new);
         loops.forEach(loop -> loop.gateway.setCatchUpCheck(this::isCatchingUp));
     }
 

@@ -85,18 +85,20 @@ public final class RowCache {
 
     /** Returns false if {@link #writeValue} would ignore an uncached row of the table. */
     boolean mayAdmitInsert(int tableId) {
-        return !hasWrapped && admission.admitsInserts(tableId);
+        return admission.admitsInserts(tableId);
     }
 
-    /**
-     * Applies a write. An uncached row is admitted only while that evicts nothing, so that a stream of inserts that
-     * are never read cannot displace the rows in use. Returns whether the row was cached.
-     */
+    /** Returns whether each further entry evicts another. */
+    boolean isFull() {
+        return hasWrapped;
+    }
+
+    /** Applies a write, and admits an uncached row if {@link WriteAdmission} does. Returns whether the row was cached. */
     boolean writeValue(LookupKey key, MemorySegment source, long valueOffset, int valueLength) {
         long entry = findEntry(key);
 
         if (entry < 0) {
-            if (!hasWrapped && valueLength >= 0 && admission.admitInsert(key.getTableId())) {
+            if (valueLength >= 0 && admission.admitInsert(key.getTableId(), hasWrapped)) {
                 insertEntry(key, source, valueOffset, valueLength);
             }
             return false;

@@ -2,7 +2,7 @@ package wold.storage.cache;
 
 /**
  * Decides for which tables a write adds its row to the cache. A table whose rows are inserted and not used again, while
- * other rows are in use, is no longer admitted. A bulk load into an idle store is, so it leaves the cache warm.
+ * other rows are in use, is no longer admitted. A bulk load into an idle store is admitted until the cache is full.
  */
 final class WriteAdmission {
     static final int MAX_UNUSED_INSERT_COUNT = 1 << 14;
@@ -31,11 +31,11 @@ final class WriteAdmission {
         return unusedInsertCounts[tableId & (unusedInsertCounts.length - 1)] < MAX_UNUSED_INSERT_COUNT;
     }
 
-    boolean admitInsert(int tableId) {
+    boolean admitInsert(int tableId, boolean isCacheFull) {
         if (!admitsInserts(tableId)) {
             return false;
         }
-        unusedInsertCounts[tableId & (unusedInsertCounts.length - 1)] += hasUseSinceInsert ? 1 : 0;
+        unusedInsertCounts[tableId & (unusedInsertCounts.length - 1)] += hasUseSinceInsert || isCacheFull ? 1 : 0;
         hasUseSinceInsert = false;
         return true;
     }

@@ -40,9 +40,10 @@ public record ItemChange(byte[] key, boolean isWrite, byte @Nullable [] value) {
             boolean isWrite = reader.readBoolean();
             int valueLength = reader.readVarint() - 1;
             int valueOffset = reader.skip(Math.max(0, valueLength));
-            if (isWrite
-                    && (droppedTableIds.isEmpty()
-                            || !droppedTableIds.contains(KeyLayout.getTableId(encoded, keyOffset)))) {
+            if (!isWrite) {
+                store.recordLeaderRead(encoded, keyOffset, keyLength);
+            } else if (droppedTableIds.isEmpty()
+                    || !droppedTableIds.contains(KeyLayout.getTableId(encoded, keyOffset))) {
                 store.put(encoded, keyOffset, keyLength, valueOffset, valueLength);
             }
         }

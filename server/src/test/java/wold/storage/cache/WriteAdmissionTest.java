@@ -2,6 +2,7 @@ package wold.storage.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WriteAdmissionTest {
@@ -20,11 +21,17 @@ class WriteAdmissionTest {
         assertThat(countAdmittedInserts(() -> admission.recordUse(2))).isEqualTo(INSERT_COUNT);
     }
 
+    @Test
+    void stopsAdmittingALoadIntoAFullCache() {
+        assertThat(IntStream.range(0, INSERT_COUNT).filter(_ -> admission.admitInsert(2, true)))
+                .hasSize(WriteAdmission.MAX_UNUSED_INSERT_COUNT);
+    }
+
     private int countAdmittedInserts(Runnable beforeInsert) {
         int admittedCount = 0;
         for (int i = 0; i < INSERT_COUNT; i++) {
             beforeInsert.run();
-            admittedCount += admission.admitInsert(2) ? 1 : 0;
+            admittedCount += admission.admitInsert(2, false) ? 1 : 0;
         }
         return admittedCount;
     }
