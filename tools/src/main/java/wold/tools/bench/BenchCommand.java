@@ -16,6 +16,7 @@ import picocli.CommandLine.Spec;
 import tools.jackson.databind.json.JsonMapper;
 import wold.item.ConflictMode;
 import wold.tools.bench.driver.LoadPlan;
+import wold.tools.bench.operations.OperationsRun;
 import wold.tools.bench.report.Figures;
 import wold.tools.bench.report.Report;
 import wold.tools.bench.report.RunResult;
@@ -88,9 +89,15 @@ public final class BenchCommand implements Callable<Integer> {
             if (generator.loadOnly) {
                 return 0;
             }
-            RunResult result = workload.variant == Variant.OPERATIONS
-                    ? run.runWithOperations(report, workload.clientCount, workload.operationSeconds)
-                    : run.runPurchases();
+            boolean isOperations = workload.variant == Variant.OPERATIONS;
+            if (isOperations) {
+                try (var operations =
+                        new OperationsRun(target, workload.tablePrefix, workload.operationFilter, progress)) {
+                    operations.measureOperations(report, workload.clientCount, workload.operationSeconds);
+                }
+            }
+            RunResult result =
+                    isOperations || workload.hasHotReaders ? run.runWithHotReaders(report) : run.runPurchases();
             if (generator.getGenerator().index() > 0) {
                 progress.printLine("bench: finished; generator 0 prints the audit and the figures");
                 return 0;

@@ -14,7 +14,6 @@ import wold.tools.bench.driver.LoadPlan;
 import wold.tools.bench.driver.LoadRun;
 import wold.tools.bench.http.BlockingClient;
 import wold.tools.bench.operations.HotReaders;
-import wold.tools.bench.operations.OperationsRun;
 import wold.tools.bench.report.Figures;
 import wold.tools.bench.report.Measurements;
 import wold.tools.bench.report.Report;
@@ -66,11 +65,8 @@ final class BenchRun {
         return runPhases(() -> () -> {});
     }
 
-    /** Measures each API operation alone, then runs the purchases beside readers of the hot items. */
-    RunResult runWithOperations(Report report, int clientCount, int secondsPerOperation) {
-        try (var operations = new OperationsRun(target, plan.dataset().tablePrefix(), progress)) {
-            operations.measureOperations(report, clientCount, secondsPerOperation);
-        }
+    /** Runs the purchases beside readers of the hot items, whose figures it adds to {@code report}. */
+    RunResult runWithHotReaders(Report report) {
         return runPhases(() -> {
             var readers = new HotReaders(target.getClient(), plan);
             return () -> readers.stopReaders(report);

@@ -2,6 +2,7 @@ package wold.tools.bench;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import wold.client.RetryPolicy;
@@ -69,6 +70,17 @@ final class WorkloadOptions {
 
     @Option(names = "--operation-seconds", paramLabel = "N", description = "operations: measured time for each.")
     int operationSeconds = 2;
+
+    @Option(
+            names = "--operations",
+            paramLabel = "REGEX",
+            description = "operations: measure only the op_ lines whose names contain a match.")
+    Pattern operationFilter = Pattern.compile(".");
+
+    @Option(
+            names = "--hot-readers",
+            description = "Read the hot counters with every read operation during the purchases.")
+    boolean hasHotReaders;
 
     @Option(names = "--items", paramLabel = "N", description = "Items in every transaction; 0 is the standard mix.")
     int fixedItemCount;

@@ -38,8 +38,18 @@ final class ClosedLoop {
      *
      * @param requests creates the request with the given sequence number, as an object that serializes to JSON
      * @param itemCounter returns the number of items that a response covers, and throws if the response is wrong
+     * @param setup precedes each request, with the same sequence number; its latency is not recorded
      */
-    record Operation(String name, String size, LongFunction<Object> requests, ToIntFunction<JsonNode> itemCounter) {}
+    record Operation(
+            String name,
+            String size,
+            LongFunction<Object> requests,
+            ToIntFunction<JsonNode> itemCounter,
+            @Nullable Operation setup) {
+        Operation(String name, String size, LongFunction<Object> requests, ToIntFunction<JsonNode> itemCounter) {
+            this(name, size, requests, itemCounter, null);
+        }
+    }
 
     ClosedLoop(BlockingClient client, Operation operation, int clientCount) {
         this.client = client;
@@ -64,25 +74,41 @@ final class ClosedLoop {
     private void runClient() {
         try {
             while (failure == null && !removeSurplusClient()) {
-                sendRequest();
+                runOperation();
             }
         } catch (RuntimeException e) {
             failure = e;
         }
     }
 
-    private void sendRequest() {
-        byte[] body = BlockingClient.encodeRequest(operation.requests().apply(sequence.getAndIncrement()));
-        long sentNanos = System.nanoTime();
-        Reply reply = client.send(operation.name(), body, true);
-        long elapsedMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - sentNanos);
-        if (isRetryable(reply)) {
-            recordRetryable();
-            BlockingClient.sleepMillis(BACKOFF_MILLIS);
-        } else {
-            JsonNode response = BlockingClient.parseBody(BlockingClient.requireSuccess(operation.name(), reply));
-            recordSuccess(elapsedMicros, operation.itemCounter().applyAsInt(response));
+    private void runOperation() {
+        long number = sequence.getAndIncrement();
+        Operation setup = operation.setup();
+        if (setup != null
+                && sendRequest(
+                                setup,
+                                BlockingClient.encodeRequest(setup.requests().apply(number)))
+                        == null) {
+            return;
         }
+        byte[] body = BlockingClient.encodeRequest(operation.requests().apply(number));
+        long sentNanos = System.nanoTime();
+        Reply reply = sendRequest(operation, body);
+        long elapsedMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - sentNanos);
+        if (reply != null) {
+            recordSuccess(elapsedMicros, operation.itemCounter().applyAsInt(BlockingClient.parseBody(reply)));
+        }
+    }
+
+    /** Returns the successful reply, or null after a retryable failure and its backoff. */
+    private @Nullable Reply sendRequest(Operation sentOperation, byte[] body) {
+        Reply reply = client.send(sentOperation.name(), body, true);
+        if (!isRetryable(reply)) {
+            return BlockingClient.requireSuccess(sentOperation.name(), reply);
+        }
+        recordRetryable();
+        BlockingClient.sleepMillis(BACKOFF_MILLIS);
+        return null;
     }
 
     private static boolean isRetryable(Reply reply) {

@@ -3,6 +3,7 @@ package wold.tools.bench.operations;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.HdrHistogram.Histogram;
 import wold.tools.bench.ProgressPrinter;
 import wold.tools.bench.ResourceMonitor;
@@ -26,11 +27,14 @@ public final class OperationsRun implements AutoCloseable {
     private final Target target;
     private final BlockingClient client;
     private final ProgressPrinter progress;
+    private final Pattern lineFilter;
     private final String namePrefix;
     private final SampleTable smallTable;
     private final SampleTable largeTable;
 
-    public OperationsRun(Target target, String tablePrefix, ProgressPrinter progress) {
+    /** Measures the throughput of an operation only if the name of its line contains a match of {@code lineFilter}. */
+    public OperationsRun(Target target, String tablePrefix, Pattern lineFilter, ProgressPrinter progress) {
+        this.lineFilter = lineFilter;
         this.target = target;
         this.progress = progress;
         client = target.getClient();
@@ -85,6 +89,9 @@ public final class OperationsRun implements AutoCloseable {
 
     private void measureOperation(
             Report report, ResourceMonitor monitor, Operation operation, int clientCount, int seconds) {
+        if (!lineFilter.matcher(formatLineName(operation)).find()) {
+            return;
+        }
         progress.printLine("operations: " + operation.name() + ", " + operation.size());
         var loop = new ClosedLoop(client, operation, clientCount);
         var controller = new ClientCountController(clientCount);
@@ -95,12 +102,16 @@ public final class OperationsRun implements AutoCloseable {
         controlClients(loop, controller, 1000 * seconds);
         monitor.takeSample();
         double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
-        Report.Line line = report.addLine("op_" + operation.name() + "_" + operation.size());
+        Report.Line line = report.addLine(formatLineName(operation));
         long successCount = loop.addFigures(line);
         double cpuSeconds = monitor.getUsage().sumCpuSeconds();
         line.addDecimal("cores", cpuSeconds / elapsedSeconds, 2)
                 .addDecimal("cpu_us_per_request", 1e6 * cpuSeconds / successCount, 1);
         loop.stopClients();
+    }
+
+    private static String formatLineName(Operation operation) {
+        return "op_" + operation.name() + "_" + operation.size();
     }
 
     private static void controlClients(ClosedLoop loop, ClientCountController controller, int durationMillis) {
@@ -114,7 +125,7 @@ public final class OperationsRun implements AutoCloseable {
     private void measureTableRead(Report report, Operation operation) {
         var loop = new ClosedLoop(client, operation, TABLE_READ_CLIENT_COUNT);
         BlockingClient.sleepMillis(TABLE_READ_MILLIS);
-        loop.addFigures(report.addLine("op_" + operation.name() + "_" + operation.size()));
+        loop.addFigures(report.addLine(formatLineName(operation)));
         loop.stopClients();
     }
 

@@ -33,7 +33,6 @@ record SampleTable(String name, String size, int itemCount, int itemBytes, int b
         });
     }
 
-    /** DeleteItem comes last, because the reads expect every item to exist. */
     List<Operation> listOperations() {
         return List.of(
                 new Operation("GetItem", size, this::createKeyRequest, response -> countPresent(List.of(response))),
@@ -93,7 +92,24 @@ record SampleTable(String name, String size, int itemCount, int itemBytes, int b
                                 "ClientRequestToken", UUID.randomUUID().toString(),
                                 "TransactItems", createBatch(number, index -> Map.of("Put", createItemRequest(index)))),
                         _ -> batchSize),
-                new Operation("DeleteItem", size, this::createKeyRequest, _ -> 1));
+                createDeletion());
+    }
+
+    /** Deletions would empty any table within a second, so each one follows the PutItem of a new item. */
+    private Operation createDeletion() {
+        LongFunction<Map<String, Object>> keys =
+                number -> Map.of("pk", Map.of("S", "deleted-" + number), "sk", Map.of("S", "row"));
+        return new Operation(
+                "DeleteItem",
+                size,
+                number -> Map.of(
+                        "TableName", name, "Key", keys.apply(number), "ConditionExpression", "attribute_exists(pk)"),
+                _ -> 1,
+                new Operation(
+                        "PutItem",
+                        size,
+                        number -> Map.of("TableName", name, "Item", createItem(keys.apply(number))),
+                        _ -> 1));
     }
 
     /** Returns the number of items that a request of {@code operation} covers. */
@@ -116,10 +132,10 @@ record SampleTable(String name, String size, int itemCount, int itemBytes, int b
                 "sk", Map.of("S", "row-" + index % itemCount / partitionCount));
     }
 
-    private Map<String, Object> createItem(long index) {
+    private Map<String, Object> createItem(Map<String, Object> key) {
         byte[] payload = new byte[itemBytes];
         ThreadLocalRandom.current().nextBytes(payload);
-        Map<String, Object> item = new HashMap<>(createKey(index));
+        Map<String, Object> item = new HashMap<>(key);
         item.put("payload", Map.of("B", payload));
         return item;
     }
@@ -129,11 +145,11 @@ record SampleTable(String name, String size, int itemCount, int itemBytes, int b
     }
 
     private Object createItemRequest(long index) {
-        return Map.of("TableName", name, "Item", createItem(index));
+        return Map.of("TableName", name, "Item", createItem(createKey(index)));
     }
 
     private Object createPutRequest(long index) {
-        return Map.of("PutRequest", Map.of("Item", createItem(index)));
+        return Map.of("PutRequest", Map.of("Item", createItem(createKey(index))));
     }
 
     private Object createUpdate(long index) {
