@@ -3,6 +3,7 @@ package wold.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.gateway.GatewayFixture.parseJson;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -94,7 +95,8 @@ class AdminApiTest {
 
     @Test
     void omitsUnknownSizeAndReusesRecentSize() {
-        fixture.database.scriptedResults.add(new Result.Refused(Result.Cause.NO_MAJORITY));
+        // A request samples before the refresh of the catalog, and again after it if that sample has failed.
+        fixture.database.scriptedResults.addAll(Collections.nCopies(2, new Result.Refused(Result.Cause.NO_MAJORITY)));
         assertThat(fixture.call("DescribeTable", ACCOUNTS).getText())
                 .contains("ACTIVE")
                 .doesNotContain("ItemCount");

@@ -27,12 +27,18 @@ final class TableRequests {
 
     static Runnable prepareDescribe(Call call) {
         String name = readTableName(call);
-        return () -> readTable(
-                call,
-                name,
-                table -> call.getContext()
-                        .sizes()
-                        .estimateSize(table.id(), size -> respondWithTable(call, "Table", table, size)));
+        TableSizes sizes = call.getContext().sizes();
+        return () -> {
+            TableDefinition cachedTable = call.getContext().catalog().getTable(name);
+            if (cachedTable != null) {
+                // Overlaps the sample's round trip with that of the catalog's refresh.
+                sizes.estimateSize(cachedTable.id(), _ -> {});
+            }
+            readTable(
+                    call,
+                    name,
+                    table -> sizes.estimateSize(table.id(), size -> respondWithTable(call, "Table", table, size)));
+        };
     }
 
     static Runnable prepareList(Call call) {

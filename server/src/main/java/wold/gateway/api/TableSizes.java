@@ -1,5 +1,6 @@
 package wold.gateway.api;
 
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -43,17 +44,22 @@ final class TableSizes {
         Sample recent = sampleByTableId.get(tableId);
         if (recent != null && (recent.size != null || recent.getAgeNanos() > SAMPLE_TIMEOUT_NANOS)) {
             callback.accept(recent.size);
-            return;
+        } else if (recent != null && !recent.callbacks.isEmpty()) {
+            recent.callbacks.add(callback);
+        } else {
+            var sample = new Sample(tableId);
+            sample.callbacks.add(callback);
+            sampleByTableId.put(tableId, sample);
+            sample.readPage(KeyLayout.createBound(tableId, 0, 1));
         }
-        var sample = new Sample(tableId, callback);
-        sampleByTableId.putIfAbsent(tableId, sample);
-        sample.readPage(KeyLayout.createBound(tableId, 0, 1));
     }
 
     private final class Sample {
         private final long startNanos = clock.getNanos();
         private final int tableId;
-        private final Consumer<@Nullable Size> callback;
+        /** Empty once the sample has ended. */
+        private final ArrayDeque<Consumer<@Nullable Size>> callbacks = new ArrayDeque<>();
+
         private int pageCount;
         private int rowCount;
         private long byteCount;
@@ -64,9 +70,8 @@ final class TableSizes {
         private Size belowLastHash = new Size(0, 0);
         private @Nullable Size size;
 
-        Sample(int tableId, Consumer<@Nullable Size> callback) {
+        Sample(int tableId) {
             this.tableId = tableId;
-            this.callback = callback;
         }
 
         long getAgeNanos() {
@@ -89,7 +94,9 @@ final class TableSizes {
                 size = page.exhausted() ? new Size(rowCount, byteCount) : extrapolateSize();
                 sampleByTableId.put(tableId, this);
             }
-            callback.accept(size);
+            while (!callbacks.isEmpty()) {
+                callbacks.remove().accept(size);
+            }
         }
 
         private boolean hasReachedLimit() {

@@ -51,6 +51,13 @@ public final class MultiShardScan {
         shards = new RangeShards(selection.range(), services.router.getShardCount());
     }
 
+    /** Returns whether the first shard's {@code page} completes the page of {@code selection}. */
+    static boolean isSufficient(Request.Range selection, Result.Page page) {
+        return !page.exhausted()
+                || page.rows().size() >= Math.min(selection.maxRows(), SUFFICIENT_ROW_COUNT)
+                || ShardReader.sumValueBytes(page.rows()) >= selection.maxBytes();
+    }
+
     public void startRound() {
         parts.clear();
         rowCount = 0;

@@ -11,8 +11,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.load.Refusal;
 import wold.runtime.ByteBudget;
+import wold.runtime.KeyRange;
 import wold.runtime.Row;
 import wold.runtime.ShardStore;
+import wold.transaction.client.RangeShards;
 import wold.transaction.client.RequestRouter;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.participant.CollectedReads;
@@ -82,29 +84,55 @@ public final class ShardReader {
     }
 
     public void handleRead(ShardLeader leader, Caller caller, Request.Selection selection) {
-        Read read = new Read(
-                leader,
-                caller,
-                selection,
-                false,
-                services.timers.getNowMillis(),
-                () -> {},
-                result -> leader.replyAfterConfirmation(caller, result));
+        Read read = createRead(leader, caller, selection, result -> leader.replyAfterConfirmation(caller, result));
         switch (selection) {
             case Request.Keys keys -> readKeys(read, keys, false);
             case Request.Range range -> evaluateRead(read, range);
         }
     }
 
+    /** Reads a selection of several shards, of which {@code leader} has the first. */
     public void readInRounds(ShardLeader leader, Caller caller, Request.Selection selection) {
-        var reservation =
-                new ReadReservation(services, memoryQueue, selection, result -> leader.sendReply(caller, result));
         switch (selection) {
             case Request.Keys keys ->
-                new MultiShardKeyRead(services, requests, keys, caller.deadlineMillis(), reservation).startRound();
-            case Request.Range range ->
-                new MultiShardScan(services, requests, range, caller.deadlineMillis(), reservation).startRound();
+                new MultiShardKeyRead(
+                                services,
+                                requests,
+                                keys,
+                                caller.deadlineMillis(),
+                                createReservation(leader, caller, keys))
+                        .startRound();
+            case Request.Range range -> scanShards(leader, caller, range);
         }
+    }
+
+    /** Most pages end in their first shard, and then need no rounds. */
+    private void scanShards(ShardLeader leader, Caller caller, Request.Range range) {
+        KeyRange firstKeys = new RangeShards(range.range(), services.router.getShardCount()).getPart(leader.shard);
+        var firstPart = new Request.Range(firstKeys, false, range.maxRows(), range.maxBytes(), false);
+        Read read = createRead(leader, caller, firstPart, result -> {
+            Result.Page page = (Result.Page) result;
+            if (MultiShardScan.isSufficient(range, page)) {
+                leader.replyAfterConfirmation(caller, new Result.Page(page.rows(), false));
+            } else {
+                new MultiShardScan(
+                                services,
+                                requests,
+                                range,
+                                caller.deadlineMillis(),
+                                createReservation(leader, caller, range))
+                        .startRound();
+            }
+        });
+        evaluateRead(read, firstPart);
+    }
+
+    private Read createRead(ShardLeader leader, Caller caller, Request.Selection selection, Consumer<Result> onResult) {
+        return new Read(leader, caller, selection, false, services.timers.getNowMillis(), () -> {}, onResult);
+    }
+
+    private ReadReservation createReservation(ShardLeader leader, Caller caller, Request.Selection selection) {
+        return new ReadReservation(services, memoryQueue, selection, result -> leader.sendReply(caller, result));
     }
 
     public void handleCollect(ShardLeader leader, Caller caller, Request.Collect collect) {
