@@ -16,6 +16,7 @@ import picocli.CommandLine.Spec;
 import tools.jackson.databind.json.JsonMapper;
 import wold.item.ConflictMode;
 import wold.tools.bench.driver.LoadPlan;
+import wold.tools.bench.operations.HotReaders;
 import wold.tools.bench.operations.OperationsRun;
 import wold.tools.bench.report.Figures;
 import wold.tools.bench.report.Report;
@@ -96,8 +97,10 @@ public final class BenchCommand implements Callable<Integer> {
                     operations.measureOperations(report, workload.clientCount, workload.operationSeconds);
                 }
             }
-            RunResult result =
-                    isOperations || workload.hasHotReaders ? run.runWithHotReaders(report) : run.runPurchases();
+            int readerCount = isOperations && workload.hotReaderCount == 0
+                    ? HotReaders.DEFAULT_CLIENT_COUNT
+                    : workload.hotReaderCount;
+            RunResult result = readerCount > 0 ? run.runWithHotReaders(report, readerCount) : run.runPurchases();
             if (generator.getGenerator().index() > 0) {
                 progress.printLine("bench: finished; generator 0 prints the audit and the figures");
                 return 0;

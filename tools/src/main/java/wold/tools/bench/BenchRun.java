@@ -66,9 +66,9 @@ final class BenchRun {
     }
 
     /** Runs the purchases beside readers of the hot items, whose figures it adds to {@code report}. */
-    RunResult runWithHotReaders(Report report) {
+    RunResult runWithHotReaders(Report report, int readerCount) {
         return runPhases(() -> {
-            var readers = new HotReaders(target.getClient(), plan);
+            var readers = new HotReaders(target.getClient(), plan, readerCount);
             return () -> readers.stopReaders(report);
         });
     }

@@ -79,8 +79,10 @@ final class WorkloadOptions {
 
     @Option(
             names = "--hot-readers",
-            description = "Read the hot counters with every read operation during the purchases.")
-    boolean hasHotReaders;
+            paramLabel = "N",
+            description =
+                    "Closed-loop readers of the hot counters, for each read operation; operations has 8 instead of 0.")
+    int hotReaderCount;
 
     @Option(names = "--items", paramLabel = "N", description = "Items in every transaction; 0 is the standard mix.")
     int fixedItemCount;
@@ -178,6 +180,7 @@ final class WorkloadOptions {
         checkRange("--history-rows", historyRowsPerMember, 0, 1_000_000);
         checkRange("--statement-rate, which cannot exceed --rate,", statementsPerSecond, 0, ratePerSecond);
         checkRange("--clients", clientCount, 1, 100_000);
+        checkRange("--hot-readers", hotReaderCount, 0, 10_000);
         checkRange("--operation-seconds", operationSeconds, 1, 3600);
         checkRange("--item-bytes", itemBytes, 0, 32_768);
         checkRange("--deadline-ms", deadlineMillis, 1000, 60_000);

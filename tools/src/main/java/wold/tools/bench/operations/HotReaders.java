@@ -18,21 +18,32 @@ import wold.tools.bench.workload.RequestWriter;
 
 /** Reads the hot merchants' counters with every read operation while purchases write them, to expose starvation. */
 public final class HotReaders {
-    private static final int CLIENTS_PER_OPERATION = 8;
+    public static final int DEFAULT_CLIENT_COUNT = 8;
+
     private static final int[] KEY_COUNTS = {2, 4, 25};
 
     /** Each segment of the counters table is then a few shards. */
     private static final int SEGMENT_COUNT = 256;
 
     private final String tableName;
+    /** The hot counters, and then enough others for the largest read. */
     private final List<JsonNode> keys;
+
+    private final int hotKeyCount;
+    private final int clientCount;
     private final Map<String, ClosedLoop> loopByName = new LinkedHashMap<>();
 
-    /** Starts the readers. */
-    public HotReaders(BlockingClient client, LoadPlan plan) {
+    /** Starts {@code clientCount} readers for each operation and size. */
+    public HotReaders(BlockingClient client, LoadPlan plan, int clientCount) {
+        this.clientCount = clientCount;
+        hotKeyCount = plan.mix().hotMerchantCount();
+        int keyCount = Math.clamp(
+                KEY_COUNTS[KEY_COUNTS.length - 1],
+                hotKeyCount,
+                Math.max(hotKeyCount, plan.dataset().merchantCount() / 2));
         tableName = plan.dataset().getTable(Entity.COUNTER).name();
         var writer = new RequestWriter(plan.dataset());
-        keys = IntStream.range(0, plan.mix().hotMerchantCount())
+        keys = IntStream.range(0, keyCount)
                 .mapToObj(rank ->
                         JsonMapper.shared().readTree(writer.writeKey(Entity.COUNTER, Dataset.getActiveMerchant(rank))))
                 .toList();
@@ -89,8 +100,7 @@ public final class HotReaders {
 
     private void startLoop(BlockingClient client, Operation operation) {
         loopByName.put(
-                "hot_" + operation.name() + "_" + operation.size(),
-                new ClosedLoop(client, operation, CLIENTS_PER_OPERATION));
+                "hot_" + operation.name() + "_" + operation.size(), new ClosedLoop(client, operation, clientCount));
     }
 
     public void stopReaders(Report report) {
@@ -103,7 +113,7 @@ public final class HotReaders {
 
     private List<JsonNode> drawKeys(int count) {
         return ThreadLocalRandom.current()
-                .ints(0, keys.size())
+                .ints(0, Math.max(count, hotKeyCount))
                 .distinct()
                 .limit(count)
                 .mapToObj(keys::get)
