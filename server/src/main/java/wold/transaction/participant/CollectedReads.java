@@ -139,9 +139,14 @@ public final class CollectedReads {
         return false;
     }
 
-    /** Runs {@code resume} when no read would fail, or after half of {@code markWaitMillis}, so that writers never starve. */
+    /**
+     * Runs {@code resume} when no read would fail, or at the next multiple of half of {@code markWaitMillis} in cluster
+     * time. All shards thus fail their reads at the same moment, and a round between two such moments succeeds.
+     */
     public void postponePrepare(Message.Prepare finalPrepare, Runnable resume) {
-        int maxDelayMillis = services.settings.markWaitMillis() / 2;
+        int periodMillis = services.settings.markWaitMillis() / 2;
+        long clusterMillis = services.timers.getNowMillis() + services.clusterClock.getOffsetMillis();
+        int maxDelayMillis = periodMillis - Math.floorMod(clusterMillis, periodMillis);
         long deadlineMillis = services.timers.getNowMillis() + maxDelayMillis;
         postponedPrepares.add(new PostponedPrepare(finalPrepare, deadlineMillis, resume));
         // The timer can run a few milliseconds before deadlineMillis.
