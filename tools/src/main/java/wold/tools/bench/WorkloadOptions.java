@@ -75,7 +75,7 @@ final class WorkloadOptions {
             names = "--operations",
             paramLabel = "REGEX",
             description = "operations: measure only the op_ lines whose names contain a match.")
-    Pattern operationFilter = Pattern.compile(".");
+    Pattern operationFilter = Pattern.compile("op_");
 
     @Option(
             names = "--hot-readers",
