@@ -27,7 +27,7 @@ The generator uses Netty's HTTP/2 connection handler directly, with no channel f
 node go to one connection in one write. Against a stub that answers after 50 ms, 7 threads held 200,000 transactions/s
 and 20,000 reads/s on 4.2 cores, which is 21 µs per transaction. The largest parts of the profile were signing (13%),
 header encoding (11%), response decoding (11%), `writev` (9%) and building bodies (8%), so a hand-written HTTP/2 codec could
-save about a quarter. It was not needed.
+save about a quarter. That sufficed until the [overload runs](overload.md), for which the generator got its own codec.
 
 Young collections took 15 to 50 ms in that run, on a machine that other jobs were saturating. A comparison with ZGC was
 inconclusive for the same reason. The report prints the scheduling lag, which includes these pauses.

@@ -19,17 +19,28 @@ public record TableDefinition(
         boolean deleting,
         ConflictMode conflictMode) {
 
-    public TableDefinition withConflictMode(ConflictMode mode) {
+    public TableDefinition withState(int newId, boolean isDeleting) {
         return new TableDefinition(
-                id,
+                newId,
                 name,
                 partitionKey,
                 sortKey,
                 creationMillis,
                 deletionProtected,
                 timeToLiveAttribute,
-                deleting,
-                mode);
+                isDeleting,
+                conflictMode);
+    }
+
+    /** Replaces the settings that a table's owner can change. */
+    public TableDefinition withSettings(
+            boolean isProtected, @Nullable String newTimeToLiveAttribute, ConflictMode mode) {
+        return new TableDefinition(
+                id, name, partitionKey, sortKey, creationMillis, isProtected, newTimeToLiveAttribute, deleting, mode);
+    }
+
+    public TableDefinition withConflictMode(ConflictMode mode) {
+        return withSettings(deletionProtected, timeToLiveAttribute, mode);
     }
 
     /** The name and type of a key attribute. */

@@ -19,6 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import wold.node.process.SystemClock;
 import wold.placement.map.AccessKey;
 import wold.routing.Member;
 import wold.routing.Topologies;
@@ -30,7 +31,7 @@ import wold.runtime.Network;
 import wold.storage.FileStorage;
 
 /** Nodes with real storage and threads, whose network is a method call. */
-final class InProcessCluster implements Clock, AutoCloseable {
+final class InProcessCluster implements AutoCloseable {
     static final int SHARD_COUNT = 31;
     private static final int LOOP_COUNT = 2;
     private static final long TIMEOUT_SECONDS = 60;
@@ -45,7 +46,7 @@ final class InProcessCluster implements Clock, AutoCloseable {
     private final Path directory;
     private final Map<Integer, RunningNode> runningNodes = new ConcurrentHashMap<>();
     private final CompletableFuture<Object> failure = new CompletableFuture<>();
-    private final long originNanos = System.nanoTime();
+    private final Clock clock = new SystemClock();
 
     InProcessCluster(Path directory) {
         this.directory = directory;
@@ -76,9 +77,9 @@ final class InProcessCluster implements Clock, AutoCloseable {
     }
 
     void waitUntil(BooleanSupplier condition) {
-        long deadlineNanos = getNanos() + SECONDS.toNanos(TIMEOUT_SECONDS);
+        long deadlineNanos = clock.getNanos() + SECONDS.toNanos(TIMEOUT_SECONDS);
         while (!condition.getAsBoolean()) {
-            if (getNanos() > deadlineNanos) {
+            if (clock.getNanos() > deadlineNanos) {
                 throw new AssertionError("timeout; replicas="
                         + runningNodes.keySet().stream()
                                 .map(nodeId -> nodeId + ": " + getStatus(nodeId).replicas())
@@ -86,16 +87,6 @@ final class InProcessCluster implements Clock, AutoCloseable {
             }
             LockSupport.parkNanos(MILLISECONDS.toNanos(20));
         }
-    }
-
-    @Override
-    public long getNanos() {
-        return System.nanoTime() - originNanos;
-    }
-
-    @Override
-    public long getWallMillis() {
-        return System.currentTimeMillis();
     }
 
     @Override
@@ -119,7 +110,7 @@ final class InProcessCluster implements Clock, AutoCloseable {
                         nodeId,
                         index,
                         LOOP_COUNT,
-                        InProcessCluster.this,
+                        clock,
                         new SplittableRandom(),
                         createExecutor(index),
                         FaultInjector.NONE));

@@ -100,12 +100,10 @@ final class TableRequests {
         return () -> updateTable(
                 call,
                 name,
-                table -> copyTable(
-                                table,
-                                Objects.requireNonNullElse(deletionProtected, table.deletionProtected()),
-                                table.timeToLiveAttribute(),
-                                table.deleting())
-                        .withConflictMode(Objects.requireNonNullElse(conflictMode, table.conflictMode())),
+                table -> table.withSettings(
+                        Objects.requireNonNullElse(deletionProtected, table.deletionProtected()),
+                        table.timeToLiveAttribute(),
+                        Objects.requireNonNullElse(conflictMode, table.conflictMode())),
                 table -> respondWithTable(call, "TableDescription", table, null));
     }
 
@@ -116,11 +114,7 @@ final class TableRequests {
                 name,
                 table -> call.getContext().catalog().deleteTable(name, status -> {
                     if (status == MapStatus.OK) {
-                        respondWithTable(
-                                call,
-                                "TableDescription",
-                                copyTable(table, false, table.timeToLiveAttribute(), true),
-                                null);
+                        respondWithTable(call, "TableDescription", table.withState(table.id(), true), null);
                     } else {
                         respondWithFailure(call, status, name);
                     }
@@ -155,20 +149,6 @@ final class TableRequests {
         } else {
             onFound.accept(table);
         }
-    }
-
-    static TableDefinition copyTable(
-            TableDefinition table, boolean deletionProtected, @Nullable String timeToLiveAttribute, boolean deleting) {
-        return new TableDefinition(
-                table.id(),
-                table.name(),
-                table.partitionKey(),
-                table.sortKey(),
-                table.creationMillis(),
-                deletionProtected,
-                timeToLiveAttribute,
-                deleting,
-                table.conflictMode());
     }
 
     static void respondWithFailure(Call call, MapStatus status, String name) {

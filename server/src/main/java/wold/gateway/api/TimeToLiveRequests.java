@@ -67,7 +67,7 @@ final class TimeToLiveRequests {
                 call,
                 tableName,
                 table -> specification.appliesTo(table)
-                        ? TableRequests.copyTable(table, table.deletionProtected(), newAttribute, table.deleting())
+                        ? table.withSettings(table.deletionProtected(), newAttribute, table.conflictMode())
                         : table,
                 table -> respondToUpdate(call, table, specification));
     }

@@ -58,7 +58,7 @@ public final class MapCatalog implements Catalog {
                 map -> map.tables().containsKey(definition.name())
                         ? new Outcome(map, MapStatus.ALREADY_EXISTS)
                         : Outcome.acceptIfSmallerThan(
-                                MAX_MAP_BYTES, map, map.withTable(copyTable(definition, map.nextTableId(), false))),
+                                MAX_MAP_BYTES, map, map.withTable(definition.withState(map.nextTableId(), false))),
                 callback);
     }
 
@@ -123,19 +123,6 @@ public final class MapCatalog implements Catalog {
         }
         return table.deletionProtected()
                 ? new Outcome(map, MapStatus.PROTECTED)
-                : Outcome.accept(map.withTable(copyTable(table, table.id(), true)));
-    }
-
-    private static TableDefinition copyTable(TableDefinition table, int id, boolean deleting) {
-        return new TableDefinition(
-                id,
-                table.name(),
-                table.partitionKey(),
-                table.sortKey(),
-                table.creationMillis(),
-                table.deletionProtected(),
-                table.timeToLiveAttribute(),
-                deleting,
-                table.conflictMode());
+                : Outcome.accept(map.withTable(table.withState(table.id(), true)));
     }
 }

@@ -7,12 +7,13 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import wold.node.snapshot.SnapshotApi;
 import wold.tools.cluster.AdminClient;
-import wold.tools.cluster.ClusterFile;
+import wold.tools.cluster.ClusterFileOption;
 import wold.tools.cluster.CommandException;
 
 @Command(
@@ -21,8 +22,8 @@ import wold.tools.cluster.CommandException;
 public final class BackupCommand implements Runnable {
     static final int DEFAULT_MIB_PER_SECOND_PER_NODE = 16;
 
-    @Option(names = "--cluster", required = true, paramLabel = "FILE", description = "The cluster.json file.")
-    Path clusterFile = Path.of("");
+    @Mixin
+    private ClusterFileOption cluster = new ClusterFileOption();
 
     @Option(names = "--output", required = true, paramLabel = "DIR", description = "A new or empty directory.")
     Path outputDirectory = Path.of("");
@@ -84,7 +85,7 @@ public final class BackupCommand implements Runnable {
             throw new CommandException("--name must have 1 to 36 characters of [A-Za-z0-9_.:-], got \"" + name + "\"");
         }
         CommandLine commandLine = Objects.requireNonNull(spec).commandLine();
-        try (var client = new AdminClient(ClusterFile.read(clusterFile))) {
+        try (var client = new AdminClient(cluster.readFile())) {
             commandLine.getOut().println(new Backup(this, client, commandLine.getErr()).runBackup());
         }
     }

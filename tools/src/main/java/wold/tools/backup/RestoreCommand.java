@@ -11,21 +11,22 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.tools.cluster.AdminClient;
-import wold.tools.cluster.ClusterFile;
+import wold.tools.cluster.ClusterFileOption;
 import wold.tools.cluster.CommandException;
 
 @Command(name = "restore", description = "Create tables from a backup or a DynamoDB export. Run it again to resume.")
 public final class RestoreCommand implements Runnable {
     private static final Pattern KEY_PATTERN = Pattern.compile("(.+):([SNB])", Pattern.CASE_INSENSITIVE);
 
-    @Option(names = "--cluster", required = true, paramLabel = "FILE", description = "The cluster.json file.")
-    Path clusterFile = Path.of("");
+    @Mixin
+    private ClusterFileOption cluster = new ClusterFileOption();
 
     @Option(names = "--input", required = true, paramLabel = "DIR", description = "The backup or the export.")
     Path inputDirectory = Path.of("");
@@ -74,7 +75,7 @@ public final class RestoreCommand implements Runnable {
                 .toList();
         List<TableExport> exports = TableExport.readExports(inputDirectory, keys);
         CommandLine commandLine = Objects.requireNonNull(spec).commandLine();
-        try (var client = new AdminClient(ClusterFile.read(clusterFile))) {
+        try (var client = new AdminClient(cluster.readFile())) {
             commandLine
                     .getOut()
                     .println(new Restore(this, new ClusterClient(client), commandLine.getErr()).runRestore(exports));

@@ -21,6 +21,7 @@ import wold.tools.bench.operations.OperationsRun;
 import wold.tools.bench.report.Figures;
 import wold.tools.bench.report.Report;
 import wold.tools.bench.report.RunResult;
+import wold.tools.cluster.ClusterFileOption;
 
 /** The {@code bench} command: loads the tables, runs the purchase workload, audits it and prints the figures. */
 @Command(
@@ -30,8 +31,8 @@ import wold.tools.bench.report.RunResult;
         sortOptions = false)
 @SuppressWarnings("NullAway.Init") // picocli assigns the fields.
 public final class BenchCommand implements Callable<Integer> {
-    @Option(names = "--cluster", required = true, paramLabel = "FILE", description = "The cluster.json file.")
-    private Path clusterFile;
+    @Mixin
+    private ClusterFileOption cluster = new ClusterFileOption();
 
     @Mixin
     private WorkloadOptions workload = new WorkloadOptions();
@@ -83,7 +84,7 @@ public final class BenchCommand implements Callable<Integer> {
             throw new BenchException("the directory of --timeline " + timelineFile + " is missing or not writable");
         }
         var report = new Report();
-        try (var target = new Target(clusterFile, generator, plan.schedule().getPeakRate())) {
+        try (var target = new Target(cluster.path, generator, plan.schedule().getPeakRate())) {
             addConditions(report, plan, target);
             var run = new BenchRun(target, plan, generator, progress);
             run.loadTables(conflictMode);

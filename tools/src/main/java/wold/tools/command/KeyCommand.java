@@ -5,6 +5,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import wold.tools.cluster.ClusterFileOption;
 import wold.tools.cluster.CommandException;
 
 @Command(name = "key", description = "Manage access keys.")

@@ -4,6 +4,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import wold.tools.cluster.ClusterFileOption;
 import wold.tools.status.StatusPage;
 
 @Command(name = "status-page", description = "Serve a read-only page about the cluster on this machine until Ctrl-C.")

@@ -6,6 +6,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import wold.item.ConflictMode;
 import wold.tools.cluster.AdminClient;
+import wold.tools.cluster.ClusterFileOption;
 
 @Command(name = "table", description = "Show and change the table settings that the AWS tools do not know.")
 public final class TableCommand {

@@ -6,6 +6,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import wold.tools.cluster.AdminClient;
+import wold.tools.cluster.ClusterFileOption;
 
 @Command(name = "transaction", description = "Look up or cancel a transaction by its token or idempotency key.")
 public final class TransactionCommand {
