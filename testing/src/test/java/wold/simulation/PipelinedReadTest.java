@@ -6,14 +6,13 @@ import static wold.simulation.Scheduler.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import wold.item.TableDefinition;
+import wold.simulation.ClosedLoopCalls.Call;
 import wold.transaction.protocol.Result;
 
 /** Closed-loop purchases on pipelined counters, beside closed-loop atomic reads of their items. Times are virtual. */
@@ -30,53 +29,52 @@ class PipelinedReadTest {
     private final List<String> accounts = IntStream.range(0, ACCOUNT_COUNT)
             .mapToObj(index -> scenario.createKey(index / COUNTER_COUNT % 3))
             .toList();
-    private final List<Call> writes = new ArrayList<>();
-    private final List<Call> reads = new ArrayList<>();
-    private boolean running = true;
-
-    private record Call(Result result, long latencyMillis) {}
+    private final ClosedLoopCalls calls = new ClosedLoopCalls(scenario);
 
     @ParameterizedTest
     @CsvSource({"true, false, 1, 1", "true, true, 1, 1", "false, true, 1, 1", "true, false, 24, 4", "true, true, 8, 2"})
     void starvesNeitherReadersNorWriters(
             boolean readsCounters, boolean readsAccounts, int readerCount, int inSiteDelayMillis) {
         scenario.cluster.network.inSiteDelayNanos = inSiteDelayMillis * MILLISECOND;
-        IntStream.range(0, ACCOUNT_COUNT).forEach(this::schedulePurchase);
+        IntStream.range(0, ACCOUNT_COUNT)
+                .forEach(index -> calls.schedulePurchase(accounts.get(index), counters.get(index % COUNTER_COUNT)));
         scheduler.runFor(300 * MILLISECOND);
         List<String> keys = new ArrayList<>(readsCounters ? counters : List.of());
         keys.addAll(readsAccounts ? accounts : List.of());
-        IntStream.range(0, readerCount).forEach(_ -> scheduleRead(keys));
+        IntStream.range(0, readerCount).forEach(_ -> calls.scheduleRead(keys));
         scheduler.runFor(2 * SECOND);
-        running = false;
+        calls.running = false;
         scheduler.runFor(2 * SECOND);
-        assertThat(reads)
+        assertThat(calls.reads)
                 .hasSizeGreaterThan(8 * readerCount)
                 .extracting(Call::result)
                 .hasOnlyElementsOfType(Result.Items.class);
-        assertThat(writes)
+        assertThat(calls.writes)
                 .hasSizeGreaterThan(7 * ACCOUNT_COUNT)
                 .extracting(Call::result)
                 .hasOnlyElementsOfType(Result.Committed.class);
-        assertThat(writes.stream().mapToLong(Call::latencyMillis).max().orElseThrow())
+        assertThat(calls.writes.stream().mapToLong(Call::latencyMillis).max().orElseThrow())
                 .isLessThan(300);
         scenario.finishScenario();
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3, 4})
+    @ValueSource(ints = {0, 21, 42, 63, 84})
     void delaysAWriterByAtMost100MillisForAReadWhoseSecondPassNeverComes(int startDelayMillis) {
         String counter = counters.get(Scenario.COORDINATOR_SHARD);
         scenario.cluster.network.addFilter(
                 (_, _, type, address) -> address == Scenario.REMOTE_SHARD && !Scenario.isRaftMessage(type)
                         ? SimulatedNetwork.MessageFilter.DROP
                         : SimulatedNetwork.MessageFilter.PASS);
-        running = false;
-        scheduleRead(counters);
+        calls.running = false;
+        calls.scheduleRead(counters);
         scheduler.runFor((60L + startDelayMillis) * MILLISECOND);
 
         long startNanos = scheduler.getNanos();
-        scenario.commitWrite(Scenario.SITE_A, scenario.createTransaction(counter));
-        assertThat((scheduler.getNanos() - startNanos) / MILLISECOND).isBetween(160L, 250L);
+        RecordingClient.Write write = scenario.createTransaction(counter);
+        scenario.sendUntilFault(Scenario.SITE_A, write, "participant.afterFinalPreparePostponed", _ -> {});
+        scenario.commitWrite(Scenario.SITE_A, write);
+        assertThat((scheduler.getNanos() - startNanos) / MILLISECOND).isLessThanOrEqualTo(250L);
         scenario.finishScenario();
     }
 
@@ -102,41 +100,5 @@ class PipelinedReadTest {
                 .containsExactly(first.request().id());
         scenario.assertApplied(counter, first, second);
         scenario.finishScenario();
-    }
-
-    /** The delay exceeds the time for which an account's mark can outlive the reply. */
-    private void schedulePurchase(int index) {
-        scheduleCall(
-                scheduler.random.nextLong(50, 100) * MILLISECOND,
-                writes,
-                (loop, callback) -> scenario.client.sendWrite(
-                        loop,
-                        scenario.createTransaction(accounts.get(index), counters.get(index % COUNTER_COUNT)),
-                        callback),
-                () -> schedulePurchase(index));
-    }
-
-    private void scheduleRead(List<String> keys) {
-        scheduleCall(
-                scheduler.random.nextLong(20 * MILLISECOND),
-                reads,
-                (loop, callback) -> scenario.client.readItems(loop, keys, false, callback),
-                () -> scheduleRead(keys));
-    }
-
-    private void scheduleCall(
-            long delayNanos,
-            List<Call> calls,
-            BiConsumer<SimulatedLoop, Consumer<Result>> send,
-            Runnable scheduleNext) {
-        scenario.cluster.connectClient(delayNanos, SimulatedCluster.ANY_MACHINE, loop -> {
-            long startNanos = scheduler.getNanos();
-            send.accept(loop, result -> {
-                calls.add(new Call(result, (scheduler.getNanos() - startNanos) / MILLISECOND));
-                if (running) {
-                    scheduleNext.run();
-                }
-            });
-        });
     }
 }

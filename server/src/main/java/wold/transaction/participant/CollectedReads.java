@@ -62,8 +62,7 @@ public final class CollectedReads {
         }
     }
 
-    private record PostponedPrepare(
-            Message.Prepare prepare, long earlyDeadlineMillis, long deadlineMillis, Runnable resume) {}
+    private record PostponedPrepare(Message.Prepare prepare, long deadlineMillis, Runnable resume) {}
 
     private final LoopServices services;
     private final ArrayDeque<PostponedPrepare> postponedPrepares = new ArrayDeque<>();
@@ -131,17 +130,9 @@ public final class CollectedReads {
 
     /** Returns whether evaluating {@code finalPrepare} now could fail a read whose second pass is expected soon. */
     public boolean wouldFailRead(Message.Prepare finalPrepare) {
-        return wouldFailRead(finalPrepare, false);
-    }
-
-    private boolean wouldFailRead(Message.Prepare finalPrepare, boolean ignoresEarlyRounds) {
         long oldestMillis = services.timers.getNowMillis() - services.settings.markWaitMillis();
         for (CollectedRead read : reads) {
-            boolean isIgnored = ignoresEarlyRounds && !read.omitsReports && read.excludedAttempt == null;
-            if (!isIgnored
-                    && !read.validated
-                    && read.collectedMillis >= oldestMillis
-                    && read.isFailedBy(finalPrepare)) {
+            if (!read.validated && read.collectedMillis >= oldestMillis && read.isFailedBy(finalPrepare)) {
                 return true;
             }
         }
@@ -150,31 +141,23 @@ public final class CollectedReads {
 
     /**
      * Runs {@code resume} when no read would fail, or at the next multiple of half of {@code markWaitMillis} in cluster
-     * time. All shards thus fail their reads at the same moment, and a round between two such moments succeeds. A read's
-     * first three rounds get a quarter of that period.
+     * time. All shards thus fail their reads at the same moment, and a round between two such moments succeeds.
      */
     public void postponePrepare(Message.Prepare finalPrepare, Runnable resume) {
         int periodMillis = services.settings.markWaitMillis() / 2;
-        postponedPrepares.add(new PostponedPrepare(
-                finalPrepare, scheduleResume(periodMillis / 4), scheduleResume(periodMillis), resume));
-    }
-
-    /** Returns the local time of the next multiple of {@code periodMillis} in cluster time. */
-    private long scheduleResume(int periodMillis) {
-        long nowMillis = services.timers.getNowMillis();
-        int delayMillis =
-                periodMillis - Math.floorMod(nowMillis + services.clusterClock.getOffsetMillis(), periodMillis);
-        // The timer can run a few milliseconds early.
-        services.timers.scheduleTask(delayMillis, () -> resumePrepares(nowMillis + delayMillis));
-        return nowMillis + delayMillis;
+        long clusterMillis = services.timers.getNowMillis() + services.clusterClock.getOffsetMillis();
+        int maxDelayMillis = periodMillis - Math.floorMod(clusterMillis, periodMillis);
+        long deadlineMillis = services.timers.getNowMillis() + maxDelayMillis;
+        postponedPrepares.add(new PostponedPrepare(finalPrepare, deadlineMillis, resume));
+        // The timer can run a few milliseconds before deadlineMillis.
+        services.timers.scheduleTask(maxDelayMillis, () -> resumePrepares(deadlineMillis));
     }
 
     /** Resumes, in arrival order, the Prepares that would fail no read or whose deadline is at most {@code dueMillis}. */
     public void resumePrepares(long dueMillis) {
         while (!postponedPrepares.isEmpty()) {
             PostponedPrepare first = postponedPrepares.getFirst();
-            if (dueMillis < first.deadlineMillis
-                    && wouldFailRead(first.prepare, dueMillis >= first.earlyDeadlineMillis)) {
+            if (dueMillis < first.deadlineMillis && wouldFailRead(first.prepare)) {
                 return;
             }
             postponedPrepares.remove().resume.run();
