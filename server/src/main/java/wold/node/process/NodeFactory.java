@@ -60,6 +60,7 @@ final class NodeFactory {
             List<LoopContext> contexts,
             TcpNetwork network,
             BasePeriod basePeriod,
+            LoopCycle cycle,
             UncaughtExceptionHandler errorHandler) {
         Resources resources = config.resources();
         NodeSettings defaults = NodeSettings.DEFAULT;
@@ -89,8 +90,10 @@ final class NodeFactory {
                     config.dataDirectory(),
                     config.getMarkerFile(),
                     settings.storage(),
-                    basePeriod::getNanos,
+                    () -> Math.max(basePeriod.getNanos(), cycle.getOutputTimeoutNanos()),
                     errorHandler);
+            // Any priority task ends the pause between two syncs.
+            cycle.addOutputStage(storage.logExecutor(), () -> {});
             var witness = WitnessFile.openWitness(
                     config.getWitnessFile(), config.identity().shardCount() + 1);
             return new Node(config.identity(), settings, new NodeEnvironment(contexts, network, storage, witness));
