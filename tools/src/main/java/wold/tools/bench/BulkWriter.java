@@ -7,7 +7,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
 import wold.item.KeyLayout;
-import wold.tools.bench.http.BlockingClient;
 import wold.tools.bench.workload.Dataset;
 import wold.tools.bench.workload.Dataset.Entity;
 import wold.tools.bench.workload.RequestWriter;
@@ -88,7 +87,6 @@ final class BulkWriter {
     /** A shard has its own share of {@code concurrency}, so that a slow node does not delay the others. */
     private void writeBatches(
             int shard, long startOrdinal, long endOrdinal, ProgressPrinter.Step step, BodyWriter bodyWriter) {
-        BlockingClient client = shards.getClient(shard);
         int shardConcurrency = Math.max(1, concurrency / shards.getOwnedShards().size());
         Parallel.runTasks(Math.ceilDiv(endOrdinal - startOrdinal, BATCH_ITEMS), shardConcurrency, batch -> {
             long start = startOrdinal + batch * BATCH_ITEMS;
@@ -96,7 +94,7 @@ final class BulkWriter {
             RequestWriter writer = Objects.requireNonNullElseGet(idleWriters.poll(), () -> new RequestWriter(dataset));
             byte[] body = bodyWriter.writeBody(writer, start, end);
             idleWriters.add(writer);
-            TableSetup.writeBatch(client, body);
+            TableSetup.writeBatch(shards.getClient(shard), body);
             step.addItems(end - start);
         });
     }

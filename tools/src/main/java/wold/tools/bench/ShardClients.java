@@ -3,12 +3,15 @@ package wold.tools.bench;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,9 +28,21 @@ public final class ShardClients implements AutoCloseable {
     /** A client fails over between sites, so each replica is given a site of its own, and the gateways share this one. */
     private static final String GATEWAYS = "gateways";
 
+    /** Leaders move during a long scan or load, after a failover or when a node sheds them. */
+    private static final long PLACEMENT_MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final BlockingClient gatewayClient;
+    private final List<String> generatorSites;
+    private final Role role;
     private final int shardCount;
     private final List<Integer> ownedShards;
-    private final Map<Integer, int[]> sitesByShard = new HashMap<>();
+
+    /** The nodes that held the owned shards at the start. */
+    private final Map<Integer, ClusterReport.Node> nodeById;
+
+    private final List<String> sites = new ArrayList<>(List.of(GATEWAYS));
+    private final Map<Integer, int[]> sitesByShard = new ConcurrentHashMap<>();
+    private final AtomicLong placementNanos = new AtomicLong(System.nanoTime());
     private final BlockingClient client;
 
     /** The replicas that receive a shard's requests. */
@@ -48,8 +63,10 @@ public final class ShardClients implements AutoCloseable {
             List<String> generatorSites,
             Role role,
             BiFunction<List<String>, List<Endpoint>, BlockingClient> createClient) {
-        ClusterReport placement =
-                OperatorApi.MAPPER.treeToValue(gatewayClient.call("DescribeCluster", Map.of()), ClusterReport.class);
+        this.gatewayClient = gatewayClient;
+        this.generatorSites = generatorSites;
+        this.role = role;
+        ClusterReport placement = fetchPlacement();
         shardCount = placement.preferredLeaderIds().size() - 1;
         ownedShards = IntStream.range(
                         generator.index() * shardCount / generator.count(),
@@ -57,36 +74,49 @@ public final class ShardClients implements AutoCloseable {
                 .boxed()
                 .collect(Collectors.toCollection(ArrayList::new));
         Collections.shuffle(ownedShards, new Random(generator.index()));
-        Map<Integer, String> urlByNodeId = placement.nodes().stream()
-                .collect(Collectors.toMap(ClusterReport.Node::id, ClusterReport.Node::endpoint));
-        Set<Integer> localNodeIds = placement.nodes().stream()
-                .filter(node -> generatorSites.contains(node.site()))
-                .map(ClusterReport.Node::id)
-                .collect(Collectors.toSet());
-        List<String> sites = new ArrayList<>(List.of(GATEWAYS));
+        Set<Integer> replicaIds = new HashSet<>();
+        for (int shard : ownedShards) {
+            replicaIds.add(placement.preferredLeaderIds().get(shard));
+            replicaIds.addAll(placement.followerIds().get(shard));
+        }
+        nodeById = placement.nodes().stream()
+                .filter(node -> replicaIds.contains(node.id()))
+                .collect(Collectors.toMap(ClusterReport.Node::id, node -> node));
         List<Endpoint> endpoints = new ArrayList<>();
         gateways.forEach(gateway -> endpoints.add(new Endpoint(GATEWAYS, gateway.uri())));
+        for (ClusterReport.Node node : nodeById.values()) {
+            sites.add(node.endpoint());
+            endpoints.add(new Endpoint(node.endpoint(), URI.create(node.endpoint())));
+        }
+        client = createClient.apply(sites, endpoints);
+        selectReplicas(placement);
+    }
+
+    private ClusterReport fetchPlacement() {
+        return OperatorApi.MAPPER.treeToValue(gatewayClient.call("DescribeCluster", Map.of()), ClusterReport.class);
+    }
+
+    private void selectReplicas(ClusterReport placement) {
         for (int shard : ownedShards) {
             List<Integer> nodeIds = role == Role.LEADER
                     ? List.of(placement.preferredLeaderIds().get(shard))
-                    : selectPreferred(placement.followerIds().get(shard), localNodeIds);
-            List<String> urls = nodeIds.stream().map(urlByNodeId::get).toList();
-            for (String url : urls) {
-                if (!sites.contains(url)) {
-                    sites.add(url);
-                    endpoints.add(new Endpoint(url, URI.create(url)));
-                }
+                    : placement.followerIds().get(shard);
+            List<ClusterReport.Node> nodes = nodeIds.stream()
+                    .filter(nodeById::containsKey)
+                    .map(nodeById::get)
+                    .toList();
+            List<ClusterReport.Node> localNodes = nodes.stream()
+                    .filter(node -> generatorSites.contains(node.site()))
+                    .toList();
+            if (!nodes.isEmpty()) {
+                sitesByShard.put(
+                        shard,
+                        (localNodes.isEmpty() ? nodes : localNodes)
+                                .stream()
+                                        .mapToInt(node -> sites.indexOf(node.endpoint()))
+                                        .toArray());
             }
-            sitesByShard.put(shard, urls.stream().mapToInt(sites::indexOf).toArray());
         }
-        client = createClient.apply(sites, endpoints);
-    }
-
-    /** Returns the {@code nodeIds} that are among {@code preferredIds}, or all if there is none. */
-    private static List<Integer> selectPreferred(List<Integer> nodeIds, Set<Integer> preferredIds) {
-        List<Integer> selectedIds =
-                nodeIds.stream().filter(preferredIds::contains).toList();
-        return selectedIds.isEmpty() ? nodeIds : selectedIds;
     }
 
     /** Returns the number of data shards in the cluster. */
@@ -99,7 +129,13 @@ public final class ShardClients implements AutoCloseable {
         return ownedShards;
     }
 
+    /** Returns a client for one request. May block to fetch the placement. */
     public BlockingClient getClient(int ownedShard) {
+        long fetchedNanos = placementNanos.get();
+        if (System.nanoTime() - fetchedNanos > PLACEMENT_MAX_AGE_NANOS
+                && placementNanos.compareAndSet(fetchedNanos, System.nanoTime())) {
+            selectReplicas(fetchPlacement());
+        }
         return client.withSites(Objects.requireNonNull(sitesByShard.get(ownedShard)));
     }
 

@@ -32,7 +32,7 @@ public final class AuditScanner {
         Parallel.runTasks((long) ownedShards.size() * segmentsPerShard * tables.size(), concurrency, task -> {
             int shard = ownedShards.get((int) (task % ownedShards.size()));
             int shardTask = (int) (task / ownedShards.size());
-            BlockingClient client = shards.getClient(shard);
+
             Map<String, Object> request = new HashMap<>(Map.of(
                     "TableName",
                     tables.get(shardTask % tables.size()).name(),
@@ -57,7 +57,8 @@ public final class AuditScanner {
             var reader = new PageReader(audit, dataset, runTag);
             JsonNode lastKey;
             do {
-                lastKey = reader.readPage(client.callRaw("Scan", BlockingClient.encodeRequest(request))
+                lastKey = reader.readPage(shards.getClient(shard)
+                        .callRaw("Scan", BlockingClient.encodeRequest(request))
                         .body());
                 request.put("ExclusiveStartKey", lastKey);
             } while (lastKey != null);
