@@ -2,8 +2,10 @@ package wold.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import wold.item.Items;
@@ -17,11 +19,15 @@ class ItemExpiryTest {
     private KeySchema schema;
 
     @BeforeEach
-    void createTable() {
+    void createEventTable() {
+        createTable("events");
+    }
+
+    private void createTable(String name) {
         Catalog catalog = cluster.getHost(1).getCatalog();
         cluster.awaitStatus(
-                callback -> catalog.createTable(CatalogTest.createDefinition("events", false, "expires"), callback));
-        schema = new KeySchema(catalog.getTable("events"));
+                callback -> catalog.createTable(CatalogTest.createDefinition(name, false, "expires"), callback));
+        schema = new KeySchema(catalog.getTable(name));
     }
 
     @Test
@@ -54,6 +60,37 @@ class ItemExpiryTest {
         cluster.runUntil(11_000, () -> cluster.database.scannedRowCount > 0);
         cluster.runFor(2_000);
         assertThat(cluster.database.scannedRowCount).isBetween(5_000, 11_000);
+    }
+
+    @Test
+    void scansASmallTableAgainDuringAPassOverALargeOne() {
+        for (int index = 0; index < 120_000; index++) {
+            putItem("future" + index, START_SECONDS + 3_600);
+        }
+        cluster.runUntil(11_000, () -> cluster.database.scannedRowCount > 0);
+        createTable("sessions");
+        putItem("expired", START_SECONDS);
+
+        cluster.runFor(12_000);
+
+        assertThat(cluster.database.scannedRowCount).isLessThan(120_000);
+        assertThat(cluster.getHost(1).getExpiredItemCount()).isOne();
+    }
+
+    @Test
+    void startsEachPassAtAnotherRow() {
+        for (int index = 0; index < 400; index++) {
+            putItem("future" + index, START_SECONDS + 3_600);
+        }
+        Set<String> firstIds = new HashSet<>();
+        cluster.database.onPageRead =
+                rows -> rows.stream().limit(1).forEach(row -> firstIds.add(Items.getString(row.value(), "id")));
+
+        cluster.runFor(25_000);
+        int earlierCount = firstIds.size();
+        cluster.runFor(20_000);
+
+        assertThat(firstIds).hasSizeGreaterThan(earlierCount);
     }
 
     private void putItem(String id, Object expires) {

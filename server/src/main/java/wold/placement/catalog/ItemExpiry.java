@@ -6,8 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import wold.expression.ExpressionCompiler;
 import wold.expression.WriteAction;
@@ -31,6 +33,7 @@ import wold.transaction.protocol.Result;
 public final class ItemExpiry {
     private static final int MAX_CONCURRENT_PAGES = 8;
     private static final int PAGE_ROWS = 128;
+    private static final int START_POSITION_COUNT = 1024;
 
     /** What the read of a page costs, in rows, even if it is empty. */
     private static final int PAGE_OVERHEAD_ROWS = 8;
@@ -38,14 +41,20 @@ public final class ItemExpiry {
     /** Older times are interpreted as values in another unit, and never expire. */
     private static final long MAX_AGE_SECONDS = DAYS.toSeconds(5 * 365 + 1);
 
-    /** The part of a shard that a pass has not scanned yet. */
-    private record Scan(TableDefinition table, String attribute, int shard, KeyRange range) {}
+    /** One pass over a table's rows in a shard. {@code ranges} are those that it has not read yet, in that order. */
+    private record Scan(TableDefinition table, String attribute, int shard, ArrayDeque<KeyRange> ranges) {}
+
+    private record ScanId(int tableId, int shard) {}
 
     private final ControlContext context;
     private final Database database;
     private final ExpressionCompiler compiler;
     private final IntPredicate isLeader;
     private final ArrayDeque<Scan> scans = new ArrayDeque<>();
+
+    /** A pass over a large table takes hours, and must not delay the next pass over another table or shard. */
+    private final Set<ScanId> unfinishedScanIds = new HashSet<>();
+
     private int activePageCount;
     private long nextPassNanos;
     private long nextPageNanos;
@@ -64,7 +73,7 @@ public final class ItemExpiry {
 
     public void tick() {
         long nowNanos = context.getNanos();
-        if (scans.isEmpty() && activePageCount == 0 && nowNanos >= nextPassNanos) {
+        if (nowNanos >= nextPassNanos) {
             nextPassNanos = nowNanos + context.settings().expiryPassIntervalNanos();
             context.getMap().tables().values().forEach(this::enqueueScans);
         }
@@ -72,7 +81,9 @@ public final class ItemExpiry {
             Scan scan = scans.remove();
             if (isEnabled(scan) && isLeader.test(scan.shard())) {
                 activePageCount++;
-                database.readRange(scan.range(), false, PAGE_ROWS, result -> handlePage(scan, result));
+                database.readRange(scan.ranges().element(), false, PAGE_ROWS, result -> handlePage(scan, result));
+            } else {
+                endScan(scan);
             }
         }
     }
@@ -81,13 +92,23 @@ public final class ItemExpiry {
         String attribute = table.timeToLiveAttribute();
         int shardCount = context.getTopology().getShardCount();
         for (int shard = 0; attribute != null && shard < shardCount; shard++) {
-            if (isLeader.test(shard)) {
-                KeyRange range = new KeyRange(
-                        KeyLayout.createBound(table.id(), shard, shardCount),
-                        KeyLayout.createBound(table.id(), shard + 1, shardCount));
-                scans.add(new Scan(table, attribute, shard, range));
+            if (isLeader.test(shard) && unfinishedScanIds.add(new ScanId(table.id(), shard))) {
+                // A leader change or a refused page ends a pass. With a fixed start, a large shard's last rows might
+                // never be read.
+                int partCount = shardCount * START_POSITION_COUNT;
+                int startPart =
+                        shard * START_POSITION_COUNT + context.loop().random().nextInt(1, START_POSITION_COUNT);
+                byte[] startKey = KeyLayout.createBound(table.id(), startPart, partCount);
+                List<KeyRange> ranges = List.of(
+                        new KeyRange(startKey, KeyLayout.createBound(table.id(), shard + 1, shardCount)),
+                        new KeyRange(KeyLayout.createBound(table.id(), shard, shardCount), startKey));
+                scans.add(new Scan(table, attribute, shard, new ArrayDeque<>(ranges)));
             }
         }
+    }
+
+    private void endScan(Scan scan) {
+        unfinishedScanIds.remove(new ScanId(scan.table().id(), scan.shard()));
     }
 
     private boolean isEnabled(Scan scan) {
@@ -101,6 +122,7 @@ public final class ItemExpiry {
     private void handlePage(Scan scan, Result result) {
         if (!(result instanceof Result.Page page) || !isEnabled(scan)) {
             activePageCount--;
+            endScan(scan);
             return;
         }
         List<Operation> deletes = createDeletes(scan, page.rows());
@@ -147,11 +169,16 @@ public final class ItemExpiry {
 
     private void finishPage(Scan scan, Result.Page page) {
         activePageCount--;
+        KeyRange range = scan.ranges().remove();
         if (!page.exhausted()) {
-            KeyRange rest = new KeyRange(
-                    KeyRange.getSuccessor(page.rows().getLast().key()),
-                    scan.range().end());
-            scans.add(new Scan(scan.table(), scan.attribute(), scan.shard(), rest));
+            scan.ranges()
+                    .addFirst(new KeyRange(
+                            KeyRange.getSuccessor(page.rows().getLast().key()), range.end()));
+        }
+        if (scan.ranges().isEmpty()) {
+            endScan(scan);
+        } else {
+            scans.add(scan);
         }
     }
 }
