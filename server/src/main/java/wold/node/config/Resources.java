@@ -28,6 +28,9 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
     /** A second loop doubles the connections and halves the batches, which two cores do not repay (journal/scaling.md). */
     private static final int MAX_CORES_FOR_ONE_LOOP = 2;
 
+    /** A shorter period saturates a shared core, and gains no latency (journal/site-grid.md). */
+    private static final long SHARED_CORE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
     private static final int MIN_WARM_UP_CORES = 2;
     /** The warm-up holds about 100 MB of the heap, at the same time as the replayed log. */
     private static final int MIN_WARM_UP_MEMORY_MIB = 4096;
@@ -103,7 +106,7 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
                 sharesCore ? TimeUnit.MILLISECONDS.toNanos(500) : defaults.suspicionTimeoutNanos(),
                 defaults.monitorDurationNanos(),
                 Math.min(defaults.maxInboxBytes(), getHeapBytes() / Math.max(8, 4 * loopCount)),
-                defaults.sharedFramesPerSecond());
+defaults.sharedFramesPerSecond() / (sharesCore ? 2 : 1));
     }
 
     /**
@@ -113,10 +116,8 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
     public LoopTiming createLoopTiming(long minPeriodNanos) {
         return sharesCore
                 ? new LoopTiming(
-                        minPeriodNanos,
-                        minPeriodNanos,
-                        TimeUnit.MILLISECONDS.toNanos(15),
-                        8,
+                        minPeriodNanos == 0 ? 0 : Math.max(minPeriodNanos, SHARED_CORE_PERIOD_NANOS),
+SHARED_CORE_PERIOD_NANOS, TimeUnit.MILLISECONDS.toNanos(15), 2,
                         TimeUnit.MILLISECONDS.toNanos(15),
                         TimeUnit.MILLISECONDS.toNanos(50))
                 : new LoopTiming(

@@ -173,9 +173,7 @@ public abstract class LeaderLog {
 
     /** Returns whether the caller's own site can learn of a commit before a reply from here reaches it. */
     public boolean canUseNotice(Caller caller) {
-        // Through relays, the three messages of a notice take longer than the replication that they overlap.
-        return !services.hasRelays
-                && !services.router.isInOwnSite(caller.nodeId())
+        return !services.router.isInOwnSite(caller.nodeId())
                 && replica.formsMajorityWithLeader();
     }
 
