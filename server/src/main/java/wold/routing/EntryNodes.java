@@ -2,8 +2,6 @@ package wold.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.function.IntPredicate;
-import java.util.function.IntToLongFunction;
 import wold.runtime.Clock;
 
 /**
@@ -16,27 +14,25 @@ final class EntryNodes {
     private final int[] entryIds;
     private final int[] fallbackIds;
     private final Clock clock;
-    private final IntPredicate isSuspected;
-    private final IntToLongFunction delayNanos;
+    private final LinkStates links;
     private int fallbackIndex;
     private long nextProbeNanos = Long.MIN_VALUE;
 
-    /** {@code entryIds} is not empty. {@code delayNanos} is negative for a node that has not answered a ping yet. */
-    EntryNodes(int[] entryIds, int[] fallbackIds, Clock clock, IntPredicate isSuspected, IntToLongFunction delayNanos) {
+    /** {@code entryIds} is not empty. */
+    EntryNodes(int[] entryIds, int[] fallbackIds, Clock clock, LinkStates links) {
         this.entryIds = entryIds;
         this.fallbackIds = fallbackIds;
         this.clock = clock;
-        this.isSuspected = isSuspected;
-        this.delayNanos = delayNanos;
+        this.links = links;
     }
 
     /** Returns {@code preferredId} unless it is suspected and another node is known to be reachable. */
     int selectHop(int preferredId) {
-        if (!isSuspected.test(preferredId)) {
+        if (!links.isSuspected().test(preferredId)) {
             return preferredId;
         }
         for (int nodeId : entryIds) {
-            if (!isSuspected.test(nodeId)) {
+            if (!links.isSuspected().test(nodeId)) {
                 return nodeId;
             }
         }
@@ -44,9 +40,9 @@ final class EntryNodes {
             return preferredId;
         }
         int fallbackId = fallbackIds[fallbackIndex];
-        if (!isSuspected.test(fallbackId)) {
+        if (!links.isSuspected().test(fallbackId)) {
             // An unconfirmed hop would make the nodes of a site that is cut off appear reachable.
-            return delayNanos.applyAsLong(fallbackId) >= 0 ? fallbackId : preferredId;
+            return links.delayNanos().applyAsLong(fallbackId) >= 0 ? fallbackId : preferredId;
         }
         if (clock.getNanos() >= nextProbeNanos) {
             nextProbeNanos = clock.getNanos() + MIN_PROBE_INTERVAL_NANOS;

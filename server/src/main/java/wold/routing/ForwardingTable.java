@@ -6,8 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
-import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,8 +34,7 @@ public final class ForwardingTable implements Routes {
     private final Member self;
     private final Clock clock;
     private final ForwardingSettings settings;
-    private final IntPredicate isSuspected;
-    private final IntToLongFunction delayNanos;
+    private final LinkStates links;
 
     /** For a node of another site, how messages enter that site. */
     private final Int2ObjectHashMap<EntryPath> entryPathByNodeId = new Int2ObjectHashMap<>();
@@ -49,18 +46,11 @@ public final class ForwardingTable implements Routes {
     private boolean hasRelays;
     private long nextRefreshNanos = Long.MIN_VALUE;
 
-    public ForwardingTable(
-            Member self,
-            Topology topology,
-            ForwardingSettings settings,
-            Clock clock,
-            IntPredicate isSuspected,
-            IntToLongFunction delayNanos) {
-        this.delayNanos = delayNanos;
+    public ForwardingTable(Member self, Topology topology, ForwardingSettings settings, Clock clock, LinkStates links) {
         this.self = self;
         this.clock = clock;
         this.settings = settings;
-        this.isSuspected = isSuspected;
+        this.links = links;
         setTopology(topology);
     }
 
@@ -77,7 +67,7 @@ public final class ForwardingTable implements Routes {
         forwardsMessages = largestNodeCount >= settings.minForwardingNodeCount();
         hasRelays = settings.needsRelays(largestNodeCount);
         List<Member> ownMembers = Objects.requireNonNull(membersBySite.remove(self.site()));
-        grid = new SiteGrid(self.id(), ownMembers, settings.maxLinkCount(), isSuspected, delayNanos);
+        grid = new SiteGrid(self.id(), ownMembers, settings.maxLinkCount(), links);
         Int2IntCounterMap shardCountByPeerId = countCommonShards(topology);
         // A transaction waits about equally often for both kinds of link. The mean wait is lowest when each link's
         // frame rate follows the square root of its message rate.
@@ -191,7 +181,7 @@ public final class ForwardingTable implements Routes {
                 .sorted(Comparator.comparingInt(nodeId -> Hashing.hash(Hashing.compoundKey(self.id(), nodeId))))
                 .mapToInt(Integer::intValue)
                 .toArray();
-        var entryNodes = new EntryNodes(entryIds, fallbackIds, clock, isSuspected, delayNanos);
+        var entryNodes = new EntryNodes(entryIds, fallbackIds, clock, links);
         // A node of a small site has several replica peers in a large one. Each forwards in proportion to its shards.
         int[] peerIdByCommonShard = members.stream()
                 .filter(member -> topology.hasState(member.id(), NodeEntry.State.ACTIVE))

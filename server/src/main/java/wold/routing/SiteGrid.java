@@ -6,8 +6,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
-import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntHashMap;
@@ -20,24 +18,21 @@ import org.agrona.collections.Int2IntHashMap;
  * <p>In a site whose nodes can all have a link to each other, every node is a vertex and the grid has one dimension.
  */
 final class SiteGrid {
-    /** A relay whose round trips exceed the lowest one by more is used only if every other dimension's is slower. */
+    /** A shorter delay of a relay's round trips is mostly the wait of the pings for their frames, and is ignored. */
     private static final long SLOW_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
     private final int ownId;
-    private final IntPredicate isSuspected;
-    private final IntToLongFunction delayNanos;
+    private final LinkStates links;
     private final int[][] nodeIdsByVertex;
     private final Int2IntHashMap vertexByNodeId = new Int2IntHashMap(-1);
     private final int ownVertex;
     private final int radix;
     private final int[] neighborIds;
 
-    /** {@code members} includes the node {@code ownId}. {@code delayNanos} is negative until a node has answered a ping. */
-    SiteGrid(
-            int ownId, List<Member> members, int maxLinkCount, IntPredicate isSuspected, IntToLongFunction delayNanos) {
+    /** {@code members} includes the node {@code ownId}. */
+    SiteGrid(int ownId, List<Member> members, int maxLinkCount, LinkStates links) {
         this.ownId = ownId;
-        this.isSuspected = isSuspected;
-        this.delayNanos = delayNanos;
+        this.links = links;
         Function<Member, String> vertexKey = members.size() - 1 <= maxLinkCount ? Member::name : SiteGrid::getHost;
         nodeIdsByVertex =
                 members.stream()
@@ -79,12 +74,15 @@ final class SiteGrid {
     void refreshMonitors() {
         if (selectOwnRelay() == ownId) {
             for (int nodeId : neighborIds) {
-                boolean _ = isSuspected.test(nodeId);
+                boolean _ = links.isSuspected().test(nodeId);
             }
         }
     }
 
-    /** Returns {@code nodeId} itself if it is not in the grid, or if the relays of all shortest paths are suspected. */
+    /**
+     * Returns the relay, among those on a shortest path, whose link sends next. Returns {@code nodeId} itself if it is not
+     * in the grid, or if all of them are suspected.
+     */
     int getNextHop(int nodeId) {
         int vertex = vertexByNodeId.get(nodeId);
         if (vertex < 0 || vertex == ownVertex) {
@@ -95,8 +93,8 @@ final class SiteGrid {
             return ownRelayId;
         }
         int bestId = nodeId;
-        long bestDelayNanos = Long.MAX_VALUE;
-        for (int stride = 1; stride < nodeIdsByVertex.length && bestDelayNanos > SLOW_DELAY_NANOS; stride *= radix) {
+        long bestNanos = Long.MAX_VALUE;
+        for (int stride = 1; stride < nodeIdsByVertex.length; stride *= radix) {
             int nextVertex = ownVertex + (vertex / stride % radix - ownVertex / stride % radix) * stride;
             if (nextVertex == vertex) {
                 return selectLastHop(nodeIdsByVertex[vertex][0], nodeId);
@@ -104,26 +102,36 @@ final class SiteGrid {
             // The grid's last row is incomplete, but at least one dimension leads to a vertex that exists.
             if (nextVertex != ownVertex && nextVertex < nodeIdsByVertex.length) {
                 int relayId = nodeIdsByVertex[nextVertex][0];
-                long relayDelayNanos = isSuspected.test(relayId) ? Long.MAX_VALUE : delayNanos.applyAsLong(relayId);
-                if (relayDelayNanos < bestDelayNanos) {
+                long relayNanos = computeSendOrderNanos(relayId);
+                if (relayNanos < bestNanos) {
                     bestId = relayId;
-                    bestDelayNanos = relayDelayNanos;
+                    bestNanos = relayNanos;
                 }
             }
         }
         return bestId;
     }
 
+    private long computeSendOrderNanos(int relayId) {
+        if (links.isSuspected().test(relayId)) {
+            return Long.MAX_VALUE;
+        }
+        long relayDelayNanos = links.delayNanos().applyAsLong(relayId);
+        return links.lastSendNanos().applyAsLong(relayId) + (relayDelayNanos > SLOW_DELAY_NANOS ? relayDelayNanos : 0);
+    }
+
     /** The nodes of a machine mostly fail together, so a suspected relay stands for them until they have answered. */
     private int selectLastHop(int relayId, int nodeId) {
-        return relayId == nodeId || (isSuspected.test(relayId) && delayNanos.applyAsLong(nodeId) >= 0)
+        return relayId == nodeId
+                        || (links.isSuspected().test(relayId)
+                                && links.delayNanos().applyAsLong(nodeId) >= 0)
                 ? nodeId
                 : relayId;
     }
 
     private int selectOwnRelay() {
         for (int nodeId : nodeIdsByVertex[ownVertex]) {
-            if (nodeId == ownId || !isSuspected.test(nodeId)) {
+            if (nodeId == ownId || !links.isSuspected().test(nodeId)) {
                 return nodeId;
             }
         }

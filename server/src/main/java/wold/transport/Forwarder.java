@@ -19,8 +19,8 @@ public final class Forwarder implements Outbox {
     /** The body is the id of a node whose next hop a forwarding node suspects. */
     private static final int UNREACHABLE = 3;
 
-    /** A path has up to 6 hops, or 16 if its exit node returns it. Nodes with different maps can form a cycle. */
-    private static final int MAX_HOP_COUNT = 16;
+    /** A path has up to 7 hops in four dimensions, or 19 if its exit node returns it. Nodes with different maps can form a cycle. */
+    private static final int MAX_HOP_COUNT = 20;
 
     private final LoopContext context;
     private final LoopTransport links;

@@ -83,6 +83,11 @@ public final class LoopTransport implements Outbox {
         return forwarder;
     }
 
+    /** Returns the time of the last frame on this loop's shared link to {@code nodeId}. */
+    public long getLastSendNanos(int nodeId) {
+        return getSharedLinks().getLastSendNanos(nodeId);
+    }
+
     @Override
     public ByteWriter beginMessage(int nodeId, int address, int type) {
         if (openOutbox.hasOpenMessage()) {
@@ -166,11 +171,15 @@ public final class LoopTransport implements Outbox {
     private void dispatchFrame(int nodeId, ByteWriter frame) {
         boolean hasPriority = priorityNodeIds.remove(nodeId);
         if (routes != null && routes.sharesLinks()) {
-            Objects.requireNonNull(sharedLinks, "attachLinkOwner was not called")
+            getSharedLinks()
                     .submitFrame(nodeId, frame, hasPriority ? Routes.UNLIMITED_WEIGHT : routes.getLinkWeight(nodeId));
         } else {
             sendFrame(nodeId, frame);
         }
+    }
+
+    private SharedLinks getSharedLinks() {
+        return Objects.requireNonNull(sharedLinks, "attachLinkOwner was not called");
     }
 
     private void sendFrame(int nodeId, ByteWriter frame) {

@@ -23,9 +23,11 @@ public final class SharedLinks {
     /** Longer than an iteration of a busy loop, which could otherwise not spend its budget. */
     private static final long BURST_NANOS = MILLISECONDS.toNanos(20);
 
+    private static final long NEVER = Long.MIN_VALUE / 2;
+
     private static final class Link {
         final int nodeId;
-        long lastSendNanos = Long.MIN_VALUE / 2;
+        volatile long lastSendNanos = NEVER;
         double weight;
         boolean hasFrame;
 
@@ -42,7 +44,9 @@ public final class SharedLinks {
     private final @Nullable Executor linkThread;
     private final Clock clock;
     private final IntSupplier framesPerSecond;
-    private final Int2ObjectHashMap<Link> linkByNodeId = new Int2ObjectHashMap<>();
+    /** Copied on write, because the loops read it. */
+    private volatile Int2ObjectHashMap<Link> linkByNodeId = new Int2ObjectHashMap<>();
+
     private final List<Link> waitingLinks = new ArrayList<>();
     /** The time through which the budget is spent. */
     private long spentNanos;
@@ -72,6 +76,12 @@ public final class SharedLinks {
         return !waitingLinks.isEmpty();
     }
 
+    /** Of two links with the same weight, the one with the earlier result sends next. Any thread may call it. */
+    long getLastSendNanos(int nodeId) {
+        Link link = linkByNodeId.get(nodeId);
+        return link == null ? NEVER : link.lastSendNanos;
+    }
+
     /** A loop calls it with a frame that is valid only during the call, and a weight as in {@link Routes}. */
     void submitFrame(int nodeId, ByteWriter frame, double weight) {
         if (linkThread == null) {
@@ -85,7 +95,13 @@ public final class SharedLinks {
 
     private void addMessages(int nodeId, byte[] array, int length, double weight) {
         outbox.appendMessages(nodeId, array, length);
-        Link link = linkByNodeId.computeIfAbsent(nodeId, Link::new);
+        Link link = linkByNodeId.get(nodeId);
+        if (link == null) {
+            link = new Link(nodeId);
+            var copy = new Int2ObjectHashMap<>(linkByNodeId);
+            copy.put(nodeId, link);
+            linkByNodeId = copy;
+        }
         link.weight = weight;
         if (!link.hasFrame) {
             link.hasFrame = true;

@@ -17,6 +17,7 @@ import wold.runtime.ManualClock;
 
 class ForwardingTableTest {
     private final ManualClock clock = new ManualClock();
+    private int lastSendNodeId;
     private int defaultDelayMillis = 10;
     private final Map<Integer, Integer> delayMillisByNodeId = new HashMap<>();
     private final Set<Integer> suspectedIds = new HashSet<>();
@@ -105,6 +106,15 @@ class ForwardingTableTest {
     }
 
     @Test
+    void takesDimensionWhoseLinkSendsNext() {
+        createTables(Topologies.createMembers(25));
+        lastSendNodeId = 7;
+        assertThat(findPath(1, 22)).containsExactly(16, 22);
+        lastSendNodeId = 16;
+        assertThat(findPath(1, 22)).containsExactly(7, 22);
+    }
+
+    @Test
     void avoidsSlowRelayUnlessOtherDimensionIsSlower() {
         createTables(Topologies.createMembers(25));
         delayMillisByNodeId.put(7, 90);
@@ -161,10 +171,12 @@ class ForwardingTableTest {
                             topology,
                             new ForwardingSettings(4, 18),
                             clock,
-                            nodeId -> nodeId != member.id() && suspectedIds.contains(nodeId),
-                            nodeId -> nodeId == member.id()
-                                    ? 0
-                                    : delayMillisByNodeId.getOrDefault(nodeId, defaultDelayMillis) * 1_000_000L));
+                            new LinkStates(
+                                    nodeId -> nodeId != member.id() && suspectedIds.contains(nodeId),
+                                    nodeId -> nodeId == member.id()
+                                            ? 0
+                                            : delayMillisByNodeId.getOrDefault(nodeId, defaultDelayMillis) * 1_000_000L,
+                                    nodeId -> nodeId == lastSendNodeId ? 1 : 0)));
         }
     }
 

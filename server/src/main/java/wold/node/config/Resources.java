@@ -106,7 +106,7 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
                 sharesCore ? TimeUnit.MILLISECONDS.toNanos(500) : defaults.suspicionTimeoutNanos(),
                 defaults.monitorDurationNanos(),
                 Math.min(defaults.maxInboxBytes(), getHeapBytes() / Math.max(8, 4 * loopCount)),
-defaults.sharedFramesPerSecond() / (sharesCore ? 2 : 1));
+                defaults.sharedFramesPerSecond() / (sharesCore ? 2 : 1));
     }
 
     /**
@@ -117,7 +117,9 @@ defaults.sharedFramesPerSecond() / (sharesCore ? 2 : 1));
         return sharesCore
                 ? new LoopTiming(
                         minPeriodNanos == 0 ? 0 : Math.max(minPeriodNanos, SHARED_CORE_PERIOD_NANOS),
-SHARED_CORE_PERIOD_NANOS, TimeUnit.MILLISECONDS.toNanos(15), 2,
+                        SHARED_CORE_PERIOD_NANOS,
+                        TimeUnit.MILLISECONDS.toNanos(15),
+                        2,
                         TimeUnit.MILLISECONDS.toNanos(15),
                         TimeUnit.MILLISECONDS.toNanos(50))
                 : new LoopTiming(

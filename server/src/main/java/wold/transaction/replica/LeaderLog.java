@@ -173,8 +173,7 @@ public abstract class LeaderLog {
 
     /** Returns whether the caller's own site can learn of a commit before a reply from here reaches it. */
     public boolean canUseNotice(Caller caller) {
-        return !services.router.isInOwnSite(caller.nodeId())
-                && replica.formsMajorityWithLeader();
+        return !services.router.isInOwnSite(caller.nodeId()) && replica.formsMajorityWithLeader();
     }
 
     public void sendNotice(Caller caller, Result result, List<Position> positions, boolean confirmsTerm) {

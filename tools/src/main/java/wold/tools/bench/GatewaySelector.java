@@ -38,7 +38,7 @@ final class GatewaySelector {
         return selected;
     }
 
-    /** Leaves out gateway-only nodes, whose hosts are busy relaying. Neighbors in the result differ in host. */
+    /** Leaves out gateway-only nodes, whose requests take further hops. Neighbors in the result differ in host. */
     private static List<Node> listCandidates(List<Node> siteNodes) {
 
         List<List<Node>> hosts = siteNodes.stream()
