@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
  * @param id positive, unique in the cluster and never reused
  * @param peerAddress the {@code host:port} that other nodes connect to
  * @param endpoint the URL of the client API
- * @param gatewayOnly whether the node holds no shards, and only serves clients and relays messages
+ * @param gatewayOnly whether the node holds no shards, and only serves clients
  */
 public record Member(int id, String name, String site, String peerAddress, String endpoint, boolean gatewayOnly) {
     private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,62}");

@@ -60,7 +60,9 @@ final class SimulatedMachine {
         this.cluster = cluster;
         this.site = site;
         this.witness = new CommitWitness(cluster.settings.shardCount() + 1);
-        this.member = new Member(nodeId, name, siteName, name + ":1", "http://" + name, gatewayOnly);
+        // Every fourth node has the host name of its predecessor, so that some paths pass the relay of a host.
+        String peerAddress = siteName + (nodeId % 4 == 0 ? nodeId - 1 : nodeId) + ":" + nodeId;
+        this.member = new Member(nodeId, name, siteName, peerAddress, "http://" + name, gatewayOnly);
         this.disk = new SimulatedDisk(cluster.scheduler, this::reachDiskOperation);
     }
 
