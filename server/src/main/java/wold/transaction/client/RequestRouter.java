@@ -56,7 +56,10 @@ public final class RequestRouter {
         @Nullable
         Result noticeResult;
 
+        /** The positions of its notice for which a Watch is unanswered. */
         List<Position> uncommittedPositions = List.of();
+        /** Whether the notice has further positions, which only the poller confirms. */
+        boolean awaitsPoller;
 
         PendingRequest(
                 long id,
@@ -82,9 +85,8 @@ public final class RequestRouter {
     private final Router router;
     private final LeaderContacts contacts;
     private final ChainedTable<PendingRequest> requestsById = new ChainedTable<>();
-    /** The requests with a notice that names a replica of this node. */
-    private final List<PendingRequest> polledRequests = new ArrayList<>();
-    /** Starts at random, so that a reply meant for an earlier process of this node matches nothing. */
+    private final NoticePoller poller;
+/** Starts at random, so that a reply meant for an earlier process of this node matches nothing. */
     private long nextRequestId;
 
     /** Follows the median, so that a pause does not move it. */
@@ -100,6 +102,7 @@ public final class RequestRouter {
     public RequestRouter(LoopServices services) {
         this.services = services;
         router = services.router;
+poller = new NoticePoller(this, services.watermarks, services.timers);
         contacts = new LeaderContacts(router);
         nextRequestId = services.context.random().nextLong();
     }
@@ -173,15 +176,18 @@ public final class RequestRouter {
         }
         contacts.recordAnswer(pending.shard, senderId, services.timers.getNowMillis());
         pending.noticeResult = notice.result();
-        pending.uncommittedPositions = new ArrayList<>(notice.positions());
+        pending.uncommittedPositions = new ArrayList<>();
         boolean isBusy = countNotice() >= MIN_NOTICES_PER_BUSY_TICK;
-        boolean isPolled = false;
+        List<Position> visiblePositions = new ArrayList<>(notice.positions().size());
         for (Position position : notice.positions()) {
             int replicaId = router.getSiteReplica(position.shard());
             boolean isVisible = replicaId == services.context.nodeId() && !notice.confirmsTerm();
-            isPolled |= isVisible;
+            if (isVisible) {
+                visiblePositions.add(position);
+            }
             // An idle loop needs the answer to wake it.
             if (!isVisible || !isBusy) {
+                pending.uncommittedPositions.add(position);
                 services.sender.sendMessage(
                         replicaId,
                         position.shard(),
@@ -189,40 +195,42 @@ public final class RequestRouter {
                                 notice.requestId(), services.context.loopIndex(), position, notice.confirmsTerm()));
             }
         }
-        if (isPolled) {
-            polledRequests.add(pending);
+        if (!visiblePositions.isEmpty()) {
+            pending.awaitsPoller = isBusy;
+            poller.addNotice(pending.id, visiblePositions);
         }
     }
 
     /** Completes the requests whose notices this node's own replicas have confirmed. Called in every iteration. */
     public void pollNotices() {
         prefetchedBlockBits = 0;
-        int keptCount = 0;
-        for (int index = 0; index < polledRequests.size(); index++) {
-            PendingRequest pending = polledRequests.get(index);
-            if (pending.callback == null) {
-                continue;
-            }
-            List<Position> positions = pending.uncommittedPositions;
-            while (!positions.isEmpty() && services.watermarks.isCommitted(positions.getLast())) {
-                positions.removeLast();
-            }
-            if (positions.isEmpty()) {
-                completeRequest(pending, Objects.requireNonNull(pending.noticeResult), null);
-            } else {
-                polledRequests.set(keptCount++, pending);
-            }
+        poller.pollNotices();
+    }
+
+    void handleLocalCommits(long requestId) {
+        PendingRequest pending = findRequest(requestId);
+        if (pending != null) {
+            pending.awaitsPoller = false;
+            pending.uncommittedPositions.removeIf(
+                    position -> services.watermarks.isCommitted(position.shard(), position.term(), position.index()));
+            completeIfCommitted(pending);
         }
-        polledRequests.subList(keptCount, polledRequests.size()).clear();
+    }
+
+    boolean isPending(long requestId) {
+        return findRequest(requestId) != null;
     }
 
     public void handleWatched(Message.Watched watched) {
         PendingRequest pending = findRequest(watched.requestId());
-        if (pending != null
-                && pending.noticeResult != null
-                && pending.uncommittedPositions.remove(watched.position())
-                && pending.uncommittedPositions.isEmpty()) {
-            completeRequest(pending, pending.noticeResult, null);
+        if (pending != null && pending.noticeResult != null && pending.uncommittedPositions.remove(watched.position())) {
+            completeIfCommitted(pending);
+        }
+    }
+
+    private void completeIfCommitted(PendingRequest pending) {
+        if (!pending.awaitsPoller && pending.uncommittedPositions.isEmpty()) {
+            completeRequest(pending, Objects.requireNonNull(pending.noticeResult), null);
         }
     }
 

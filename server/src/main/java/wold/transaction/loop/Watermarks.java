@@ -56,11 +56,11 @@ public final class Watermarks {
     }
 
     /**
-     * Returns true only if the entry that the leader of {@code position.term()} appended at that position is committed. The commit of a later entry of the same term implies that.
+     * Returns true only if the entry that the leader of {@code term} appended at {@code index} is committed. The commit of a later entry of the same term implies that.
      */
-    public boolean isCommitted(Position position) {
-        long commit = commits.getAcquire(position.shard());
-        return commit >>> INDEX_BITS == packTerm(position.term()) && (commit & INDEX_MASK) >= position.index();
+    public boolean isCommitted(int shard, long term, long index) {
+        long commit = commits.getAcquire(shard);
+        return commit >>> INDEX_BITS == packTerm(term) && (commit & INDEX_MASK) >= index;
     }
 
     /** Returns the generation above the term's offset in it, or -1 if either is too large. */

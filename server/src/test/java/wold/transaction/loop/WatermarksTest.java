@@ -12,12 +12,12 @@ class WatermarksTest {
     void commitConfirmsOnlyEarlierEntriesOfItsOwnShardAndTerm() {
         watermarks.recordCommit(1, 5, 100);
 
-        assertThat(watermarks.isCommitted(new Position(1, 5, 100))).isTrue();
-        assertThat(watermarks.isCommitted(new Position(1, 5, 99))).isTrue();
-        assertThat(watermarks.isCommitted(new Position(1, 5, 101))).isFalse();
-        assertThat(watermarks.isCommitted(new Position(1, 4, 99))).isFalse();
-        assertThat(watermarks.isCommitted(new Position(1, 6, 99))).isFalse();
-        assertThat(watermarks.isCommitted(new Position(0, 5, 99))).isFalse();
+        assertThat(watermarks.isCommitted(1, 5, 100)).isTrue();
+        assertThat(watermarks.isCommitted(1, 5, 99)).isTrue();
+        assertThat(watermarks.isCommitted(1, 5, 101)).isFalse();
+        assertThat(watermarks.isCommitted(1, 4, 99)).isFalse();
+        assertThat(watermarks.isCommitted(1, 6, 99)).isFalse();
+        assertThat(watermarks.isCommitted(0, 5, 99)).isFalse();
     }
 
     @Test
@@ -25,7 +25,7 @@ class WatermarksTest {
         watermarks.recordCommit(0, 4, (1L << 40) + 7);
         watermarks.recordCommit(1, (1L << 24) + 5, 7);
 
-        assertThat(watermarks.isCommitted(new Position(0, 5, 7))).isFalse();
-        assertThat(watermarks.isCommitted(new Position(1, 5, 7))).isFalse();
+        assertThat(watermarks.isCommitted(0, 5, 7)).isFalse();
+        assertThat(watermarks.isCommitted(1, 5, 7)).isFalse();
     }
 }
