@@ -86,6 +86,10 @@ final class TokenIndex {
         UnsafeApi.putInt(address, ((int) tokenLow & ~offsetMask) | (int) (offset - baseOffset));
     }
 
+    int getPageCount() {
+        return pageAddresses.length;
+    }
+
     int readHomeSlot(long tokenLow) {
         return UnsafeApi.getInt(getSlotAddress(getHomeIndex(tokenLow)));
     }

@@ -130,7 +130,9 @@ final class MessagePrefetcher {
         for (int index = 0; index < lookups.count; index++) {
             ShardLeader leader = leaders[lookups.messageIndexes[index]];
             leader.queueAppendPrefetch();
-            sum += (isCoordinator ? leader.attempts : leader.marks).getElementCount();
+            sum += isCoordinator
+                    ? leader.attempts.getElementCount() + leader.ledger.prefetchIndex()
+                    : leader.marks.getElementCount();
         }
         for (int index = 0; index < lookups.count; index++) {
             ShardLeader leader = leaders[lookups.messageIndexes[index]];

@@ -41,7 +41,6 @@ public final class LoopTransport implements Outbox {
     private final FrameOutbox ownOutbox;
     private final ArrayDeque<byte[]> ownFrames = new ArrayDeque<>();
     private final AtomicLong inboxBytes = new AtomicLong();
-    private final ByteReader body = new ByteReader(new byte[0]);
 
     private @Nullable Routes routes;
     private @Nullable Forwarder forwarder;
@@ -199,10 +198,13 @@ public final class LoopTransport implements Outbox {
 
         // Another core may have written the frame, and each header is found only through the one before it.
         prefetchSum += CacheLines.prefetchBytes(frame, 0, frame.length);
+        // A reader in the young generation takes the short path of the write barrier.
+        ByteReader body = new ByteReader(frame);
         FrameCursor cursor = new FrameCursor(frame);
         FrameCursor prefetchCursor = new FrameCursor(frame);
         for (int messageIndex = 0; cursor.advanceMessage(); messageIndex++) {
-            if (messageIndex % PREFETCHED_MESSAGES == 0) {
+            // Only replication messages are prefetched here, and a node sends none to itself.
+            if (messageIndex % PREFETCHED_MESSAGES == 0 && senderId != context.nodeId()) {
                 prefetchMessages(prefetchCursor);
             }
             if (!isAddressedHere(cursor)) {

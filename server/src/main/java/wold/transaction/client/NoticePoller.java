@@ -1,13 +1,10 @@
 package wold.transaction.client;
 
-import java.util.List;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 import wold.runtime.TimerWheel;
 import wold.transaction.loop.Watermarks;
-import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Position;
-import wold.transaction.protocol.Result;
 
 /**
  * The notices that wait for replicas of this node. They are words of one array, so a poll reads it sequentially, and
@@ -27,9 +24,8 @@ final class NoticePoller {
     private final Watermarks watermarks;
     private final TimerWheel timers;
     private long[] words = {};
-    
+
     private int wordCount;
-    
 
     NoticePoller(RequestRouter requests, Watermarks watermarks, TimerWheel timers) {
         this.requests = requests;
@@ -57,7 +53,7 @@ final class NoticePoller {
     /** Reports and removes the notices whose positions have all committed. */
     void pollNotices() {
         int keptWordCount = 0;
-        for (int offset = 0; offset < wordCount;) {
+        for (int offset = 0; offset < wordCount; ) {
             int positionCount = (int) words[offset + POSITION_COUNT];
             int nextOffset = offset + HEADER_WORDS + POSITION_WORDS * positionCount;
             int endOffset = nextOffset;

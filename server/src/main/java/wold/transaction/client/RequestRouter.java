@@ -86,7 +86,7 @@ public final class RequestRouter {
     private final LeaderContacts contacts;
     private final ChainedTable<PendingRequest> requestsById = new ChainedTable<>();
     private final NoticePoller poller;
-/** Starts at random, so that a reply meant for an earlier process of this node matches nothing. */
+    /** Starts at random, so that a reply meant for an earlier process of this node matches nothing. */
     private long nextRequestId;
 
     /** Follows the median, so that a pause does not move it. */
@@ -102,7 +102,7 @@ public final class RequestRouter {
     public RequestRouter(LoopServices services) {
         this.services = services;
         router = services.router;
-poller = new NoticePoller(this, services.watermarks, services.timers);
+        poller = new NoticePoller(this, services.watermarks, services.timers);
         contacts = new LeaderContacts(router);
         nextRequestId = services.context.random().nextLong();
     }
@@ -223,7 +223,9 @@ poller = new NoticePoller(this, services.watermarks, services.timers);
 
     public void handleWatched(Message.Watched watched) {
         PendingRequest pending = findRequest(watched.requestId());
-        if (pending != null && pending.noticeResult != null && pending.uncommittedPositions.remove(watched.position())) {
+        if (pending != null
+                && pending.noticeResult != null
+                && pending.uncommittedPositions.remove(watched.position())) {
             completeIfCommitted(pending);
         }
     }

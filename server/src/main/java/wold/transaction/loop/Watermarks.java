@@ -5,7 +5,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.Generations;
 import wold.transaction.protocol.Message;
-import wold.transaction.protocol.Position;
 
 /**
  * What a node knows of every shard's finished work, shared by its loops. A watermark describes committed entries, so it

@@ -60,6 +60,13 @@ public final class MessageCodec {
 
     public void sendMessage(int nodeId, int address, Message message) {
         switch (message) {
+            // The cases are tested in order, so the commonest come first.
+            case Message.VoteReport report ->
+                writeVoteReport(beginMessage(nodeId, address, Type.VOTE_REPORT, report.attempt()), report);
+            case Message.Resolve resolve ->
+                writeResolve(beginMessage(nodeId, address, Type.RESOLVE, resolve.attempt()), resolve);
+            case Message.Prepare prepare ->
+                writePrepare(beginMessage(nodeId, address, Type.PREPARE, prepare.attempt()), prepare);
             case Message.Call call ->
                 RequestCodec.writeRequest(
                         beginMessage(nodeId, address, Type.CALL)
@@ -106,25 +113,6 @@ public final class MessageCodec {
                 beginMessage(nodeId, address, Type.NOT_LEADER)
                         .writeVarint(notLeader.shard())
                         .writeVarint(notLeader.leaderId());
-            case Message.Prepare prepare -> {
-                ByteWriter writer = beginMessage(nodeId, address, Type.PREPARE, prepare.attempt());
-                OperationList.writeOperations(writer, prepare.operations());
-                writeNullablePosition(writer, prepare.abandonedAttempt());
-                Message.Delegation delegation = prepare.delegation();
-                writer.writeByte((prepare.released() ? RELEASED_FLAG : 0)
-                                | (prepare.reportsTentative() ? REPORTS_TENTATIVE_FLAG : 0)
-                                | (prepare.replacesVote() ? REPLACES_VOTE_FLAG : 0)
-                                | (delegation == null ? 0 : DELEGATION_FLAG))
-                        .writeVarint(prepare.retryLatencyMillis())
-                        .writeInt(prepare.writerId())
-                        .writeByte(prepare.kind().ordinal())
-                        .writeVarint(prepare.deferralMicros())
-                        .writeVarint(prepare.allowedBytes());
-                if (delegation != null) {
-                    writePosition(writer, delegation.requestPosition());
-                    writer.writeVarint(delegation.epoch());
-                }
-            }
             case Message.DelegationRequest request -> {
                 ByteWriter writer = beginMessage(nodeId, address, Type.DELEGATION_REQUEST, request.attempt());
                 writePosition(writer, request.tailPosition());
@@ -143,20 +131,8 @@ public final class MessageCodec {
                 writePosition(writer, commit.voteId());
                 writer.writeVarint(commit.epoch());
             }
-            case Message.Resolve resolve -> {
-                ByteWriter writer = beginMessage(nodeId, address, Type.RESOLVE, resolve.attempt());
-                writeNullablePosition(writer.writeVarint(resolve.senderTerm()), resolve.voteId());
-                writer.writeBoolean(resolve.drop()).writeVarint(resolve.epoch());
-            }
             case Message.Query query ->
                 beginMessage(nodeId, address, Type.QUERY, query.attempt()).writeVarint(query.senderTerm());
-            case Message.VoteReport report -> {
-                ByteWriter writer = beginMessage(nodeId, address, Type.VOTE_REPORT, report.attempt());
-                writePosition(writer, report.voteId());
-                writeReasons(writer.writeBoolean(report.durable()), report.reasons());
-                writer.writeVarint(report.slotDelayMillis() << 1 | (report.hasHotItem() ? 1 : 0))
-                        .writeVarint(report.epoch());
-            }
             case Message.FinalizeAcknowledgement acknowledgement ->
                 beginMessage(nodeId, address, Type.FINALIZE_ACKNOWLEDGEMENT, acknowledgement.attempt())
                         .writeVarint(acknowledgement.participantShard());
@@ -181,6 +157,37 @@ public final class MessageCodec {
                                 .writeVarint(watermark.resolvedIndex()));
         }
         outbox.endMessage();
+    }
+
+    private static void writePrepare(ByteWriter writer, Message.Prepare prepare) {
+        OperationList.writeOperations(writer, prepare.operations());
+        writeNullablePosition(writer, prepare.abandonedAttempt());
+        Message.Delegation delegation = prepare.delegation();
+        writer.writeByte((prepare.released() ? RELEASED_FLAG : 0)
+                        | (prepare.reportsTentative() ? REPORTS_TENTATIVE_FLAG : 0)
+                        | (prepare.replacesVote() ? REPLACES_VOTE_FLAG : 0)
+                        | (delegation == null ? 0 : DELEGATION_FLAG))
+                .writeVarint(prepare.retryLatencyMillis())
+                .writeInt(prepare.writerId())
+                .writeByte(prepare.kind().ordinal())
+                .writeVarint(prepare.deferralMicros())
+                .writeVarint(prepare.allowedBytes());
+        if (delegation != null) {
+            writePosition(writer, delegation.requestPosition());
+            writer.writeVarint(delegation.epoch());
+        }
+    }
+
+    private static void writeVoteReport(ByteWriter writer, Message.VoteReport report) {
+        writePosition(writer, report.voteId());
+        writeReasons(writer.writeBoolean(report.durable()), report.reasons());
+        writer.writeVarint(report.slotDelayMillis() << 1 | (report.hasHotItem() ? 1 : 0))
+                .writeVarint(report.epoch());
+    }
+
+    private static void writeResolve(ByteWriter writer, Message.Resolve resolve) {
+        writeNullablePosition(writer.writeVarint(resolve.senderTerm()), resolve.voteId());
+        writer.writeBoolean(resolve.drop()).writeVarint(resolve.epoch());
     }
 
     public static Message readMessage(int type, ByteReader reader) {

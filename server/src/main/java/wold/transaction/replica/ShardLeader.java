@@ -74,7 +74,7 @@ public final class ShardLeader extends LeaderLog {
         return shard
                 + term
                 + firstTentativeIndex
-                + highestFenceTerm
+                + highestDroppedTableId
                 + (collectedReads == null ? 0 : 1)
                 + (isSweepScheduled ? 1 : 0);
     }

@@ -3,7 +3,6 @@ package wold.transaction.loop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import wold.transaction.protocol.Position;
 
 class WatermarksTest {
     private final Watermarks watermarks = new Watermarks(2);
