@@ -70,9 +70,9 @@ final class ShadowClient {
     private void sendRequest(ShadowNode node, Request request) {
         int loopIndex = cluster.random.nextInt(ShadowNode.LOOP_COUNT);
         AdmissionPolicy policy = node.getPolicy(loopIndex);
-        // Only transactions are ranked, because the scenario depends on the other requests.
+        // The scenario depends on the requests that change tables, so they are never refused.
         boolean isRefused = policy.isShedding()
-                && !request.token().isEmpty()
+                && !request.target().endsWith("Table")
                 && policy.checkRank(cluster.random.nextBoolean(), AdmissionPolicy.MIN_IN_FLIGHT_COUNT) != null;
         if (!node.isPaused && !isRefused) {
             node.getApi(loopIndex)

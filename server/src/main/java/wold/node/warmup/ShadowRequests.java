@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.UUID;
+import wold.item.ConflictMode;
 import wold.gateway.signature.SignatureHeaders;
 
 /** Random API requests with the common forms of keys, conditions and updates. Some conflict or fail a condition. */
@@ -40,6 +41,10 @@ final class ShadowRequests {
     /** Returns the creation of a table that no other request uses, which changes the cluster map. */
     static Request createMapChangeRequest(int tableIndex) {
         return createTableRequest("unused-" + tableIndex, HASH_KEY, HASH_TYPE);
+    }
+
+    static Request createConflictModeRequest(ConflictMode mode) {
+        return createRequest("UpdateTable", "{'TableName':'records','ConflictMode':'" + mode.name() + "'}", "");
     }
 
     /** Returns a DescribeTransaction or a CancelTransaction. */

@@ -1,6 +1,7 @@
 package wold.node.warmup;
 
 import java.util.stream.IntStream;
+import wold.item.ConflictMode;
 import wold.item.Digest;
 import wold.load.Refusal;
 import wold.node.NodeLoop;
@@ -12,6 +13,7 @@ final class ShadowScenario implements AutoCloseable {
     private static final int BUSY_REQUESTS_PER_STEP = 12;
     private static final int BURST_REQUEST_COUNT = 300;
     private static final int DOWN_MILLIS = 1500;
+    private static final int ELECTION_MILLIS = 450;
     private static final int RETURN_TIMEOUT_MILLIS = 10_000;
     private static final int MISSED_MILLIS = 50;
     private static final int POLL_MILLIS = 300;
@@ -86,7 +88,11 @@ final class ShadowScenario implements AutoCloseable {
     void runRound(Fault fault) {
         int nodeIndex = cluster.random.nextInt(ShadowCluster.NODES_PER_SITE);
         injectFault(fault, nodeIndex);
-        runSteps(DOWN_MILLIS, REQUESTS_PER_STEP);
+        // The successors of a whole site are congested by its backlog.
+        int congestedMillis = fault == Fault.ISOLATE_SITE ? CONGESTION_MILLIS : 0;
+        runSteps(ELECTION_MILLIS, REQUESTS_PER_STEP);
+        runCongestedSteps(congestedMillis);
+        runSteps(DOWN_MILLIS - ELECTION_MILLIS - congestedMillis, REQUESTS_PER_STEP);
         for (int index = 0; index < ShadowCluster.NODES_PER_SITE; index++) {
             ShadowNode node = cluster.getNode(index);
             if (node.isIsolated && node.isPaused) {
@@ -95,14 +101,15 @@ final class ShadowScenario implements AutoCloseable {
             node.isIsolated = false;
             node.isPaused = false;
         }
-        cluster.setCongested(true);
-        runSteps(CONGESTION_MILLIS, REQUESTS_PER_STEP);
-        cluster.setCongested(false);
+        runCongestedSteps(CONGESTION_MILLIS);
         for (int millis = 0; millis < RETURN_TIMEOUT_MILLIS && !haveLeadersReturned(); millis += POLL_MILLIS) {
             runSteps(POLL_MILLIS, REQUESTS_PER_STEP);
         }
         // A new map invalidates what the gateways have cached, as a change of the leader site does.
         client.sendRequest(ShadowRequests.createMapChangeRequest(roundCount++));
+        // One round of each pass has a pipelined table.
+        client.sendRequest(ShadowRequests.createConflictModeRequest(
+                fault == Fault.ISOLATE_SITE ? ConflictMode.PIPELINED : ConflictMode.EXCLUSIVE));
         NodeLoop followerLoop =
                 cluster.getNode(ShadowCluster.NODES_PER_SITE + nodeIndex).node.getLoop(0);
         var backup = new ShadowBackup(followerLoop, new Digest(0, roundCount));
@@ -154,6 +161,12 @@ final class ShadowScenario implements AutoCloseable {
                 cluster.killNode(nodeIndex);
             }
         }
+    }
+
+    private void runCongestedSteps(int millis) {
+        cluster.setCongested(true);
+        runSteps(millis, REQUESTS_PER_STEP);
+        cluster.setCongested(false);
     }
 
     private void runSteps(int millis, int requestsPerStep) {
