@@ -41,13 +41,6 @@ public record LeaderPlacement(List<String> sites, int siteCount, BitSet shedShar
     }
 
     List<String> getSiteOrder(int shard) {
-        if (hashShard(shard) < 0) {
-            // Half of the shards fail over to the last site.
-            List<String> byName = sites.stream().sorted().toList();
-            return sites.equals(byName)
-                    ? List.of(byName.get(0), byName.get(2), byName.get(1))
-                    : List.of(byName.get(2), byName.get(0), byName.get(1));
-        }
         return shedShards.get(shard) == (getHomeIndex(shard) == 1)
                 ? sites
                 : List.of(sites.get(1), sites.get(0), sites.get(2));

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.UUID;
-import wold.item.ConflictMode;
 import wold.gateway.signature.SignatureHeaders;
+import wold.item.ConflictMode;
 
 /** Random API requests with the common forms of keys, conditions and updates. Some conflict or fail a condition. */
 final class ShadowRequests {
