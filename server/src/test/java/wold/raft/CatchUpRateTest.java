@@ -31,6 +31,36 @@ class CatchUpRateTest {
                 .isCloseTo(measureCatchUpMillis(20, LARGE_LOG_BYTES), withinPercentage(10));
     }
 
+    @Test
+    void startsAFurtherSnapshotOnlyOnceAnEarlierOneIsRead() {
+        RaftSettings small = TestCluster.SMALL_SETTINGS;
+        int shardCount = 12;
+        var settings = new RaftSettings(
+                small.lazyDelayNanos(),
+                small.applyIntervalNanos(),
+                small.retryNanos(),
+                small.heartbeatNanos(),
+                small.electionTimeoutNanos(),
+                small.maxLogBytes(),
+                small.maxUncommittedBytes(),
+                small.maxAppendBytes(),
+                small.catchUpWindowBytes(),
+                /* snapshotChunkBytes= */ 1,
+                /* snapshotWindowChunks= */ 1,
+                /* maxSnapshotsPerPeer= */ shardCount);
+        TestCluster cluster = TestCluster.startCluster(3, 3, shardCount, settings);
+        cluster.getNode(3).crash();
+        cluster.runUnderLoad(8_000);
+        cluster.roundTripMillis = 80;
+
+        cluster.getNode(3).start();
+        cluster.runUntil(10_000, () -> cluster.countSnapshots() > 0);
+
+        assertThat(cluster.getNode(1).host.getStatistics().sentSnapshotCount()).isBetween(4L, 6L);
+        cluster.runUntil(60_000, cluster::hasConverged);
+        assertThat(cluster.countSnapshots()).isEqualTo(shardCount);
+    }
+
     /** Returns the simulated time in which a restarted follower receives a backlog of about 50 windows. */
     private static long measureCatchUpMillis(int tickIntervalMillis, int maxLogBytes) {
         TestCluster cluster =

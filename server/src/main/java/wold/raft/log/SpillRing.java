@@ -31,7 +31,7 @@ public final class SpillRing {
     Extent appendBytes(byte[] bytes) {
         if (bytes.length > capacityBytes
                 || unwrittenBytes > maxUnwrittenBytes
-                || file.getFreeDiskBytes() < 2 * capacityBytes) {
+                || file.getFreeDiskBytes() < capacityBytes) {
             return null;
         }
         long remainingBytes = capacityBytes - endPosition % capacityBytes;

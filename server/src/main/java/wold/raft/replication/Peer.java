@@ -14,6 +14,12 @@ public final class Peer {
     private static final long MAX_BURST_NANOS = WINDOW_RELEASE_NANOS / 4;
     /** A process replays, catches up and compiles for up to this many heartbeat intervals. */
     private static final int STARTUP_HEARTBEATS = 30;
+    /**
+     * This many snapshots fill the window. More would only finish later, while each retains its shard's log and keeps
+     * compaction from freeing files (journal/four-billion-items.md).
+     */
+    private static final int MAX_READING_SNAPSHOTS = 3;
+
     /** The number of message addresses. */
     private static final int MAX_LOOP_COUNT = 1 << 16;
 
@@ -155,7 +161,12 @@ public final class Peer {
         long tickBytes = Math.ceilDiv(loop.settings.catchUpWindowBytes() * elapsedNanos, WINDOW_RELEASE_NANOS);
         creditBytes = Math.min(creditBytes + tickBytes, tickBytes);
         sendLogBacklog();
-        while (!snapshotQueue.isEmpty() && snapshotSenders.size() < loop.settings.maxSnapshotsPerPeer()) {
+        while (!snapshotQueue.isEmpty()
+                && snapshotSenders.size() < loop.settings.maxSnapshotsPerPeer()
+                && snapshotSenders.stream()
+                                .filter(SnapshotSender::hasUnreadRows)
+                                .count()
+                        < MAX_READING_SNAPSHOTS) {
             snapshotQueue.remove().startSnapshot();
         }
         // A random first sender keeps one large snapshot from taking the whole window until the others time out.

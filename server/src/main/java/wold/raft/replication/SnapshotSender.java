@@ -68,6 +68,10 @@ final class SnapshotSender {
         readNextChunk();
     }
 
+    boolean hasUnreadRows() {
+        return !hasReadEnd;
+    }
+
     boolean hasTimedOut() {
         return !unacknowledgedChunks.isEmpty() && loop.nowNanos - progressNanos > getTimeoutNanos(loop.settings);
     }
