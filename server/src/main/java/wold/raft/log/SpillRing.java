@@ -10,6 +10,9 @@ public final class SpillRing {
     /** The capacity as a multiple of {@code maxLogBytes}, which holds about four seconds at full load. */
     private static final int CAPACITY_FACTOR = 16;
 
+    /** Nothing is spilled unless the disk's free space is this multiple of the capacity. */
+    private static final double MIN_FREE_SPACE_FACTOR = 1.25;
+
     /** {@code position} counts all bytes since the file was created. */
     record Extent(long position, int length, int checksum) {}
 
@@ -31,7 +34,7 @@ public final class SpillRing {
     Extent appendBytes(byte[] bytes) {
         if (bytes.length > capacityBytes
                 || unwrittenBytes > maxUnwrittenBytes
-                || file.getFreeDiskBytes() < capacityBytes) {
+                || file.getFreeDiskBytes() < MIN_FREE_SPACE_FACTOR * capacityBytes) {
             return null;
         }
         long remainingBytes = capacityBytes - endPosition % capacityBytes;
