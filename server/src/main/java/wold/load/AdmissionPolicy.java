@@ -128,11 +128,7 @@ public final class AdmissionPolicy {
     // New writes at a leader.
 
     public @Nullable Refusal checkStorage(LoopStorage.Pressure pressure, long ledgerBytes, long maxLedgerBytes) {
-        return switch (pressure) {
-            case DISK_FULL -> countRefusal(Refusal.DISK_FULL);
-            case CHECKPOINT_BACKLOG -> countRefusal(Refusal.CHECKPOINT_BACKLOG);
-            case NONE -> refuseIf(ledgerBytes > maxLedgerBytes, Refusal.LEDGER_MEMORY);
-        };
+return pressure == LoopStorage.Pressure.DISK_FULL ? countRefusal(Refusal.DISK_FULL) : refuseIf(ledgerBytes > maxLedgerBytes, Refusal.LEDGER_MEMORY);
     }
 
     public @Nullable Refusal checkWriteMemory(ByteBudget writes) {

@@ -16,6 +16,8 @@ import wold.runtime.Clock;
  *   <li>The window bounds the unfinished writes by the number that finished recently. It closes when a follower, a link or
  *       another participant is the bottleneck.
  * </ul>
+ *
+ * <p>Writes also wait while they are ahead of the running checkpoint.
  */
 public final class AdmissionQueue {
     /** Allows larger batches, and a sixth more capacity, than a budget of 2 ms (journal/load-control.md). */
@@ -59,6 +61,7 @@ public final class AdmissionQueue {
     private long spentNanos;
     private long queuedCostNanos;
     private int unfinishedCount;
+    private boolean hasCheckpointBacklog;
 
     /** The decision for the queued write whose retry is running. */
     private @Nullable Decision retryDecision;
@@ -137,6 +140,10 @@ public final class AdmissionQueue {
         budgetNanos = 0;
     }
 
+    public void setCheckpointBacklog(boolean hasBacklog) {
+        hasCheckpointBacklog = hasBacklog;
+    }
+
     /** Counts transactions that have ended in a conflict. */
     public void addConflicts(long count) {
         conflictCount.addValue(count);
@@ -179,7 +186,7 @@ public final class AdmissionQueue {
     }
 
     private boolean isWindowOpen() {
-        return unfinishedCount < MIN_WINDOW + finishedCount.getSum();
+        return !hasCheckpointBacklog && unfinishedCount < MIN_WINDOW + finishedCount.getSum();
     }
 
     private void retryWrite(QueuedWrite write, Decision decision) {

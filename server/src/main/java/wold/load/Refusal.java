@@ -14,7 +14,6 @@ public enum Refusal {
     WRITE_QUEUE(Effect.THROTTLE_WITH_HINT, "the cluster is overloaded: a leader could not start the write in time"),
     WRITE_MEMORY(Effect.THROTTLE_WITH_HINT, "the cluster is overloaded: a leader's memory for writes is full"),
     LEDGER_MEMORY(Effect.THROTTLE_WITH_HINT, "the cluster is overloaded: a leader's token ledger is full"),
-    CHECKPOINT_BACKLOG(Effect.THROTTLE_WITH_HINT, "the cluster is overloaded: a leader's checkpoints lag"),
     DISK_FULL(Effect.UNAVAILABLE, "a node's disk is full"),
     OUTCOME_STORAGE(
             Effect.THROTTLE,

@@ -90,6 +90,18 @@ class LoadControlTest {
     }
 
     @Test
+    void queuesWritesAndLowersLevelWhileCheckpointLags() {
+        queue.setCheckpointBacklog(true);
+        submitWrite(0, MAX_BUDGET_NANOS);
+        runTicks(40, 0, 0);
+        assertThat(startedIds).isEmpty();
+        assertThat(policy.isShedding()).isTrue();
+        queue.setCheckpointBacklog(false);
+        queue.finishIteration();
+        assertThat(startedIds).containsExactly(0);
+    }
+
+    @Test
     void refusesNoFirstAttemptAfterOnePause() {
         runTicks(1, 1_000, 0);
         for (int tick = 0; tick < 200; tick++) {

@@ -21,6 +21,7 @@ public final class ShardBuffer {
     private long extentAddress;
 
     private int extentBytesLeft;
+    private long allocatedBytes;
 
     /** Hash chains from the newest row to the oldest. Both arrays hold a row's index plus one, or 0 at the end. */
     private int[] chainHeads = new int[0];
@@ -40,6 +41,10 @@ public final class ShardBuffer {
         return prefix;
     }
 
+    public long getAllocatedBytes() {
+        return allocatedBytes;
+    }
+
     public long appendRow(LookupKey key, byte[] valueSource, int valueOffset, int valueLength) {
         if (rowCount == references.length) {
             references = Arrays.copyOf(references, rowCount * 2);
@@ -48,6 +53,7 @@ public final class ShardBuffer {
         if (rowBytes > extentBytesLeft) {
             extentBytesLeft = Math.max(rowBytes, writeBuffer.limitExtent(rowCount));
             extentAddress = writeBuffer.allocateExtent(extentBytesLeft);
+            allocatedBytes += extentBytesLeft;
         }
         long reference = (long) key.getHash() << BufferedRows.HASH_SHIFT | extentAddress;
         writeBuffer.writeRow(reference, key, valueSource, valueOffset, valueLength);

@@ -30,6 +30,9 @@ final class CheckpointWriter {
     private final List<KeyRange> deletions;
     private final ArrayDeque<ShardBuffer> pendingShards;
     private final List<SortedFile> files = new ArrayList<>();
+    private final long totalBytes;
+    private long startedShardBytes;
+    private long currentShardBytes;
     private SortedFileWriter writer;
     private int partitionIndex;
     private SortedRun run = SortedRun.EMPTY;
@@ -52,11 +55,18 @@ final class CheckpointWriter {
                         ShardBuffer::getPrefix,
                         Comparator.comparingInt(engine::getPartitionIndex).thenComparing(Arrays::compareUnsigned)))
                 .collect(Collectors.toCollection(ArrayDeque::new));
+        this.totalBytes = pendingShards.stream().mapToLong(ShardBuffer::getAllocatedBytes).sum();
         this.writer = engine.createWriter(false);
     }
 
     long getRowCount() {
         return rowCount;
+    }
+
+    /** Returns the share of the frozen bytes that has been processed, from 0 to 1. */
+    double getWrittenShare() {
+        double unwrittenRowShare = 1 - (double) runIndex / Math.max(1, run.references().length);
+        return (startedShardBytes - unwrittenRowShare * currentShardBytes) / Math.max(1, totalBytes);
     }
 
     /** Returns true once the checkpoint is durable. Blocks. */
@@ -75,6 +85,8 @@ final class CheckpointWriter {
             }
             run = pendingShards.remove().captureRows().get();
             runIndex = 0;
+            currentShardBytes = next.getAllocatedBytes();
+            startedShardBytes += currentShardBytes;
         }
         writeRows();
         return false;

@@ -27,11 +27,16 @@ public final class Checkpointer {
         void requestRelease();
     }
 
-    /** The share of the write buffers' budget that triggers a checkpoint. The remainder holds the writes that arrive during the checkpoint. */
-    private static final int TRIGGER_PERCENT = 50;
+    /** Writes wait at this share of the write buffers, or at this multiple of the log size that starts a checkpoint. */
+    private static final int BACKLOG_PERCENT = 90;
 
-    /** From this share of the write buffers, or half of its log limit, a checkpoint runs without pauses. */
-    private static final int URGENT_PERCENT = 70;
+    private static final int BACKLOG_LOG_FACTOR = 2;
+
+    /** The share of the write buffers that starts a checkpoint. As much remains for the writes that arrive during it. */
+    private static final int TRIGGER_PERCENT = BACKLOG_PERCENT / 2;
+
+    /** From this {@link CheckpointPace#computeUtilization} on, a checkpoint runs without pauses. */
+    private static final double URGENT_UTILIZATION = 0.5;
 
     /** Otherwise a step and the pause after it take this multiple of the step. */
     private static final int STEP_PERIOD_FACTOR = 2;
@@ -40,8 +45,6 @@ public final class Checkpointer {
     private static final long MAX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private static final long BACKLOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final int BACKLOG_PERCENT = 90;
-    private static final int BACKLOG_LOG_FACTOR = 2;
     /** The first checkpoints run code that is not compiled yet, so they are small, each twice the one before. */
     private static final int SMALL_CHECKPOINT_COUNT = 5;
 
@@ -75,6 +78,10 @@ public final class Checkpointer {
     private final PacedTask writeTask;
     private volatile @Nullable CheckpointWriter writer;
     private volatile boolean isUrgent;
+    private CheckpointPace pace;
+    /** The written share of the running checkpoint, or 1 if none is being written. */
+    private volatile double writtenShare = 1;
+
     private Phase phase = Phase.STARTING;
     private int reportedLoopCount;
     private long replaySequence;
@@ -94,6 +101,7 @@ public final class Checkpointer {
         this.disk = disk;
         this.pool = pool;
         this.writeTask = new PacedTask(context, context.environment().checkpointExecutor(), this::runWriteStep);
+        this.pace = createPace(0);
         this.frozenLogBytes = -disk.recoveredLog().totalBytes();
     }
 
@@ -124,11 +132,12 @@ public final class Checkpointer {
         long logBytes = progress.writtenBytes() - frozenLogBytes;
         long bufferBytes = pool.getUsedBytes();
         long bufferPercent = bufferBytes * 100 / settings.getWriteBufferBytes();
+        double utilization = pace.computeUtilization(bufferBytes, logBytes, writtenShare);
 
         DiskMonitor monitor = context.monitor();
         if (monitor.hasDelayedTask() || monitor.getFreeBytes() < settings.reserveBytes() + bufferBytes) {
             pressure = Pressure.DISK_FULL;
-        } else if (bufferPercent >= BACKLOG_PERCENT || logBytes / BACKLOG_LOG_FACTOR >= settings.checkpointLogBytes()) {
+        } else if (utilization >= 1) {
             pressure = Pressure.CHECKPOINT_BACKLOG;
         } else {
             pressure = Pressure.NONE;
@@ -139,7 +148,7 @@ public final class Checkpointer {
         }
 
         long nowNanos = context.clock().getNanos();
-        isUrgent = bufferPercent >= URGENT_PERCENT || logBytes >= settings.checkpointLogBytes() / 2;
+        isUrgent = utilization >= URGENT_UTILIZATION;
         writeTask.tick(nowNanos);
         boolean isIntervalOver = nowNanos - lastCheckpointNanos >= settings.checkpointIntervalNanos();
         if (phase == Phase.IDLE
@@ -151,6 +160,11 @@ public final class Checkpointer {
             replaySequence = progress.sequence();
             loops.forEach(Loop::requestFreeze);
         }
+    }
+
+    private CheckpointPace createPace(long frozenBufferBytes) {
+        StorageSettings settings = context.settings();
+        return new CheckpointPace(frozenBufferBytes, settings.getWriteBufferBytes() * BACKLOG_PERCENT / 100, (long) ((double) settings.checkpointLogBytes() * BACKLOG_LOG_FACTOR));
     }
 
     private double computeLogTrigger(long nowNanos) {
@@ -176,6 +190,8 @@ public final class Checkpointer {
 
     private synchronized void onRecordsSynced(long requiredSequence) {
         phase = Phase.WRITING;
+        pace = createPace(pool.getUsedBytes());
+        writtenShare = 0;
         frozenLogBytes = disk.log().getProgress().writtenBytes();
         List<WriteBuffer> buffers = List.copyOf(frozenBuffers);
         frozenBuffers.clear();
@@ -192,6 +208,7 @@ public final class Checkpointer {
         long startNanos = context.clock().getNanos();
         CheckpointWriter currentWriter = Objects.requireNonNull(writer);
         if (!currentWriter.runStep()) {
+            writtenShare = currentWriter.getWrittenShare();
             return isUrgent
                     ? 0
                     : STEP_PERIOD_FACTOR
@@ -202,6 +219,8 @@ public final class Checkpointer {
         disk.segments().recycleBefore(disk.engine().getMetadata().checkpoint().replaySequence());
         synchronized (this) {
             phase = Phase.RELEASING;
+            pace = createPace(0);
+            writtenShare = 1;
             checkpointCount++;
             checkpointRowCount += currentWriter.getRowCount();
             disk.log().setPaused(false);
