@@ -128,7 +128,9 @@ public final class AdmissionPolicy {
     // New writes at a leader.
 
     public @Nullable Refusal checkStorage(LoopStorage.Pressure pressure, long ledgerBytes, long maxLedgerBytes) {
-return pressure == LoopStorage.Pressure.DISK_FULL ? countRefusal(Refusal.DISK_FULL) : refuseIf(ledgerBytes > maxLedgerBytes, Refusal.LEDGER_MEMORY);
+        return pressure == LoopStorage.Pressure.DISK_FULL
+                ? countRefusal(Refusal.DISK_FULL)
+                : refuseIf(ledgerBytes > maxLedgerBytes, Refusal.LEDGER_MEMORY);
     }
 
     public @Nullable Refusal checkWriteMemory(ByteBudget writes) {

@@ -18,7 +18,8 @@ final class CheckpointPaceTest {
 
     @Test
     void admitsWritesThroughoutCheckpointsThatCannotKeepUp() {
-        try (var node = new StorageTestNode(root, StorageTestNode.SETTINGS.withMemoryBytes(32 << 20), "cluster", 1, 1)) {
+        try (var node =
+                new StorageTestNode(root, StorageTestNode.SETTINGS.withMemoryBytes(32 << 20), "cluster", 1, 1)) {
             int blockedStepCount = 0;
             int gapStepCount = 0;
             int longestGapStepCount = 0;
@@ -39,7 +40,8 @@ final class CheckpointPaceTest {
 
     private void writeRows(StorageTestNode node) {
         for (int index = 0; index < 40; index++, rowCount++) {
-            node.getStore(rowCount % SHARD_COUNT).put(ByteBuffer.allocate(Integer.BYTES).putInt(rowCount).array(), new byte[1000]);
+            node.getStore(rowCount % SHARD_COUNT)
+                    .put(ByteBuffer.allocate(Integer.BYTES).putInt(rowCount).array(), new byte[1000]);
         }
     }
 }

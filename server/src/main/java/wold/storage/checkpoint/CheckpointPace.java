@@ -16,6 +16,7 @@ record CheckpointPace(long frozenBufferBytes, long maxBufferBytes, long maxLogBy
         double bufferShare = frozenBufferBytes >= maxBufferBytes
                 ? 1
                 : (double) (bufferBytes - frozenBufferBytes) / (double) (maxBufferBytes - frozenBufferBytes);
-        return Math.max(bufferShare, (double) logBytes / maxLogBytes) / (INITIAL_SHARE + (1 - INITIAL_SHARE) * progress);
+        return Math.max(bufferShare, (double) logBytes / maxLogBytes)
+                / (INITIAL_SHARE + (1 - INITIAL_SHARE) * progress);
     }
 }

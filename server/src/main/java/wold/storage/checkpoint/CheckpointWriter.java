@@ -55,7 +55,8 @@ final class CheckpointWriter {
                         ShardBuffer::getPrefix,
                         Comparator.comparingInt(engine::getPartitionIndex).thenComparing(Arrays::compareUnsigned)))
                 .collect(Collectors.toCollection(ArrayDeque::new));
-        this.totalBytes = pendingShards.stream().mapToLong(ShardBuffer::getAllocatedBytes).sum();
+        this.totalBytes =
+                pendingShards.stream().mapToLong(ShardBuffer::getAllocatedBytes).sum();
         this.writer = engine.createWriter(false);
     }
 

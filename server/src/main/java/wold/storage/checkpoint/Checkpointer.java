@@ -164,7 +164,8 @@ public final class Checkpointer {
 
     private CheckpointPace createPace(long frozenBufferBytes) {
         StorageSettings settings = context.settings();
-        return new CheckpointPace(frozenBufferBytes, settings.getWriteBufferBytes() * BACKLOG_PERCENT / 100, (long) ((double) settings.checkpointLogBytes() * BACKLOG_LOG_FACTOR));
+        return new CheckpointPace(frozenBufferBytes, settings.getWriteBufferBytes() * BACKLOG_PERCENT / 100, (long)
+                ((double) settings.checkpointLogBytes() * BACKLOG_LOG_FACTOR));
     }
 
     private double computeLogTrigger(long nowNanos) {
