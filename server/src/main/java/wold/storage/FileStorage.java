@@ -71,6 +71,7 @@ public final class FileStorage {
                 disk,
                 marker,
                 byteCount -> AnonymousMemory.allocate(arena, byteCount),
+                AnonymousMemory::prefaultMemory,
                 new PacedExecutor(log, syncIntervalNanos),
                 checkpoint,
                 maintenance,

@@ -39,12 +39,18 @@ public final class LoopRows {
 
     long diskReadCount;
 
-    LoopRows(StorageContext context, LoopContext loop, Engine engine, KeyFilter filter, PagePool pool) {
+    LoopRows(
+            StorageContext context,
+            LoopContext loop,
+            Engine engine,
+            KeyFilter filter,
+            PagePool pool,
+            MemoryPrefaulter prefaulter) {
         this.context = context;
         this.loopExecutor = loop.executor();
         this.engine = engine;
         long cacheBytes = context.settings().getRowCacheBytes() / loop.loopCount();
-        this.cache = new FilteredCache(new RowCache(context.environment().allocator(), cacheBytes), filter);
+        this.cache = new FilteredCache(new RowCache(prefaulter::allocateMemory, cacheBytes), filter);
         this.preloader = new CachePreloader(this, cacheBytes);
         this.lookupKey = new LookupKey(filter.getHasher());
         this.filter = filter;

@@ -27,6 +27,7 @@ public final class NodeStorage implements AutoCloseable {
     private final RecoveredDisk disk;
 
     private final PagePool pool;
+    private final MemoryPrefaulter prefaulter;
     private final KeyFilterStore filterStore;
     private final Checkpointer checkpointer;
     private final InstallCommitter committer;
@@ -41,13 +42,19 @@ public final class NodeStorage implements AutoCloseable {
         this.disk = disk;
         this.pool = new PagePool(
                 context.environment().allocator(), context.settings().getWriteBufferBytes());
+        this.prefaulter = new MemoryPrefaulter(
+                context.environment().allocator(), context.environment().prefaulter(), pool);
         KeyFilter filter = new KeyFilter(context, disk.engine().getMetadata().lineage());
         this.checkpointer = new Checkpointer(
                 context, disk, pool, loopContexts.getFirst().random().nextLong());
         this.committer = new InstallCommitter(context, disk);
         this.loops = loopContexts.stream()
                 .map(loop -> new StorageLoop(
-                        loop, disk, checkpointer, committer, new LoopRows(context, loop, disk.engine(), filter, pool)))
+                        loop,
+                        disk,
+                        checkpointer,
+                        committer,
+                        new LoopRows(context, loop, disk.engine(), filter, pool, prefaulter)))
                 .toList();
         this.filterStore = new KeyFilterStore(context, disk.engine(), filter);
     }
@@ -105,6 +112,9 @@ public final class NodeStorage implements AutoCloseable {
         if (nowNanos >= nextPollNanos) {
             nextPollNanos = nowNanos + DISK_POLL_INTERVAL_NANOS;
             submitExclusiveTask(isPolling, context.environment().maintenanceExecutor(), context.monitor()::pollDisk);
+            if (prefaulter.pollStep()) {
+                context.environment().readExecutor().execute(prefaulter::runStep);
+            }
         }
     }
 

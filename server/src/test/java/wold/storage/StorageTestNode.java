@@ -77,6 +77,7 @@ public final class StorageTestNode implements AutoCloseable, Clock {
                 disk,
                 MappedMarker.open(root.resolve("marker"), Arena.ofAuto()),
                 byteCount -> MemorySegment.ofArray(new byte[(int) byteCount]),
+                _ -> {},
                 createExecutor(),
                 createExecutor(),
                 createExecutor(),

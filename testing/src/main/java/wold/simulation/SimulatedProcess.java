@@ -76,6 +76,7 @@ final class SimulatedProcess {
                 machine.disk,
                 machine.marker,
                 byteCount -> MemorySegment.ofArray(new byte[Math.toIntExact(byteCount)]),
+                _ -> {},
                 new SerialExecutor(),
                 new SerialExecutor(),
                 new SerialExecutor(),

@@ -51,6 +51,7 @@ final class ShadowNode implements Network, AutoCloseable {
                 disk,
                 disk,
                 byteCount -> AnonymousMemory.allocate(arena, byteCount),
+                _ -> {},
                 storageTasks::add,
                 storageTasks::add,
                 storageTasks::add,

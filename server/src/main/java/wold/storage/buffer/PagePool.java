@@ -19,6 +19,7 @@ public final class PagePool {
     private final ArrayDeque<MemorySegment> freePages = new ArrayDeque<>();
     private final AtomicLong usedBytes = new AtomicLong();
     private long allocatedBytes;
+    private long minAllocatedBytes;
 
     public PagePool(LongFunction<MemorySegment> allocator, long budgetBytes) {
         this.allocator = allocator;
@@ -45,7 +46,14 @@ public final class PagePool {
 
     public synchronized boolean lacksReserve() {
         return allocatedBytes + pageBytes <= budgetBytes
-                && (long) freePages.size() * pageBytes < Math.min(budgetBytes / RESERVE_DIVISOR, allocatedBytes);
+                && (allocatedBytes < minAllocatedBytes
+                        || (long) freePages.size() * pageBytes
+                                < Math.min(budgetBytes / RESERVE_DIVISOR, allocatedBytes));
+    }
+
+    /** Extends the reserve until {@code share} of the budget is allocated. */
+    public synchronized void setMinAllocatedShare(double share) {
+        minAllocatedBytes = (long) (budgetBytes * share);
     }
 
     /** Adds resident pages. The first touch of a page can take milliseconds, which a loop must not spend. Blocks. */

@@ -2,6 +2,7 @@ package wold.storage.environment;
 
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import wold.runtime.Disk;
 import wold.runtime.Marker;
@@ -11,6 +12,7 @@ import wold.runtime.Marker;
  * exception that escapes from a task must stop the node.
  *
  * @param allocator returns zeroed memory of the given size; heap segments over byte arrays will do
+ * @param prefaulter makes a part of such memory resident without changing it; may do nothing
  * @param logExecutor runs one task at a time; writes and syncs the log
  * @param checkpointExecutor runs one task at a time; writes checkpoints, compacts, and commits every change of the store
  * @param maintenanceExecutor runs one task at a time, in order; reads and installs snapshots, preallocates the log
@@ -21,6 +23,7 @@ public record StorageEnvironment(
         Disk disk,
         Marker marker,
         LongFunction<MemorySegment> allocator,
+        Consumer<MemorySegment> prefaulter,
         Executor logExecutor,
         Executor checkpointExecutor,
         Executor maintenanceExecutor,

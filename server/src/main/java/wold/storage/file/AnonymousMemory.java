@@ -9,6 +9,7 @@ import static wold.storage.file.Libc.linkFunction;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import org.agrona.UnsafeApi;
 
 /**
  * Zeroed memory from {@code mmap}. Unlike {@link Arena#allocate} it becomes resident only when used, so a large cache
@@ -18,6 +19,7 @@ public final class AnonymousMemory {
     private static final int PROT_READ_WRITE = 0x3;
     private static final int MAP_PRIVATE_ANONYMOUS_NORESERVE = 0x2 | 0x20 | 0x4000;
     private static final int MADV_HUGEPAGE = 14;
+    private static final int MADV_POPULATE_WRITE = 23;
     private static final long MAP_FAILED = -1;
 
     private static final MethodHandle MMAP =
@@ -36,5 +38,15 @@ public final class AnonymousMemory {
         }
         invokeFunction(MADVISE, memory, byteCount, MADV_HUGEPAGE);
         return memory.reinterpret(byteCount, arena, address -> invokeFunction(MUNMAP, address, byteCount));
+    }
+
+    /** Makes {@code memory} resident without changing it, so other threads may use it meanwhile. Does nothing before Linux 5.14. */
+    public static void prefaultMemory(MemorySegment memory) {
+        long pageOffset = memory.address() % UnsafeApi.pageSize();
+        invokeFunction(
+                MADVISE,
+                MemorySegment.ofAddress(memory.address() - pageOffset),
+                pageOffset + memory.byteSize(),
+                MADV_POPULATE_WRITE);
     }
 }
