@@ -42,6 +42,8 @@
         <artifactId>maven-surefire-plugin</artifactId><version>3.6.1</version>
         <configuration>
           <argLine>${jvm.options}</argLine>
+          <!-- Test classes run in one JVM for every five cores, and at least one. -->
+          <forkCount>0.2C</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <environmentVariables><AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED></environmentVariables>
         </configuration>
