@@ -90,4 +90,4 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [peak-on-real-machines](peak-on-real-machines.md): Runs at 150,000/s on separate machines.
 - [faults-on-real-machines](faults-on-real-machines.md): Power loss, one-way partitions and clock steps on separate machines.
 - [promise-check](promise-check.md): The guarantees against recorded histories.
-- [safety-review](safety-review.md): Defects found in the safety fixes of 0.2.0.
+- [safety-review](safety-review.md): Defects found in the safety fixes of 0.2.0, and how their tests fail on 0.1.0.

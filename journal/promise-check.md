@@ -290,7 +290,7 @@ check the item that the other writes. Both committed in 14 of 1,338 pairs with t
 
 ### Gaps
 
-- The runner's own load still does not detect that write skew.
+- The runner's own load did not detect that write skew. It [does now](safety-review.md#write-skew-in-the-fault-runner).
 - The replay at 570 s was not repeated on 3737e3b.
 - In step 1 on 8efdfd4, only 260 to 420 transactions committed per second, against 840 to 1,160 before it. The cores were reduced and
   shared, and the JVMs were cold, so these runs say nothing about goodput under overload.

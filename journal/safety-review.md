@@ -66,4 +66,100 @@ The four tests that had been weakened are restored, or replaced by stricter ones
 | `dropsMessagesThatWaitedAtStalledHop` deleted | Its mechanism was replaced by cluster time, which `SuspensionTest` covers |
 | `failed-seeds.csv` deleted | Replaced by scripts with mutations |
 
-The simulator's clients never declare a first attempt, so only scripted tests cover the nonces of plain writes.
+A second reading covered the later edits, up to 388258d. It found no test that was weakened to pass.
+
+| change | assessment |
+| --- | --- |
+| 8ba77f7 records a request that was never sent as refused | Stricter than an unknown result: it must not apply. It is no evidence of an isolated site's refusals |
+| cd9761f reconnects after five idle minutes, and waits for the key filter | Both were races of the tests. The assertions are unchanged |
+| c541ea4 turns three exact counts of buffered bytes into lower bounds, and doubles an oversized body | Headers are now charged, and that test's budget is four times as large |
+| 1879634 no longer nests `list_append` directly, and changes expected messages | The API changed; the changelog has the upgrade step |
+| 7e129de no longer expects a proxy's copy of a first attempt to apply once | A guarantee was given up, because such a copy equals a second call. The manual and the changelog say so |
+| 5721c18 deletes `AdmissionTest` | Its class was replaced; `LoadControlTest` and `OverloadTest` cover the successor |
+| The TLS, monitoring and HAProxy tests | No assertion was removed. e448e10 raises the HAProxy test's load |
+
+## The regression tests on 7f39cdd
+
+    journal/experiments/first-release/run-tests BUILT_CHECKOUT_OF_7f39cdd
+
+The script compiles each test of this table against the release's unchanged jars. It lists its adapters, such as a renamed class, or a
+fault that the release's fixtures could not inject. Every test fails there, and passes now.
+
+| case | test | failure on 7f39cdd |
+| --- | --- | --- |
+| Two empty disks, on real nodes | `DisasterRecoveryTest.waitsForUnmountedDisksAndLosesNothing` | Every shard serves |
+| The same, with a reboot of the third node | `LostDisksTest.twoEmptyDisksWaitForOneOriginalDisk` | A leader without the commits is elected |
+| Three empty disks | `LostDisksTest.threeEmptyDisksDoNotFoundTheShardAgainWhileOneWitnessSurvives` | A leader is elected |
+| Three empty disks of five | `LostDisksTest.threeEmptyDisksOfFiveWait` | A leader without the commits is elected |
+| `cluster recover`, then the older disks | `DisasterRecoveryTest.servesTheSurvivingDataAfterARecoveryAndRefusesOlderDisks` | The command does not exist |
+| A disk restored with its marker | `DisasterRecoveryTest.distrustsADiskThatWasRestoredWithItsMarker` | Every shard serves |
+| A marker of an earlier boot | `MarkerSealTest.clearsAMarkerOfAnEarlierBoot` | The marker is trusted |
+| A marker outside tmpfs | `MarkerSealTest.clearsAMarkerOutsideTmpfs` | The marker is trusted |
+| A restored memory snapshot | `LostDisksTest.restoredMemorySnapshotDoesNotVote` | A leader without the commits is elected |
+| A suspended gateway | `SuspensionTest.appliesRequestOfSuspendedGatewayOnce` | A transaction and a plain write each apply twice |
+| Two first attempts with one id; the PHP SDK's header | `ReplayClusterTest.appliesCallsWithOneInvocationIdOnceEach` | Two calls apply once; a retry applies twice |
+| A token after `DeleteTable` and `CreateTable` | `ReplayClusterTest.replaysCommitAfterItsTableIsDeletedAndCreatedAgain` | `ResourceNotFoundException` |
+| `transaction cancel` of a token that the ledger lacks | `ReplayClusterTest.revokesUnrecordedIdWithoutClaimingThatItNeverApplied` | `CANCELLED` |
+| `transaction cancel` of a paid idempotency key | `ReplayClusterTest.reportsPaidIdempotencyKeyWhoseTokenIsNotInTheLedger` | `CANCELLED` |
+| The Python example with a reused order id | `ReplayClusterTest.exampleRefusesReusedOrderIdWhoseTokenIsNotInTheLedger` | "committed" |
+| `REMOVE` on a missing item | `ReplayClusterTest.createsNoItemForUpdateThatOnlyRemoves` | Creates the item |
+| A page over recent writes | `LargeItemTest.endsPageWithItemThatReachesOneMegabyteDirectlyAfterCommit` | Ten items of 400 KB instead of three |
+| An unknown data format | `DiskFaultTest.refusesUnknownDataFormatWithoutChangingTheDisk` | Refused, but without the release's name; see below |
+| A peer of another version | `TcpNetworkTest.answersAnotherProtocolVersionWithItsOwnAndCloses` | The connection closes without naming a version; see below |
+| `--version` | `MainTest.printsReleaseDataFormatAndPeerProtocol` | Unknown option |
+| The changelog and the upgrade procedure | `MainTest.changelogHasThisReleaseAndLinksToTheUpgradeProcedure` | No such file |
+| Unread HTTP/2 responses; headers of unfinished requests | `HttpMemoryTest.evictsStalledConnectionsAndServesOthers` | No connection is closed, in all six cases |
+| Small updates of 400 KB items | `LargeItemClusterTest.survivesConcurrentUpdates` | `OutOfMemoryError` ends the leader |
+| Batch reads of 400 KB items | `LargeItemClusterTest.survivesConcurrentBatchReads` | `OutOfMemoryError` ends the leader |
+| A transaction over 4 MB of stored items | `LargeItemTest.cancelsTransactionAboveFourMegabytesOfStoredItems` | Commits |
+| Returned items fill the ledger | `LargeOutcomeTest.throttlesOnlyRequestsThatReturnLargeItemsUntilThoseExpire` | An `UPDATED_NEW` increment is throttled |
+| A full disk at a leader | `FullDiskTest.commitsOnTheOtherSitesWhileALeadersDiskIsFull` | Writes are refused with `DISK_FULL` |
+| EIO at a start | `DiskFaultTest.quarantinesDiskWithDeviceErrorAtStart` | The start throws, and quarantines nothing |
+| ENOSPC in German | `FileDiskTest.recognizesTheMessageOfARealFullDevice` | Classified as `FAILED` |
+| `shards = 65535` | `TopologyTest.rejectsInvalidCreationSettingsByName` | Accepted |
+| `remove-node` of a restarted node | `LocalClusterTest.stopsNodeThatWasRestartedDuringItsRemoval` | The process still runs |
+| A node with a skewed clock | `WoldClientTest.failsOverFromNodesWithSkewedClocks` | Throws "Signature expired" |
+| Three dead entry nodes | `LargeClusterTest.commitsThroughANodeThatHasLostItsThreeEntryNodesOfBothOtherSites` | Commits after 34.6 s instead of within 5 s |
+| The restarting replacement delay | `ControllerTest.newReplicaOfMetadataGroupContinuesReplacementDelay` | The node is not replaced in time |
+| The snapshot livelock | `ReplicationTest.finishesASnapshotWhoseChunksAreFurtherApartThanItsTimeout` | The replica still waits for its snapshot |
+| A slow node | `SlowNodeTest.leadersLeaveASlowNodeAndReturnOnceItRecovers` | It still leads after 25 s |
+| A node that is slow only while it leads | `SlowNodeTest.leadersReturnEverLaterToANodeThatIsSlowOnlyWhileItLeads` | It still leads after 8 s |
+| Invariants in production code | `ReplicationTest.stopsAtAnAcknowledgementOfEntriesThatWereNeverSent` | An acknowledgement of unsent entries is accepted |
+
+The release already compared format and protocol numbers, but earlier builds had the same numbers. No test can fail for that.
+`UpgradeTest` opens the release's own data, and the scripted seeds, the models and the mutations concern faults that
+the release did not have, so those are not in the table. The CLI and JavaScript examples have no test.
+
+One burst of 1,000 updates or 160 batch reads, sent to the leader, did not end the release's node. Five requests per client, sent to a follower, do.
+
+## Three more faults in the simulator
+
+| fault | model | mutation: first failing seed |
+| --- | --- | --- |
+| A copied marker | Half of the old disks return with their marker and its seal. The production code compares the seal | `MARKER_SEAL`: 66 |
+| A memory snapshot | A process cannot be copied. It is suspended while a new one runs on a copy of its disk, and resumes when that one's commits have only one other holder, which is isolated. 118 of 2,000 seeds | `ROLLBACK_DETECTION`: 2; `LEADER_ECHO_AFTER_SILENCE`: 138 |
+| Nonces | Half of an item's updates share an id, and any one send may be the first attempt. In 30% of the seeds, groups of four calls share their payload too | Five mutations of `WriteId`: 1 each |
+
+They found three defects.
+
+**A restored leader lost commits.** It sent entries in its old term for one round trip, until a follower's clock stamp arrived. A stale
+follower inferred that they were committed, and later stopped at "append conflicts with committed entries". The manual had listed this
+as undetectable. A follower now ignores a leader that was silent for 2 s until that leader has echoed a new stamp, and so has had the
+evidence. Both sides answer such stamps at once. The check runs only when the follower accepts a leader, so it adds nothing to an append.
+
+**Two colliding calls applied once,** in 2 of 2,000 seeds. A first attempt claimed the retry that had overtaken it, and its resend was
+answered before the claim had committed. A failover lost the claim, and another call claimed the same retry. The replay now waits for the claim.
+Reading showed that a claim could also outlive its entry and meet another payload, so its key now includes the payload.
+
+**A starved majority lost its leader.** The new stamps shifted the schedule of `slowMajorityElectsCommitsAndKeepsItsLeaders`, which then failed.
+388258d fails it with 3 of 600 seeds. A pong that took two iterations of 1.2 s counted as an outage, which resets the extended timeout.
+
+| attempt | failing seeds of 600 |
+| --- | --- |
+| No step-down within 1 s of a Raft reply (not kept) | 2 |
+| An outage needs a silence, not only a late pong | 0 |
+
+## Write skew in the fault runner
+
+3% of its operations are now pairs of transactions that each create the item whose absence the other checks. With `SHARED_MARKS_EXCLUDE_WRITES`,
+`./wold check --seed 7 --seconds 40 --nodes-per-site 1 --loops 1 --shards 16 --rate 300` reports a cycle through such a pair. Without the mutation it passes.
