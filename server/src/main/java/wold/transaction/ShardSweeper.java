@@ -27,6 +27,10 @@ final class ShardSweeper {
     }
 
     private void sweepShard(ShardLeader leader) {
+        if (services.memory.isLargeWriteBudgetScarce()) {
+            // Large marks are few, so visiting each one repeatedly costs little, and releases its memory earlier.
+            leader.marks.markAllAged();
+        }
         participant.getSweeper().sweepMarks(leader);
         coordinator.sweepAttempts(leader);
         leader.isSweepScheduled = false;

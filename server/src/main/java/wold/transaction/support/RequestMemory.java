@@ -78,6 +78,10 @@ public final class RequestMemory {
         return byteCount <= getSmallReadBytes() ? smallReads : largeReads;
     }
 
+    public boolean isLargeWriteBudgetScarce() {
+        return largeWrites.getUsedBytes() > largeWrites.getMaxBytes() / 4;
+    }
+
     /** Returns by how much the attempts that have started may exceed {@code budget}. */
     public long getOverdraftBytes(ByteBudget budget) {
         // One transaction is charged at its coordinator and in its votes, and must be able to finish alone.
