@@ -65,7 +65,7 @@ final class Startup {
         isWarmingUp = true;
         loops.forEach(
                 loop -> loop.thread.execute(() -> loop.components.getRaft().setWarmingUp(true)));
-        WarmUp.startWarmUp(replicaCount, () -> isInLastWarmUpPhase = true, () -> {
+        WarmUp.startWarmUp(replicaCount, this::getServingLagNanos, () -> isInLastWarmUpPhase = true, () -> {
             loops.forEach(
                     loop -> loop.thread.execute(() -> loop.components.getRaft().setWarmingUp(false)));
             isWarmingUp = false;
@@ -118,6 +118,15 @@ final class Startup {
                 }
             }
         }
+    }
+
+    private long getServingLagNanos() {
+        return isAdmittingClients && !isInLastWarmUpPhase
+                ? loops.stream()
+                        .mapToLong(loop -> loop.components.getLoadControl().getMeanLagNanos())
+                        .max()
+                        .orElseThrow()
+                : 0;
     }
 
     private boolean hasLeaders() {

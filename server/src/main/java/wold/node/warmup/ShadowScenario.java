@@ -34,10 +34,12 @@ final class ShadowScenario implements AutoCloseable {
 
     private final ShadowCluster cluster;
     private final ShadowClient client;
+    private final Runnable beforeStep;
     private int roundCount;
     private long backupCount;
 
-    ShadowScenario(long seed, int replicaCount) {
+    ShadowScenario(long seed, int replicaCount, Runnable beforeStep) {
+        this.beforeStep = beforeStep;
         cluster = new ShadowCluster(seed, replicaCount);
         client = new ShadowClient(cluster);
     }
@@ -77,6 +79,7 @@ final class ShadowScenario implements AutoCloseable {
                 if (millis > TABLE_TIMEOUT_MILLIS) {
                     throw Invariants.createViolation("the shadow cluster created no table in %d ms", millis);
                 }
+                beforeStep.run();
                 cluster.runStep();
             }
         }
@@ -172,6 +175,7 @@ final class ShadowScenario implements AutoCloseable {
     private void runSteps(int millis, int requestsPerStep) {
         for (int elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += ShadowCluster.STEP_MILLIS) {
             client.sendRequests(requestsPerStep);
+            beforeStep.run();
             cluster.runStep();
         }
     }

@@ -12,6 +12,8 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.storage.file.Libc;
@@ -58,14 +60,16 @@ public final class WarmUp {
     /**
      * Starts a thread that warms up and then calls {@code onFinished}, after a failure too.
      *
+     * @param servingLagNanos the lag of the slowest loop while the node serves ahead of its warm-up, and otherwise 0
      * @param onLastPhase called when only the wait for the compiler remains, which then covers the code that real
      *     clients start to run
      */
-    public static void startWarmUp(int replicaCount, Runnable onLastPhase, Runnable onFinished) {
+    public static void startWarmUp(
+            int replicaCount, LongSupplier servingLagNanos, Runnable onLastPhase, Runnable onFinished) {
         Thread thread = Thread.ofPlatform().name("warm-up").daemon().unstarted(() -> {
             Libc.lowerThreadPriority(NICENESS);
+            runWarmUp(replicaCount, servingLagNanos, onLastPhase);
             lowerCompilerPriority();
-            runWarmUp(replicaCount, onLastPhase);
             onFinished.run();
         });
         thread.start();
@@ -73,7 +77,8 @@ public final class WarmUp {
 
     /**
      * Gives the optimizing compiler this thread's low priority, permanently. A failover makes it busy for seconds, and
-     * at equal priority the loops then wait so long for a core that they refuse requests.
+     * at equal priority the loops then wait so long for a core that they refuse requests. Before the end of the
+     * warm-up, busy loops would starve the compiler and so stay in slow code (journal/restart.md).
      */
     private static void lowerCompilerPriority() {
         for (File task : Objects.requireNonNull(new File("/proc/self/task").listFiles())) {
@@ -87,12 +92,13 @@ public final class WarmUp {
         }
     }
 
-    private static void runWarmUp(int replicaCount, Runnable onLastPhase) {
+    private static void runWarmUp(int replicaCount, LongSupplier servingLagNanos, Runnable onLastPhase) {
         long startNanos = System.nanoTime();
         PrintStream log = System.err;
         System.setErr(muteCurrentThread(log));
         long commitCount;
-        try (ShadowScenario scenario = new ShadowScenario(SEED, replicaCount)) {
+        var pause = new WarmUpPause(servingLagNanos, LockSupport::parkNanos);
+        try (ShadowScenario scenario = new ShadowScenario(SEED, replicaCount, pause::waitWhileLagging)) {
             scenario.createTables();
             for (int pass = 0; pass < PASS_COUNT; pass++) {
                 for (ShadowScenario.Fault fault : ShadowScenario.Fault.values()) {

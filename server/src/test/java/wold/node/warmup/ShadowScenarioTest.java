@@ -11,7 +11,7 @@ class ShadowScenarioTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void everyFaultCausesElectionsAndTransactionsKeepCommitting(int replicaCount) {
-        try (ShadowScenario scenario = new ShadowScenario(WarmUp.SEED, replicaCount)) {
+        try (ShadowScenario scenario = new ShadowScenario(WarmUp.SEED, replicaCount, () -> {})) {
             scenario.createTables();
             for (ShadowScenario.Fault fault : ShadowScenario.Fault.values()) {
                 long commitCount = scenario.getCommitCount();

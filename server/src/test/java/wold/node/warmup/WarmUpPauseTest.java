@@ -1,0 +1,22 @@
+package wold.node.warmup;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class WarmUpPauseTest {
+    private long nowNanos;
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 1000", "3001, 4000", "60000, 20000"})
+    void pausesUntilLagEndsOrTotalLimit(long lagEndMillis, long expectedPauseMillis) {
+        var pause = new WarmUpPause(
+                () -> WarmUpPause.MAX_LAG_NANOS + (nowNanos < MILLISECONDS.toNanos(lagEndMillis) ? 1 : 0),
+                nanos -> nowNanos += nanos);
+        pause.waitWhileLagging();
+        pause.waitWhileLagging();
+        assertThat(nowNanos).isEqualTo(MILLISECONDS.toNanos(expectedPauseMillis));
+    }
+}
