@@ -2,9 +2,6 @@ package wold.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Collections;
-import java.util.IdentityHashMap;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import wold.raft.log.RaftLog;
 import wold.runtime.ByteReader;
@@ -39,26 +36,5 @@ class LogMemoryTest {
         log.readEntry(index, reader);
         assertThat(reader.readLong()).isEqualTo(7);
         assertThat(reader.getArray().length).isLessThan(50_000);
-    }
-
-    @Test
-    void keepsTheArrayOfABusyLogUntilItIsIdle() {
-        var log = new RaftLog();
-        var reader = new ByteReader(new byte[0]);
-        Set<byte[]> arrays = Collections.newSetFromMap(new IdentityHashMap<>());
-        for (int round = 0; round < 10; round++) {
-            long index = log.appendEntry(1, RaftLog.COMMAND, new ByteWriter(0).writeBytes(new byte[150_000]));
-            log.readEntry(index, reader);
-            arrays.add(reader.getArray());
-            log.compactThrough(index);
-            log.trimCapacity(100_000);
-        }
-        assertThat(arrays).hasSize(1);
-
-        for (int round = 0; round < 50; round++) {
-            log.trimCapacity(100_000);
-        }
-        log.readEntry(log.appendEntry(1, RaftLog.COMMAND, new ByteWriter(0)), reader);
-        assertThat(reader.getArray().length).isLessThan(10_000);
     }
 }

@@ -33,8 +33,7 @@ public final class RaftLog {
     private static final int INITIAL_BYTES = 256;
     private static final int INITIAL_ENTRIES = 16;
     private static final int MAX_IDLE_CAPACITY_BYTES = 64 << 10;
-    /** Each call of {@link #trimCapacity} lowers {@code peakOffset} by this fraction. */
-    private static final int PEAK_DECAY_DIVISOR = 16;
+    private static final int MAX_BUSY_CAPACITY_BYTES = 4 << 20;
     private static final int RETAINED_TERM_RUNS = 16;
 
     private record TermRun(long firstIndex, long term) {}
@@ -44,9 +43,6 @@ public final class RaftLog {
     private int tailOffset;
     /** Element {@code i} is the offset at which the entry {@code originIndex + i} ends. */
     private int[] endOffsets = new int[INITIAL_ENTRIES];
-
-    /** The highest recent {@code tailOffset}. */
-    private int peakOffset;
 
     private long originIndex;
     private long baseIndex;
@@ -279,29 +275,32 @@ public final class RaftLog {
     }
 
     /**
-     * Shrinks arrays that are mostly empty, or every log would keep the capacity of its largest entry. The recent peak counts
-     * as used, up to {@code maxIdleBytes}, because a busy log that shrinks and grows in turn fills the old generation.
+     * Shrinks an array of over {@code maxIdleBytes} that is at least half empty. Otherwise every log would keep the
+     * capacity of its largest entry.
      */
     public void trimCapacity(long maxIdleBytes) {
-        peakOffset = (int) Math.min(peakOffset, maxIdleBytes);
-        peakOffset -= Math.ceilDiv(peakOffset, PEAK_DECAY_DIVISOR);
-        int usedBytes = Math.max(tailOffset, peakOffset);
-        if ((bytes.length > Math.max(maxIdleBytes, INITIAL_BYTES) && usedBytes <= bytes.length / 2)
-                || (bytes.length > MAX_IDLE_CAPACITY_BYTES && usedBytes <= bytes.length / 8)) {
-            bytes = Arrays.copyOf(bytes, Math.max(INITIAL_BYTES, usedBytes + tailOffset / 4));
-            endOffsets = Arrays.copyOf(endOffsets, INITIAL_ENTRIES + 2 * (int) (lastIndex - originIndex));
+        if (bytes.length > Math.max(maxIdleBytes, INITIAL_BYTES) && tailOffset <= bytes.length / 2) {
+            bytes = Arrays.copyOf(bytes, Math.max(INITIAL_BYTES, tailOffset + tailOffset / 4));
         }
     }
 
     private void moveEntriesToFront() {
         int garbageBytes = getEndOffset(baseIndex);
-        peakOffset = Math.max(peakOffset, tailOffset);
-        tailOffset -= garbageBytes;
-        System.arraycopy(bytes, garbageBytes, bytes, 0, tailOffset);
-        int garbageCount = (int) (baseIndex - originIndex);
+        int liveBytes = getByteCount(baseIndex, lastIndex);
         int liveCount = (int) (lastIndex - baseIndex);
+        byte[] source = bytes;
+        int[] sourceOffsets = endOffsets;
+        // A busy log refills its array before the next compaction, so a small remainder alone is no reason to shrink.
+        int neededBytes = source.length > MAX_BUSY_CAPACITY_BYTES ? liveBytes : garbageBytes + liveBytes;
+        if (source.length > MAX_IDLE_CAPACITY_BYTES && source.length / 8 > neededBytes) {
+            bytes = new byte[Math.max(INITIAL_BYTES, 4 * liveBytes)];
+            endOffsets = new int[Math.max(INITIAL_ENTRIES, 4 * liveCount)];
+        }
+        System.arraycopy(source, garbageBytes, bytes, 0, liveBytes);
+        tailOffset = liveBytes;
+        int garbageCount = (int) (baseIndex - originIndex);
         for (int offsetIndex = 0; offsetIndex <= liveCount; offsetIndex++) {
-            endOffsets[offsetIndex] = endOffsets[garbageCount + offsetIndex] - garbageBytes;
+            endOffsets[offsetIndex] = sourceOffsets[garbageCount + offsetIndex] - garbageBytes;
         }
         originIndex = baseIndex;
     }
