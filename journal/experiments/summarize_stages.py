@@ -8,7 +8,7 @@ import sys
 
 THREAD_STAGES = [("wold-log", "log write and sync"), ("GC |G1 |VM Thread", "collector and compiler"),
                  ("Compiler", "collector and compiler"), ("wold-|^\\[tid=|rocksdb", "checkpoint and compaction")]
-PACKAGE_STAGES = [("gateway/http/Connection", "client sockets"), ("gateway/signature", "SigV4"),
+PACKAGE_STAGES = [("gateway/http/HttpConnection", "client sockets"), ("gateway/signature", "SigV4"),
                   ("gateway/(http|header)", "HTTP/2 framing"), ("gateway/", "JSON and validation"),
                   ("expression/|item/", "items and expressions"), ("transport/netty", "peer sockets"),
                   ("transport/", "peer frames"), ("raft/", "Raft"), ("storage/", "row cache and write buffer"),
