@@ -20,8 +20,7 @@ public record BufferedRows(MemorySegment[] pages) {
 
     private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(PagePool.MAX_PAGE_BYTES);
     static final int MAX_PAGE_COUNT = 1 << (HASH_SHIFT - OFFSET_BITS);
-    private static final ValueLayout.OfInt BIG_ENDIAN_INT = JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
-    private static final ValueLayout.OfLong BIG_ENDIAN_LONG =
+    static final ValueLayout.OfLong BIG_ENDIAN_LONG =
             ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
     static long createAddress(int pageIndex, int offset) {
@@ -44,16 +43,16 @@ public record BufferedRows(MemorySegment[] pages) {
         return getPage(reference).get(JAVA_INT_UNALIGNED, getKeyOffset(reference) - Integer.BYTES);
     }
 
-    /** Returns the four key bytes at {@code index}, padded with zeros, as a big-endian number. */
-    int getKeyWord(long reference, int index) {
+    /** Returns the eight key bytes at {@code index}, padded with zeros, as a big-endian number. */
+    long getKeyWord(long reference, int index) {
         MemorySegment page = getPage(reference);
         long offset = (long) getKeyOffset(reference) + index;
         int remaining = getKeyLength(reference) - index;
-        if (remaining >= Integer.BYTES) {
-            return page.get(BIG_ENDIAN_INT, offset);
+        if (remaining >= Long.BYTES) {
+            return page.get(BIG_ENDIAN_LONG, offset);
         }
-        int word = 0;
-        for (int i = 0; i < Integer.BYTES; i++) {
+        long word = 0;
+        for (int i = 0; i < Long.BYTES; i++) {
             word = word << Byte.SIZE | (i < remaining ? page.get(JAVA_BYTE, offset + i) & 0xFF : 0);
         }
         return word;

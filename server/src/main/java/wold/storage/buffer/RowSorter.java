@@ -4,130 +4,130 @@ import java.util.Arrays;
 import wold.storage.format.EngineLayout;
 
 /**
- * Sorts buffered rows by key, four key bytes at a time. Each pass sorts primitive longs that hold those bytes above the
- * row's index, so comparisons touch no row, and equal keys stay in the order of their writes.
+ * Sorts buffered rows by key, one word of eight key bytes at a time. The first word orders most rows, and the caller
+ * supplies it, so only rows with equal first words are read. The sort is stable: equal keys stay in the order of their writes.
  */
 final class RowSorter {
     private static final int MAX_INSERTION_SORT_COUNT = 8;
-
-    /** The table id and the partition key hash order most rows, and one sequential pass reads both. */
-    private static final int CACHED_DEPTH = EngineLayout.PREFIX_BYTES + 2 * Integer.BYTES;
-
-    private static final int PREFETCH_ITEM_COUNT = 128;
+    private static final int PREFETCH_ROW_COUNT = 128;
+    private static final int DIGIT_MASK = 0xFF;
 
     private final BufferedRows rows;
-    private final long[] writes;
-    private long[] result = new long[0];
+    /** The result replaces the elements that have been consumed. */
+    private final long[] references;
+
+    private final long[] words;
+    private final long[] scratchReferences;
+    private final long[] scratchWords;
     private int resultCount;
-    private int[] cachedWords = new int[0];
-    private int firstWriteIndex;
 
     /** Never read; see {@link BufferedRows#prefetchKeys}. */
     int prefetchSum;
 
-    RowSorter(BufferedRows rows, long[] writes) {
+    /** Overwrites both arrays. {@code firstWords} holds {@link LookupKey#getFirstWord} for each of {@code references}. */
+    RowSorter(BufferedRows rows, long[] references, long[] firstWords) {
         this.rows = rows;
-        this.writes = writes;
+        this.references = references;
+        this.words = firstWords;
+        scratchReferences = new long[references.length];
+        scratchWords = new long[references.length];
     }
 
-    /** Returns the newest reference of each key among the writes from {@code fromIndex} to {@code toIndex}. */
-    long[] sortRows(int fromIndex, int toIndex) {
-        long[] items = new long[toIndex - fromIndex];
-        Arrays.setAll(items, i -> (long) fromIndex + i);
-        result = new long[items.length];
-        firstWriteIndex = fromIndex;
-        cachedWords = new int[2 * items.length];
-        for (int i = 0; i < items.length; i++) {
-            if (i % PREFETCH_ITEM_COUNT == 0) {
-                prefetchSum += rows.prefetchKeys(
-                        writes, fromIndex + i, Math.min(fromIndex + i + PREFETCH_ITEM_COUNT, toIndex));
-            }
-            cachedWords[2 * i] = rows.getKeyWord(writes[fromIndex + i], EngineLayout.PREFIX_BYTES);
-            cachedWords[2 * i + 1] = rows.getKeyWord(writes[fromIndex + i], EngineLayout.PREFIX_BYTES + Integer.BYTES);
+    /** Returns the last reference of each key, in key order. */
+    long[] sortRows() {
+        sortGroup(0, references.length, EngineLayout.PREFIX_BYTES);
+        return Arrays.copyOf(references, resultCount);
+    }
+
+    /** Emits the rows from {@code start} to {@code end}, whose keys agree before {@code depth}. */
+    private void sortGroup(int start, int end, int depth) {
+        boolean isFirstWord = depth == EngineLayout.PREFIX_BYTES;
+        if (end - start <= MAX_INSERTION_SORT_COUNT || !(isFirstWord || loadWords(start, end, depth))) {
+            insertGroup(start, end);
+            return;
         }
-
-        sortGroup(items, 0, items.length, EngineLayout.PREFIX_BYTES);
-        return Arrays.copyOf(result, resultCount);
-    }
-
-    /** Emits the items from {@code start} to {@code end}, whose keys agree before {@code depth}. */
-    private void sortGroup(long[] items, int start, int end, int depth) {
-        if (end - start > MAX_INSERTION_SORT_COUNT) {
-            if (loadWords(items, start, end, depth)) {
-                Arrays.sort(items, start, end);
-                for (int groupStart = start, i = start + 1; i <= end; i++) {
-                    if (depth + Integer.BYTES == CACHED_DEPTH && (i - start) % PREFETCH_ITEM_COUNT == 1) {
-                        prefetchTiedRows(items, i, Math.min(i + PREFETCH_ITEM_COUNT, end));
-                    }
-                    if (i == end || !hasSameWord(items[i], items[groupStart])) {
-                        sortGroup(items, groupStart, i, depth + Integer.BYTES);
-                        groupStart = i;
-                    }
-                }
-                return;
+        sortByWord(start, end);
+        for (int groupStart = start, i = start + 1; i <= end; i++) {
+            if (isFirstWord && i % PREFETCH_ROW_COUNT == 1) {
+                prefetchTiedRows(i - 1, Math.min(i + PREFETCH_ROW_COUNT, end));
+            }
+            if (i == end || words[i] != words[groupStart]) {
+                sortGroup(groupStart, i, depth + Long.BYTES);
+                groupStart = i;
             }
         }
-        insertGroup(items, start, end);
     }
 
-    /** Puts the key bytes at {@code depth} into the items. Returns false only if every key ends before them. */
-    private boolean loadWords(long[] items, int start, int end, int depth) {
-        boolean hasBytes = depth < CACHED_DEPTH;
-        int wordIndex = (depth - EngineLayout.PREFIX_BYTES) / Integer.BYTES;
+    /** Loads the key bytes at {@code depth}. Returns false if every key ends before them. */
+    private boolean loadWords(int start, int end, int depth) {
+        boolean hasBytes = false;
         for (int i = start; i < end; i++) {
-            int word;
-            if (depth < CACHED_DEPTH) {
-                word = cachedWords[2 * ((int) items[i] - firstWriteIndex) + wordIndex];
-            } else {
-                long reference = getReference(items[i]);
-                hasBytes |= depth < rows.getKeyLength(reference);
-                word = rows.getKeyWord(reference, depth);
-            }
-            items[i] = (long) (word ^ Integer.MIN_VALUE) << Integer.SIZE | (int) items[i];
+            hasBytes |= depth < rows.getKeyLength(references[i]);
+            words[i] = rows.getKeyWord(references[i], depth);
         }
         return hasBytes;
     }
 
-    /** Collects the rows first, because an unpredictable branch would keep their loads from overlapping. */
-    private void prefetchTiedRows(long[] items, int start, int end) {
-        long[] tiedReferences = new long[end - start + 1];
-        int tiedCount = 0;
-        for (int i = start - 1; i < end; i++) {
-            if ((i >= start && hasSameWord(items[i - 1], items[i]))
-                    || (i + 1 < end && hasSameWord(items[i], items[i + 1]))) {
-                tiedReferences[tiedCount++] = items[i];
+    /** A least-significant-digit radix sort that skips the bytes in which all words agree. */
+    private void sortByWord(int start, int end) {
+        long differingBits = 0;
+        for (int i = start; i < end; i++) {
+            differingBits |= words[i] ^ words[start];
+        }
+        for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+            if ((differingBits >>> shift & DIGIT_MASK) != 0) {
+                sortByDigit(start, end, shift);
             }
         }
-        for (int i = 0; i < tiedCount; i++) {
-            tiedReferences[i] = getReference(tiedReferences[i]);
-        }
-        prefetchSum += rows.prefetchKeys(tiedReferences, 0, tiedCount);
     }
 
-    private static boolean hasSameWord(long left, long right) {
-        return (left ^ right) >>> Integer.SIZE == 0;
+    private void sortByDigit(int start, int end, int shift) {
+        int[] nextIndexes = new int[DIGIT_MASK + 2];
+        nextIndexes[0] = start;
+        for (int i = start; i < end; i++) {
+            nextIndexes[((int) (words[i] >>> shift) & DIGIT_MASK) + 1]++;
+        }
+        for (int digit = 0; digit < DIGIT_MASK; digit++) {
+            nextIndexes[digit + 1] += nextIndexes[digit];
+        }
+        for (int i = start; i < end; i++) {
+            int index = nextIndexes[(int) (words[i] >>> shift) & DIGIT_MASK]++;
+            scratchWords[index] = words[i];
+            scratchReferences[index] = references[i];
+        }
+        System.arraycopy(scratchWords, start, words, start, end - start);
+        System.arraycopy(scratchReferences, start, references, start, end - start);
+    }
+
+    /** Collects the rows first, because an unpredictable branch would keep their loads from overlapping. */
+    private void prefetchTiedRows(int start, int end) {
+        int tiedCount = 0;
+        for (int i = start; i < end; i++) {
+            if ((i > start && words[i - 1] == words[i]) || (i + 1 < end && words[i] == words[i + 1])) {
+                scratchReferences[tiedCount++] = references[i];
+            }
+        }
+        prefetchSum += rows.prefetchKeys(scratchReferences, 0, tiedCount);
     }
 
     /** Insertion sort that replaces equal keys. A large group has at most a few distinct keys here. */
-    private void insertGroup(long[] items, int start, int end) {
+    private void insertGroup(int start, int end) {
         int firstIndex = resultCount;
         for (int i = start; i < end; i++) {
-            long reference = getReference(items[i]);
+            long reference = references[i];
             int index = resultCount;
             int order = -1;
-            while (index > firstIndex && (order = rows.compareKeys(result[index - 1], reference)) > 0) {
+            while (index > firstIndex && (order = rows.compareKeys(references[index - 1], reference)) > 0) {
                 index--;
             }
             if (order == 0) {
-                result[index - 1] = reference;
-            } else {
-                System.arraycopy(result, index, result, index + 1, resultCount++ - index);
-                result[index] = reference;
+                references[index - 1] = reference;
+                continue;
             }
+            for (int target = resultCount++; target > index; target--) {
+                references[target] = references[target - 1];
+            }
+            references[index] = reference;
         }
-    }
-
-    private long getReference(long item) {
-        return writes[(int) item];
     }
 }

@@ -15,6 +15,9 @@ public final class ShardBuffer {
     private final WriteBuffer writeBuffer;
     private final byte[] prefix;
     private long[] references = new long[INITIAL_CAPACITY];
+    /** Spares a sort the cache miss on each row. */
+    private long[] firstWords = new long[INITIAL_CAPACITY];
+
     private int rowCount;
 
     /** Rows lie in extents of this shard alone, so that a checkpoint reads memory in runs instead of row by row. */
@@ -48,6 +51,7 @@ public final class ShardBuffer {
     public long appendRow(LookupKey key, byte[] valueSource, int valueOffset, int valueLength) {
         if (rowCount == references.length) {
             references = Arrays.copyOf(references, rowCount * 2);
+            firstWords = Arrays.copyOf(firstWords, rowCount * 2);
         }
         int rowBytes = BufferedRows.HEADER_BYTES + key.getLength() + Math.max(valueLength, 0);
         if (rowBytes > extentBytesLeft) {
@@ -59,6 +63,7 @@ public final class ShardBuffer {
         writeBuffer.writeRow(reference, key, valueSource, valueOffset, valueLength);
         extentAddress += rowBytes;
         extentBytesLeft -= rowBytes;
+        firstWords[rowCount] = key.getFirstWord();
         references[rowCount++] = reference;
         if (rowCount - indexedRowCount > MAX_UNINDEXED_ROW_COUNT) {
             updateIndex();
@@ -88,10 +93,11 @@ public final class ShardBuffer {
     public Supplier<SortedRun> captureRows() {
         BufferedRows rows = writeBuffer.getRows();
         long[] capturedReferences = references;
+        long[] capturedWords = firstWords;
         int capturedRowCount = rowCount;
         SortedRun capturedRun = sortedRun;
         return () -> {
-            SortedRun run = capturedRun.addWrites(rows, capturedReferences, capturedRowCount);
+            SortedRun run = capturedRun.addWrites(rows, capturedReferences, capturedWords, capturedRowCount);
             // A race can keep a shorter run, which is as valid.
             if (run.writeCount() > sortedRun.writeCount()) {
                 sortedRun = run;

@@ -8,11 +8,11 @@ public record SortedRun(BufferedRows rows, long[] references, int writeCount) {
     public static final SortedRun EMPTY = new SortedRun(new BufferedRows(new MemorySegment[0]), new long[0], 0);
 
     /** Returns the run of the first {@code newWriteCount} of {@code writes}, sorting only those that this one lacks. */
-    SortedRun addWrites(BufferedRows newRows, long[] writes, int newWriteCount) {
+    SortedRun addWrites(BufferedRows newRows, long[] writes, long[] firstWords, int newWriteCount) {
         if (newWriteCount == writeCount) {
             return this;
         }
-        long[] additions = new RowSorter(newRows, writes).sortRows(writeCount, newWriteCount);
+        long[] additions = new RowSorter(newRows, Arrays.copyOfRange(writes, writeCount, newWriteCount), Arrays.copyOfRange(firstWords, writeCount, newWriteCount)).sortRows();
         if (references.length == 0) {
             return new SortedRun(newRows, additions, newWriteCount);
         }
