@@ -3,7 +3,6 @@ package wold.transport;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 import wold.runtime.ByteWriter;
 import wold.runtime.Invariants;
 import wold.runtime.Network;
@@ -28,7 +27,9 @@ final class FrameOutbox {
     private final Int2ObjectHashMap<Buffer> bufferByDestination = new Int2ObjectHashMap<>();
     private final ArrayDeque<Buffer> usedBuffers = new ArrayDeque<>();
     private final ArrayDeque<Buffer> freeBuffers = new ArrayDeque<>();
-    private @Nullable Buffer openBuffer;
+    // The open message is not held by reference, because that store's write barrier has a memory fence.
+    private boolean hasOpenMessage;
+    private int openDestination;
     private int openOffset;
     private int openAddress;
 
@@ -37,13 +38,14 @@ final class FrameOutbox {
     }
 
     ByteWriter beginMessage(int destination, int address, int type) {
-        if (openBuffer != null || address < 0 || address > FrameCursor.MAX_ADDRESS) {
+        if (hasOpenMessage || address < 0 || address > FrameCursor.MAX_ADDRESS) {
             throw Invariants.createViolation(
                     "cannot begin message type=%d: address=%d, previousMessageOpen=%b",
-                    type, address, openBuffer != null);
+                    type, address, hasOpenMessage);
         }
         Buffer buffer = getBuffer(destination);
-        openBuffer = buffer;
+        hasOpenMessage = true;
+        openDestination = destination;
         openOffset = buffer.frame.getLength();
         openAddress = address;
         FrameCursor.beginMessage(buffer.frame, address, type);
@@ -51,11 +53,11 @@ final class FrameOutbox {
     }
 
     void endMessage() {
-        Buffer buffer = openBuffer;
-        if (buffer == null) {
+        if (!hasOpenMessage) {
             throw Invariants.createViolation("endMessage without beginMessage");
         }
-        openBuffer = null;
+        hasOpenMessage = false;
+        Buffer buffer = getBuffer(openDestination);
         FrameCursor.endMessage(buffer.frame, openOffset, openAddress);
         int frameLength = buffer.frame.getLength();
         if (frameLength > Network.MAX_FRAME_BYTES) {
@@ -68,7 +70,7 @@ final class FrameOutbox {
     }
 
     boolean hasOpenMessage() {
-        return openBuffer != null;
+        return hasOpenMessage;
     }
 
     boolean hasMessages() {
@@ -92,7 +94,7 @@ final class FrameOutbox {
 
     /** {@code destination} must have messages. */
     void flushFrame(int destination) {
-        if (openBuffer != null) {
+        if (hasOpenMessage) {
             throw Invariants.createViolation("flush inside an open message to address=%d", openAddress);
         }
         Buffer buffer = Objects.requireNonNull(bufferByDestination.remove(destination));

@@ -49,7 +49,10 @@ public final class LoopTransport implements Outbox {
     @SuppressWarnings("UnusedVariable")
     private long prefetchSum;
 
-    private FrameOutbox openOutbox;
+    // The arguments of the last beginMessage call.
+    private int openNodeId;
+    private int openDestination;
+    private int openType;
     private MessageHandler handler = (_, _, type, _) -> {
         throw Invariants.createViolation("message type=%d arrived before setHandler", type);
     };
@@ -64,7 +67,6 @@ public final class LoopTransport implements Outbox {
         siblingOutbox = new FrameOutbox(
                 (loopIndex, frame) -> transport.getLoop(loopIndex).postLocalFrame(frame.toByteArray()));
         ownOutbox = new FrameOutbox((_, frame) -> ownFrames.add(frame.toByteArray()));
-        openOutbox = peerOutbox;
     }
 
     /**
@@ -89,25 +91,28 @@ public final class LoopTransport implements Outbox {
 
     @Override
     public ByteWriter beginMessage(int nodeId, int address, int type) {
-        if (openOutbox.hasOpenMessage()) {
+        if (getOpenOutbox().hasOpenMessage()) {
             throw Invariants.createViolation("message type=%d begins inside another message", type);
         }
-        int destination = nodeId;
-        if (nodeId == context.nodeId()) {
-            destination = address % context.loopCount();
-            openOutbox = destination == context.loopIndex() ? ownOutbox : siblingOutbox;
-        } else {
-            openOutbox = type == BULK_TYPE ? bulkOutbox : peerOutbox;
-            if (type == PRIORITY_TYPE) {
-                priorityNodeIds.add(nodeId);
-            }
+        openNodeId = nodeId;
+        openType = type;
+        openDestination = nodeId == context.nodeId() ? address % context.loopCount() : nodeId;
+        if (type == PRIORITY_TYPE && nodeId != context.nodeId()) {
+            priorityNodeIds.add(nodeId);
         }
-        return openOutbox.beginMessage(destination, address, type);
+        return getOpenOutbox().beginMessage(openDestination, address, type);
     }
 
     @Override
     public void endMessage() {
-        openOutbox.endMessage();
+        getOpenOutbox().endMessage();
+    }
+
+    private FrameOutbox getOpenOutbox() {
+        if (openNodeId == context.nodeId()) {
+            return openDestination == context.loopIndex() ? ownOutbox : siblingOutbox;
+        }
+        return openType == BULK_TYPE ? bulkOutbox : peerOutbox;
     }
 
     /** Delivers the messages that this loop has sent to itself, and the answers to them. */
@@ -213,7 +218,7 @@ public final class LoopTransport implements Outbox {
             try {
                 dispatchMessage(senderId, cursor.getAddress(), cursor.getType(), cursor.wrapBody(body));
             } catch (DecodingException exception) {
-                if (senderId == context.nodeId() || openOutbox.hasOpenMessage()) {
+                if (senderId == context.nodeId() || getOpenOutbox().hasOpenMessage()) {
                     throw exception;
                 }
                 transport.getCounters().malformedMessages().increment();
