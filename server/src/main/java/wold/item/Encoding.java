@@ -63,14 +63,13 @@ public final class Encoding {
 
     /** Compares the payloads of two values as unsigned bytes. */
     public static int comparePayloads(byte[] left, int leftOffset, byte[] right, int rightOffset) {
-        int leftStart = getPayloadOffset(left, leftOffset);
-        int leftEnd = getEnd(left, leftOffset);
-        int rightStart = getPayloadOffset(right, rightOffset);
-        int rightEnd = getEnd(right, rightOffset);
-        // Most attribute names differ in their first byte.
-        return leftStart < leftEnd && rightStart < rightEnd && left[leftStart] != right[rightStart]
-                ? Byte.compareUnsigned(left[leftStart], right[rightStart])
-                : Arrays.compareUnsigned(left, leftStart, leftEnd, right, rightStart, rightEnd);
+        return Arrays.compareUnsigned(
+                left,
+                getPayloadOffset(left, leftOffset),
+                getEnd(left, leftOffset),
+                right,
+                getPayloadOffset(right, rightOffset),
+                getEnd(right, rightOffset));
     }
 
     static int getHeaderLength(int payloadLength) {

@@ -15,12 +15,8 @@ public final class ByteReader {
     }
 
     /** Points this reader at another slice. */
-    @SuppressWarnings("ReferenceEquality")
     public ByteReader wrap(byte[] newArray, int offset, int length) {
-        // A reference store into an old object has a memory fence, which waits for all earlier store misses.
-        if (array != newArray) {
-            array = newArray;
-        }
+        array = newArray;
         position = offset;
         limit = offset + length;
         return this;
@@ -70,10 +66,6 @@ public final class ByteReader {
     }
 
     public long readVarlong() {
-        return position < limit && array[position] >= 0 ? array[position++] : readMultiByteVarlong();
-    }
-
-    private long readMultiByteVarlong() {
         long value = 0;
         for (int shift = 0, offset = position; shift < Long.SIZE && offset < limit; shift += 7) {
             byte next = array[offset++];

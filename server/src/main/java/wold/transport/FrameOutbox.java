@@ -3,6 +3,7 @@ package wold.transport;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 import wold.runtime.ByteWriter;
 import wold.runtime.Invariants;
 import wold.runtime.Network;
@@ -27,9 +28,7 @@ final class FrameOutbox {
     private final Int2ObjectHashMap<Buffer> bufferByDestination = new Int2ObjectHashMap<>();
     private final ArrayDeque<Buffer> usedBuffers = new ArrayDeque<>();
     private final ArrayDeque<Buffer> freeBuffers = new ArrayDeque<>();
-    // The open message is not held by reference, because that store's write barrier has a memory fence.
-    private boolean hasOpenMessage;
-    private int openDestination;
+    private @Nullable Buffer openBuffer;
     private int openOffset;
     private int openAddress;
 
@@ -38,14 +37,13 @@ final class FrameOutbox {
     }
 
     ByteWriter beginMessage(int destination, int address, int type) {
-        if (hasOpenMessage || address < 0 || address > FrameCursor.MAX_ADDRESS) {
+        if (openBuffer != null || address < 0 || address > FrameCursor.MAX_ADDRESS) {
             throw Invariants.createViolation(
                     "cannot begin message type=%d: address=%d, previousMessageOpen=%b",
-                    type, address, hasOpenMessage);
+                    type, address, openBuffer != null);
         }
         Buffer buffer = getBuffer(destination);
-        hasOpenMessage = true;
-        openDestination = destination;
+        openBuffer = buffer;
         openOffset = buffer.frame.getLength();
         openAddress = address;
         FrameCursor.beginMessage(buffer.frame, address, type);
@@ -53,11 +51,11 @@ final class FrameOutbox {
     }
 
     void endMessage() {
-        if (!hasOpenMessage) {
+        Buffer buffer = openBuffer;
+        if (buffer == null) {
             throw Invariants.createViolation("endMessage without beginMessage");
         }
-        hasOpenMessage = false;
-        Buffer buffer = getBuffer(openDestination);
+        openBuffer = null;
         FrameCursor.endMessage(buffer.frame, openOffset, openAddress);
         int frameLength = buffer.frame.getLength();
         if (frameLength > Network.MAX_FRAME_BYTES) {
@@ -70,7 +68,7 @@ final class FrameOutbox {
     }
 
     boolean hasOpenMessage() {
-        return hasOpenMessage;
+        return openBuffer != null;
     }
 
     boolean hasMessages() {
@@ -94,7 +92,7 @@ final class FrameOutbox {
 
     /** {@code destination} must have messages. */
     void flushFrame(int destination) {
-        if (hasOpenMessage) {
+        if (openBuffer != null) {
             throw Invariants.createViolation("flush inside an open message to address=%d", openAddress);
         }
         Buffer buffer = Objects.requireNonNull(bufferByDestination.remove(destination));

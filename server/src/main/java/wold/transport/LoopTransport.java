@@ -49,10 +49,7 @@ public final class LoopTransport implements Outbox {
     @SuppressWarnings("UnusedVariable")
     private long prefetchSum;
 
-    // The arguments of the last beginMessage call.
-    private int openNodeId;
-    private int openDestination;
-    private int openType;
+    private FrameOutbox openOutbox;
     private MessageHandler handler = (_, _, type, _) -> {
         throw Invariants.createViolation("message type=%d arrived before setHandler", type);
     };
@@ -67,6 +64,7 @@ public final class LoopTransport implements Outbox {
         siblingOutbox = new FrameOutbox(
                 (loopIndex, frame) -> transport.getLoop(loopIndex).postLocalFrame(frame.toByteArray()));
         ownOutbox = new FrameOutbox((_, frame) -> ownFrames.add(frame.toByteArray()));
+        openOutbox = peerOutbox;
     }
 
     /**
@@ -91,28 +89,25 @@ public final class LoopTransport implements Outbox {
 
     @Override
     public ByteWriter beginMessage(int nodeId, int address, int type) {
-        if (getOpenOutbox().hasOpenMessage()) {
+        if (openOutbox.hasOpenMessage()) {
             throw Invariants.createViolation("message type=%d begins inside another message", type);
         }
-        openNodeId = nodeId;
-        openType = type;
-        openDestination = nodeId == context.nodeId() ? address % context.loopCount() : nodeId;
-        if (type == PRIORITY_TYPE && nodeId != context.nodeId()) {
-            priorityNodeIds.add(nodeId);
+        int destination = nodeId;
+        if (nodeId == context.nodeId()) {
+            destination = address % context.loopCount();
+            openOutbox = destination == context.loopIndex() ? ownOutbox : siblingOutbox;
+        } else {
+            openOutbox = type == BULK_TYPE ? bulkOutbox : peerOutbox;
+            if (type == PRIORITY_TYPE) {
+                priorityNodeIds.add(nodeId);
+            }
         }
-        return getOpenOutbox().beginMessage(openDestination, address, type);
+        return openOutbox.beginMessage(destination, address, type);
     }
 
     @Override
     public void endMessage() {
-        getOpenOutbox().endMessage();
-    }
-
-    private FrameOutbox getOpenOutbox() {
-        if (openNodeId == context.nodeId()) {
-            return openDestination == context.loopIndex() ? ownOutbox : siblingOutbox;
-        }
-        return openType == BULK_TYPE ? bulkOutbox : peerOutbox;
+        openOutbox.endMessage();
     }
 
     /** Delivers the messages that this loop has sent to itself, and the answers to them. */
@@ -218,7 +213,7 @@ public final class LoopTransport implements Outbox {
             try {
                 dispatchMessage(senderId, cursor.getAddress(), cursor.getType(), cursor.wrapBody(body));
             } catch (DecodingException exception) {
-                if (senderId == context.nodeId() || getOpenOutbox().hasOpenMessage()) {
+                if (senderId == context.nodeId() || openOutbox.hasOpenMessage()) {
                     throw exception;
                 }
                 transport.getCounters().malformedMessages().increment();
