@@ -12,7 +12,11 @@ public record SortedRun(BufferedRows rows, long[] references, int writeCount) {
         if (newWriteCount == writeCount) {
             return this;
         }
-        long[] additions = new RowSorter(newRows, Arrays.copyOfRange(writes, writeCount, newWriteCount), Arrays.copyOfRange(firstWords, writeCount, newWriteCount)).sortRows();
+        long[] additions = new RowSorter(
+                        newRows,
+                        Arrays.copyOfRange(writes, writeCount, newWriteCount),
+                        Arrays.copyOfRange(firstWords, writeCount, newWriteCount))
+                .sortRows();
         if (references.length == 0) {
             return new SortedRun(newRows, additions, newWriteCount);
         }
