@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import wold.load.AdmissionLevel;
 import wold.placement.map.ClusterMap;
 import wold.placement.map.MapCache;
@@ -30,6 +31,7 @@ public final class Node implements AutoCloseable {
     private final Transport transport;
     private final NodeStorage storage;
     private final MapCache cache;
+    private final AtomicIntegerArray leaderIdByShard;
     private final List<NodeLoop> loops = new ArrayList<>();
 
     /** Opens the storage, which blocks. No loop may run a task before its {@link NodeLoop#start}. */
@@ -42,7 +44,7 @@ public final class Node implements AutoCloseable {
         MapFiles files =
                 new MapFiles(environment.storage().disk(), environment.storage().maintenanceExecutor());
         cache = new MapCache(foundingMap, identity.seeds(), files, environment.network());
-        AtomicIntegerArray leaderIdByShard = new AtomicIntegerArray(identity.shardCount() + 1);
+        leaderIdByShard = new AtomicIntegerArray(identity.shardCount() + 1);
         var memory = new RequestMemory(settings.transaction().maxRequestBytes());
         var watermarks = new Watermarks(identity.shardCount() + 1);
         LoopContext firstLoop = environment.loops().getFirst();
@@ -78,6 +80,12 @@ public final class Node implements AutoCloseable {
     /** Returns the cached map. Any thread may call it. */
     public ClusterMap getMap() {
         return cache.getMap();
+    }
+
+    /** Returns whether this node leads a data shard. Any thread may call it. */
+    public boolean hasLeaders() {
+        return IntStream.range(0, identity.shardCount())
+                .anyMatch(shard -> leaderIdByShard.get(shard) == identity.self().id());
     }
 
     /** Visits each loop in turn. Any thread may call it; {@code callback} runs on the last loop. */

@@ -8,9 +8,13 @@ import wold.node.config.LoopTiming;
  */
 final class BasePeriod {
     /** The period grows above this utilization. Half of the sustained rate stays below it, at the lowest latency. */
-    private static final double UTILIZATION_THRESHOLD = 0.72;
+    private static final double UTILIZATION_THRESHOLD = 0.78;
+    /** With busy link threads a long period shortens the latency, because it enables the {@link LoopCycle}. */
+    private static final double BUSY_LINKS_UTILIZATION_THRESHOLD = 0.72;
     /** The utilization that the busy period saves. The threshold is lowered by it, so that the period does not oscillate. */
     private static final double SAVED_UTILIZATION = 0.3;
+    /** A transaction waits for fewer iterations of a follower than of a leader (journal/loop-period.md). */
+    private static final long MIN_FOLLOWER_PERIOD_NANOS = 500_000;
     /** The change of {@code level} in one update, over the utilization's distance from the threshold. */
     private static final double GAIN = 5;
 
@@ -34,10 +38,14 @@ final class BasePeriod {
         return Math.max(timing.minPeriodNanos(), nanos / 4);
     }
 
-    void recordUtilization(double utilization) {
-        level = Math.clamp(level + GAIN * (utilization - UTILIZATION_THRESHOLD + SAVED_UTILIZATION * level), 0, 1);
+    void recordUtilization(double utilization, boolean hasLeaders, boolean hasBusyLinks) {
+        double threshold = hasBusyLinks ? BUSY_LINKS_UTILIZATION_THRESHOLD : UTILIZATION_THRESHOLD;
+        level = Math.clamp(level + GAIN * (utilization - threshold + SAVED_UTILIZATION * level), 0, 1);
         long minNanos = timing.minPeriodNanos();
         if (minNanos > 0 && minNanos < timing.busyPeriodNanos()) {
+            if (!hasLeaders && !hasBusyLinks) {
+                minNanos = Math.max(minNanos, MIN_FOLLOWER_PERIOD_NANOS);
+            }
             // Geometric, because each doubling saves half as much CPU as the one before.
             nanos = Math.round(minNanos * Math.pow((double) timing.busyPeriodNanos() / minNanos, level));
         }

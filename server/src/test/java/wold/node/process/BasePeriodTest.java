@@ -20,6 +20,22 @@ class BasePeriodTest {
     }
 
     @Test
+    void hasALongerMinimumWithoutLeaders() {
+        BasePeriod period = new BasePeriod(new LoopTiming(200_000, 3_000_000, 0, 0, 0, 0));
+        assertThat(settlePeriod(period, 0.1, false, false)).isEqualTo(500_000);
+        assertThat(settlePeriod(period, 0.1, false, true)).isEqualTo(200_000);
+        assertThat(settlePeriod(period, 0.1, true, false)).isEqualTo(200_000);
+    }
+
+    @Test
+    void growsAtALowerUtilizationWithBusyLinks() {
+        BasePeriod period = new BasePeriod(new LoopTiming(200_000, 3_000_000, 0, 0, 0, 0));
+        assertThat(settlePeriod(period, 0.75, true, false)).isEqualTo(200_000);
+        assertThat(settlePeriod(period, 0.75, true, true)).isEqualTo(3_000_000);
+        assertThat(settlePeriod(period, 0.43, true, true)).isEqualTo(3_000_000);
+    }
+
+    @Test
     void keepsAConfiguredPeriodOfZeroOrAboveTheBusyPeriod() {
         assertThat(settlePeriod(new BasePeriod(new LoopTiming(0, 3_000_000, 0, 0, 0, 0)), 1))
                 .isZero();
@@ -51,8 +67,12 @@ class BasePeriodTest {
     }
 
     private static long settlePeriod(BasePeriod period, double utilization) {
+        return settlePeriod(period, utilization, true, false);
+    }
+
+    private static long settlePeriod(BasePeriod period, double utilization, boolean hasLeaders, boolean hasBusyLinks) {
         for (int i = 0; i < 50; i++) {
-            period.recordUtilization(utilization);
+            period.recordUtilization(utilization, hasLeaders, hasBusyLinks);
         }
         return period.getNanos();
     }

@@ -31,8 +31,8 @@ public record LocalClusterOptions(
             false);
 
     private static final int MIN_CORES_FOR_TWO_NODES = 8;
-    /** A sixth loop raises the highest rate by 9% and the median latency by 2 ms (journal/loop-period.md). */
-    private static final int MAX_AUTOMATIC_LOOP_COUNT = 5;
+    /** A seventh loop raises the median latency at half load by 1.5 ms (journal/loop-period.md). */
+    private static final int MAX_AUTOMATIC_LOOP_COUNT = 6;
 
     private static final int MAX_AUTOMATIC_SITE_MEMORY_MIB = 16 << 10;
 
