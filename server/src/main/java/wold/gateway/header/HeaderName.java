@@ -1,9 +1,10 @@
 package wold.gateway.header;
 
 import io.netty.util.AsciiString;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * The lowercase name of a request header. Each name that the gateway reads has a slot, so that finding its value is an
@@ -14,7 +15,7 @@ import java.util.Map;
 public record HeaderName(AsciiString text, int slot) {
     public static final int NO_SLOT = -1;
 
-    private static final Map<AsciiString, HeaderName> SLOTTED_NAMES = new LinkedHashMap<>();
+    private static final List<HeaderName> SLOTTED_NAMES = new ArrayList<>();
 
     public static final HeaderName METHOD = assignSlot(":method");
     public static final HeaderName PATH = assignSlot(":path");
@@ -37,21 +38,45 @@ public record HeaderName(AsciiString text, int slot) {
 
     public static final int SLOT_COUNT = SLOTTED_NAMES.size();
 
+    /** Few names share a length, so a lookup needs no hash code. */
+    private static final HeaderName[][] NAMES_BY_LENGTH = IntStream.rangeClosed(
+                    0,
+                    SLOTTED_NAMES.stream()
+                            .mapToInt(name -> name.text.length())
+                            .max()
+                            .orElseThrow())
+            .mapToObj(length -> SLOTTED_NAMES.stream()
+                    .filter(name -> name.text.length() == length)
+                    .toArray(HeaderName[]::new))
+            .toArray(HeaderName[][]::new);
+
     private static HeaderName assignSlot(String text) {
         var name = new HeaderName(AsciiString.cached(text), SLOTTED_NAMES.size());
-        SLOTTED_NAMES.put(name.text(), name);
+        SLOTTED_NAMES.add(name);
         return name;
     }
 
     /** Returns the constant for {@code text}, or else a name that refers to {@code text} without copying it. */
     public static HeaderName resolveName(AsciiString text) {
-        HeaderName name = SLOTTED_NAMES.get(text);
-        return name == null ? new HeaderName(text, NO_SLOT) : name;
+        if (text.length() < NAMES_BY_LENGTH.length) {
+            for (HeaderName name : NAMES_BY_LENGTH[text.length()]) {
+                if (Arrays.equals(
+                        name.text.array(),
+                        0,
+                        text.length(),
+                        text.array(),
+                        text.arrayOffset(),
+                        text.arrayOffset() + text.length())) {
+                    return name;
+                }
+            }
+        }
+        return new HeaderName(text, NO_SLOT);
     }
 
     /** Returns the constants in the order of their slots. */
     public static List<HeaderName> listSlottedNames() {
-        return List.copyOf(SLOTTED_NAMES.values());
+        return List.copyOf(SLOTTED_NAMES);
     }
 
     public boolean hasSlot() {

@@ -22,6 +22,11 @@ final class DocumentBuffer extends OutputStream {
     }
 
     @Override
+    public void write(byte[] source) {
+        write(source, 0, source.length);
+    }
+
+    @Override
     public void write(byte[] source, int offset, int count) {
         length += count;
         if (length <= maxBytes) {
