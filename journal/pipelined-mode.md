@@ -40,6 +40,26 @@ On real processes, `--variant operations --rate 5000` ran 72 closed-loop readers
 `TransactGetItems` of all ten had a p99 of 139 ms, and hot purchases one of 156 ms. That is one exploratory run on six cores of a
 shared machine.
 
+### Reads of many shards starved
+
+With 64 readers for each kind of read and 25 hot counters, some read was always between its passes. Every final `Prepare` then waited
+its full 100 ms, and failed all rounds in flight. The 25 shards did so at independent moments, so few rounds survived: 132 of about
+2,000 `TransactGetItems` of 25 items were cancelled (one exploratory run on six saturated cores).
+
+`WidePipelinedReadTest`'s workload, simulated, one seed: 100 writers and 64 readers of 25 counters on 25 shards, for 2 s.
+Cells are the mean latency of reads and of writes in ms, by the one-way delay inside a site.
+
+| a `Prepare` waits until | 1 ms | 4 ms | 8 ms | 15 ms | failed reads at 15 ms |
+| --- | --- | --- | --- | --- | --- |
+| 100 ms after its arrival | 77, 100 | 113, 161 | 181, 173 | 418, 207 | 112 of 318 |
+| **the next multiple of 100 ms in cluster time** (154395d) | 79, 99 | 96, 137 | 124, 160 | 185, 189 | 0 of 678 |
+| the same, but of 25 ms for a read's first three rounds (0eabdac, reverted) | 78, 98 | 109, 115 | 162, 133 | 230, 166 | 0 of 562 |
+
+The common timeout helps both sides. The shorter one only moves time from writers to readers, and slows a lone reader from 104 to 120 ms.
+The expectation that the common timeout would halve the writers' wait was wrong for closed-loop clients: they synchronize with it, and
+their median stayed near 185 ms. [The manual](../docs/conflict-modes.md#atomic-reads-of-hot-items) has the figures from real processes.
+In the first run after the change, on saturated cores, 3 of about 2,500 such reads still failed.
+
 ## Defects found afterwards
 
 - **A deadlock with the memory budgets.** A delegated attempt cannot time out, and holds the write budget for which its final
