@@ -115,6 +115,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         applyRotation.visitDueGroups(loop.nowNanos);
         loop.lazyLeaders.expireEntries(loop.nowNanos);
         loop.peers.forEach(Peer::sendBacklog);
+        loop.snapshots.sendChunks();
         loop.peers.forEach(Peer::sendPeriodicStamp);
         loop.syncReports.expireSources();
     }

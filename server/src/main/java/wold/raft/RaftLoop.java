@@ -11,6 +11,7 @@ import wold.raft.log.SyncQueue;
 import wold.raft.replication.LazyLeaders;
 import wold.raft.replication.Leader;
 import wold.raft.replication.Peer;
+import wold.raft.replication.SnapshotScheduler;
 import wold.raft.replication.SyncReports;
 import wold.raft.replication.UnsyncedPositions;
 import wold.runtime.ByteWriter;
@@ -49,6 +50,7 @@ public final class RaftLoop {
     public final UnsyncedPositions unsyncedPositions = new UnsyncedPositions(this);
     public final SyncReports syncReports = new SyncReports(this);
 
+    public final SnapshotScheduler snapshots = new SnapshotScheduler(this);
     public final List<Peer> peers = new ArrayList<>();
     /** Leaders with urgent entries or confirmations to send at the end of this iteration. */
     public final ArrayDeque<Leader> dirtyLeaders = new ArrayDeque<>();

@@ -13,10 +13,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * @param maxLogBytes the size of all in-memory logs above which entries are dropped although a member lacks them
  * @param maxUncommittedBytes per shard, the size of uncommitted entries above which it accepts no new work
  * @param maxAppendBytes the size at which a batch of entries is split into several messages
- * @param catchUpWindowBytes per peer, the unacknowledged bytes of old entries and snapshots
+ * @param catchUpWindowBytes per peer, the unacknowledged bytes of old entries and snapshots; it also sets the
+ *     rate of each peer, and that of all snapshots together
  * @param snapshotChunkBytes the size of one snapshot message
  * @param snapshotWindowChunks per snapshot, the unacknowledged chunks
- * @param maxSnapshotsPerPeer the snapshots that are sent to one node at a time
+ * @param maxSnapshotCount the snapshots that are sent at a time
  */
 public record RaftSettings(
         long lazyDelayNanos,
@@ -30,7 +31,7 @@ public record RaftSettings(
         int catchUpWindowBytes,
         int snapshotChunkBytes,
         int snapshotWindowChunks,
-        int maxSnapshotsPerPeer) {
+        int maxSnapshotCount) {
 
     public static final RaftSettings DEFAULT = new RaftSettings(
             MILLISECONDS.toNanos(20),
@@ -59,6 +60,6 @@ public record RaftSettings(
                 catchUpWindowBytes,
                 snapshotChunkBytes,
                 snapshotWindowChunks,
-                maxSnapshotsPerPeer);
+                maxSnapshotCount);
     }
 }

@@ -47,7 +47,7 @@ class CatchUpRateTest {
                 small.catchUpWindowBytes(),
                 /* snapshotChunkBytes= */ 1,
                 /* snapshotWindowChunks= */ 1,
-                /* maxSnapshotsPerPeer= */ shardCount);
+                /* maxSnapshotCount= */ shardCount);
         TestCluster cluster = TestCluster.startCluster(3, 3, shardCount, settings);
         cluster.getNode(3).crash();
         cluster.runUnderLoad(8_000);

@@ -1,24 +1,14 @@
 package wold.raft.replication;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import wold.raft.RaftLoop;
 import wold.runtime.DecodingException;
 
 /** Another node as one loop sees it: its health, and the flow control of catch-up and snapshot traffic to it. */
 public final class Peer {
-    /** The window is released over this time, so that live traffic never queues behind a long burst. */
-    private static final long WINDOW_RELEASE_NANOS = 80_000_000;
-    /** A late tick releases the bytes of the time since the previous one, but of no more than this. */
-    private static final long MAX_BURST_NANOS = WINDOW_RELEASE_NANOS / 4;
+
     /** A process replays, catches up and compiles for up to this many heartbeat intervals. */
     private static final int STARTUP_HEARTBEATS = 30;
-    /**
-     * This many snapshots fill the window. More would only finish later, while each retains its shard's log and keeps
-     * compaction from freeing files (journal/four-billion-items.md).
-     */
-    private static final int MAX_READING_SNAPSHOTS = 3;
 
     /** The number of message addresses. */
     private static final int MAX_LOOP_COUNT = 1 << 16;
@@ -26,10 +16,9 @@ public final class Peer {
     public final int nodeId;
     public final TransferPacer transferPacer;
     final ArrayDeque<Progress> catchUpQueue = new ArrayDeque<>();
-    final ArrayDeque<Progress> snapshotQueue = new ArrayDeque<>();
-    final List<SnapshotSender> snapshotSenders = new ArrayList<>();
 
     private final RaftLoop loop;
+    private final SendCredit credit = new SendCredit();
     /** For each loop of the peer, the highest local WAL batch whose entries were sent to it before their sync. */
     private long[] awaitedBatchByLoop;
 
@@ -40,8 +29,6 @@ public final class Peer {
     private long useNanos;
     private long stampNanos;
     private long inFlightBytes;
-    private long creditBytes;
-    private long creditNanos;
 
     public Peer(RaftLoop loop, int nodeId) {
         this.loop = loop;
@@ -142,39 +129,22 @@ public final class Peer {
     }
 
     boolean hasWindow() {
-        return creditBytes > 0 && inFlightBytes < loop.settings.catchUpWindowBytes();
+        return credit.hasCredit() && inFlightBytes < loop.settings.catchUpWindowBytes();
     }
 
     void acquireWindow(long byteCount) {
         inFlightBytes += byteCount;
-        creditBytes -= byteCount;
+        credit.chargeBytes(byteCount);
     }
 
     void releaseWindow(long byteCount) {
         inFlightBytes -= byteCount;
     }
 
-    /** Sends this tick's share. Logs come first, because they are discarded if they wait too long. */
+    /** Sends this tick's share of old entries. */
     public void sendBacklog() {
-        long elapsedNanos = Math.min(loop.nowNanos - creditNanos, MAX_BURST_NANOS);
-        creditNanos = loop.nowNanos;
-        long tickBytes = Math.ceilDiv(loop.settings.catchUpWindowBytes() * elapsedNanos, WINDOW_RELEASE_NANOS);
-        creditBytes = Math.min(creditBytes + tickBytes, tickBytes);
+        credit.refillCredit(loop.nowNanos, loop.settings.catchUpWindowBytes());
         sendLogBacklog();
-        while (!snapshotQueue.isEmpty()
-                && snapshotSenders.size() < loop.settings.maxSnapshotsPerPeer()
-                && snapshotSenders.stream()
-                                .filter(SnapshotSender::hasUnreadRows)
-                                .count()
-                        < MAX_READING_SNAPSHOTS) {
-            snapshotQueue.remove().startSnapshot();
-        }
-        // A random first sender keeps one large snapshot from taking the whole window until the others time out.
-        int senderCount = snapshotSenders.size();
-        int firstSender = senderCount < 2 ? 0 : loop.context.random().nextInt(senderCount);
-        for (int offset = 0; offset < senderCount; offset++) {
-            snapshotSenders.get((firstSender + offset) % senderCount).readNextChunk();
-        }
     }
 
     /** Sends old entries until the window or this tick's share is used up. */

@@ -222,7 +222,7 @@ public final class Progress {
         if (mode == Mode.SNAPSHOT && snapshotSender == null) {
             loop.reachFaultPoint("raft.beforeSnapshotSend");
             snapshotSender = new SnapshotSender(group, peer);
-            peer.snapshotSenders.add(snapshotSender);
+            loop.snapshots.senders.add(snapshotSender);
             retainedIndex = snapshotSender.lastIndex;
         }
     }
@@ -294,7 +294,7 @@ public final class Progress {
         retainedIndex = index;
         if (index < group.spilledLog.getBaseIndex()) {
             enterMode(Mode.SNAPSHOT, index);
-            peer.snapshotQueue.add(this);
+            loop.snapshots.waitingMembers.add(this);
         } else if (index >= log.getBaseIndex()
                 && log.getByteCount(index, leader.getWrittenIndex())
                         <= loop.settings.maxAppendBytes() / SMALL_BACKLOG_DIVISOR) {

@@ -47,12 +47,13 @@ final class SnapshotSender {
         if (!isReading
                 && !hasReadEnd
                 && unacknowledgedChunks.size() < loop.settings.snapshotWindowChunks()
-                && peer.hasWindow()) {
+                && peer.hasWindow()
+                && loop.snapshots.credit.hasCredit()) {
             isReading = true;
-            peer.acquireWindow(chunkBytes);
+            acquireWindow(chunkBytes);
             reader.readChunk(chunkBytes, rows -> {
                 // The reservation is corrected to the actual size.
-                peer.acquireWindow(rows.length - (long) chunkBytes);
+                acquireWindow(rows.length - (long) chunkBytes);
                 onChunkRead(rows);
             });
         }
@@ -68,8 +69,10 @@ final class SnapshotSender {
         readNextChunk();
     }
 
-    boolean hasUnreadRows() {
-        return !hasReadEnd;
+    /** Returns whether rows are left, and the member acknowledges them. One with a full disk must not delay the others. */
+    boolean isStreaming() {
+        return !hasReadEnd
+                && (unacknowledgedChunks.isEmpty() || loop.nowNanos - progressNanos < loop.settings.heartbeatNanos());
     }
 
     boolean hasTimedOut() {
@@ -87,11 +90,16 @@ final class SnapshotSender {
 
     void close() {
         isClosed = true;
-        peer.snapshotSenders.remove(this);
+        loop.snapshots.senders.remove(this);
         unacknowledgedChunks.forEach(chunk -> peer.releaseWindow(chunk.rows().length));
         if (!isReading) {
             reader.close();
         }
+    }
+
+    private void acquireWindow(long byteCount) {
+        peer.acquireWindow(byteCount);
+        loop.snapshots.credit.chargeBytes(byteCount);
     }
 
     private void onChunkRead(byte[] rows) {

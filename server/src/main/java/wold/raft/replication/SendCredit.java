@@ -1,0 +1,27 @@
+package wold.raft.replication;
+
+/** Releases a window of bytes tick by tick, so that live traffic never queues behind a long burst. */
+final class SendCredit {
+    private static final long WINDOW_RELEASE_NANOS = 80_000_000;
+
+    /** A late tick releases the bytes of the time since the previous one, but of no more than this. */
+    private static final long MAX_BURST_NANOS = WINDOW_RELEASE_NANOS / 4;
+
+    private long creditBytes;
+    private long refillNanos;
+
+    void refillCredit(long nowNanos, int windowBytes) {
+        long elapsedNanos = Math.min(nowNanos - refillNanos, MAX_BURST_NANOS);
+        refillNanos = nowNanos;
+        long tickBytes = Math.ceilDiv(windowBytes * elapsedNanos, WINDOW_RELEASE_NANOS);
+        creditBytes = Math.min(creditBytes + tickBytes, tickBytes);
+    }
+
+    boolean hasCredit() {
+        return creditBytes > 0;
+    }
+
+    void chargeBytes(long byteCount) {
+        creditBytes -= byteCount;
+    }
+}
