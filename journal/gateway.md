@@ -201,6 +201,26 @@ columns show the noise.
 - Dropping two tables whose 210,000 items had been deleted took 11.6 s of CPU, because the test for an empty range walked the
   tombstones.
 
+## Stock clients
+
+One 12 s profile of each version, on two followers at 18,000/s of stock clients without TLS; three nodes shared four cores. Figures are µs for each
+transaction that a node receives. SigV4 did not change, so its row shows the difference between the runs.
+
+| stage | before | after |
+| --- | --- | --- |
+| SigV4 | 4.1 | 3.3 |
+| Finding a header's slot, now by its length instead of a hash | 1.0 | 0.5 |
+| Cancellation responses, whose keys are now written without Jackson's generator | 1.3 | 0.5 |
+| `GetItem` responses, likewise | 0.7 | 0.5 |
+
+With warm caches, an account takes 330 to 680 ns in either JSON writer, and the new one allocates a fifth less.
+
+Of the gateway's 55 µs, `send` took 17.7, `recv` 8.2 and `epoll_wait` 3.3. On loopback, half of `send` is the client's receive path. We built nothing for these:
+
+- 3.7 µs of `recv` is an acknowledgement. Delaying it only moves it to a timer, since that expires after 40 ms and the response comes later.
+- Writing to the socket past Netty's pipeline would save about 2 µs, but not with TLS, which every deployment uses.
+- io_uring was [within the noise](roofline.md).
+
 ## What went wrong
 
 - Backpressure stopped reading whenever a channel was not writable. A channel whose output is shut down is never
