@@ -159,6 +159,10 @@ Reading showed that a claim could also outlive its entry and meet another payloa
 | No step-down within 1 s of a Raft reply (not kept) | 2 |
 | An outage needs a silence, not only a late pong | 0 |
 
+The first model failed in about one of 3,000 seeds, for a reason that no node can detect. Its new process equals a crash at the instant of the
+snapshot, and lacked entries that the suspended one had received, but not written. The restored follower synced those and inferred their commit, before
+any message. A real machine continues and syncs them, so the model now delivers nothing to it for 50 ms before the snapshot. The manual states the limit.
+
 ## Write skew in the fault runner
 
 3% of its operations are now pairs of transactions that each create the item whose absence the other checks. With `SHARED_MARKS_EXCLUDE_WRITES`,

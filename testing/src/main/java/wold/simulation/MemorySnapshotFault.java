@@ -19,6 +19,8 @@ final class MemorySnapshotFault {
     /** Each pair of voters exchanges clock stamps in both directions within this time. */
     private static final long STAMP_EXCHANGE_NANOS = 3 * SECOND;
 
+    private static final long SYNC_NANOS = 50 * MILLISECOND;
+
     private MemorySnapshotFault() {}
 
     /** Returns when the fault has ended. Injects none if the cluster is still recovering from earlier faults. */
@@ -37,6 +39,11 @@ final class MemorySnapshotFault {
         int siteOffset = scheduler.random.nextInt(1, Topology.SITE_COUNT);
         long ageNanos = scheduler.random.nextLong(MIN_AGE_NANOS, 2 * MIN_AGE_NANOS);
         scheduler.recordEvent("fault.MEMORY_SNAPSHOT", machine + " for " + ageNanos / MILLISECOND + " ms");
+
+        // The lost execution is a new process. It must have every entry that this one would have gone on to sync.
+        Runnable reconnectMachine = cluster.addPartition((_, receiver) -> receiver.equals(machine));
+        scheduler.runFor(SYNC_NANOS);
+        reconnectMachine.run();
 
         Runnable reconnectStaleSite = cluster.isolateSite((machine.site + siteOffset) % Topology.SITE_COUNT);
         machine.restoreMemorySnapshotAfter(ageNanos);
