@@ -136,16 +136,19 @@ One burst of 1,000 updates or 160 batch reads, sent to the leader, did not end t
 
 | fault | model | mutation: first failing seed |
 | --- | --- | --- |
-| A copied marker | Half of the old disks return with their marker and its seal. The production code compares the seal | `MARKER_SEAL`: 66 |
-| A memory snapshot | A process cannot be copied. It is suspended while a new one runs on a copy of its disk, and resumes when that one's commits have only one other holder, which is isolated. 118 of 2,000 seeds | `ROLLBACK_DETECTION`: 2; `LEADER_ECHO_AFTER_SILENCE`: 138 |
-| Nonces | Half of an item's updates share an id, and any one send may be the first attempt. In 30% of the seeds, groups of four calls share their payload too | Five mutations of `WriteId`: 1 each |
+| A copied marker | Half of the old disks return with their marker and its seal. The production code compares the seal | `MARKER_SEAL`: 210 |
+| A memory snapshot | A process cannot be copied. It is suspended while a new one runs on a copy of its disk, and resumes when that one's commits have only one other holder, which is isolated. 118 of 2,000 seeds | `ROLLBACK_DETECTION`: 91; `LEADER_ECHO_AFTER_SILENCE`: 211 |
+| Nonces | Half of an item's updates share an id, and any one send may be the first attempt. In 30% of the seeds, groups of four calls share their payload too | Five mutations of `WriteId`: 1 each; `CLAIM_COMMITS_BEFORE_REPLAY`: 1,935 |
 
-They found three defects.
+They found four defects.
 
 **A restored leader lost commits.** It sent entries in its old term for one round trip, until a follower's clock stamp arrived. A stale
 follower inferred that they were committed, and later stopped at "append conflicts with committed entries". The manual had listed this
 as undetectable. A follower now ignores a leader that was silent for 2 s until that leader has echoed a new stamp, and so has had the
 evidence. Both sides answer such stamps at once. The check runs only when the follower accepts a leader, so it adds nothing to an append.
+
+**A restored follower voted,** in 2 of 2,500 snapshots. A delayed stamp of a peer's earlier process had replaced the bound of its current
+one just before the snapshot. The detector now keeps the replaced bound.
 
 **Two colliding calls applied once,** in 2 of 2,000 seeds. A first attempt claimed the retry that had overtaken it, and its resend was
 answered before the claim had committed. A failover lost the claim, and another call claimed the same retry. The replay now waits for the claim.

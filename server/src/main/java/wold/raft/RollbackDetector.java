@@ -74,6 +74,10 @@ public final class RollbackDetector {
 
     private final Clock clock;
     private final Map<Integer, PeerClock> clocksByNodeId = new HashMap<>();
+
+    /** A delayed stamp of a peer's earlier process must not erase the bound of its current one. */
+    private final Map<Integer, PeerClock> replacedClocksByNodeId = new HashMap<>();
+
     private final AtomicInteger rollbackCount = new AtomicInteger();
     private long processId;
     private long lastStampNanos;
@@ -121,7 +125,12 @@ public final class RollbackDetector {
         long nowNanos = readClock();
         PeerClock peer = clocksByNodeId.get(senderId);
         if (peer == null || peer.processId != peerProcessId) {
-            peer = new PeerClock(peerProcessId, peerNanos, nowNanos);
+            PeerClock replaced = peer != null && peer.hasBound
+                    ? replacedClocksByNodeId.put(senderId, peer)
+                    : replacedClocksByNodeId.get(senderId);
+            peer = replaced != null && replaced.processId == peerProcessId
+                    ? replaced
+                    : new PeerClock(peerProcessId, peerNanos, nowNanos);
             clocksByNodeId.put(senderId, peer);
         }
         if (peerNanos - peer.latestNanos > MIN_GAP_NANOS) {
@@ -162,6 +171,7 @@ public final class RollbackDetector {
         // The new id invalidates the echoes that are still in flight.
         processId++;
         clocksByNodeId.clear();
+        replacedClocksByNodeId.clear();
         rollbackCount.incrementAndGet();
     }
 }

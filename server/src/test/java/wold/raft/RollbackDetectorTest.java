@@ -44,6 +44,15 @@ class RollbackDetectorTest {
     }
 
     @Test
+    void detectsAClockThatStoppedAfterADelayedStampOfAnEarlierProcess() {
+        var writer = new ByteWriter(0);
+        new RollbackDetector(peer, 99).writeStamp(local.nodeId, writer);
+        local.detector.handleStamp(peer.nodeId, new ByteReader(writer.toByteArray()));
+
+        detectsAClockThatStopped();
+    }
+
+    @Test
     void ignoresAPauseAndClockDrift() {
         local.nowMillis += 992_000;
         peer.nowMillis += 1_008_000;
