@@ -137,7 +137,7 @@ One burst of 1,000 updates or 160 batch reads, sent to the leader, did not end t
 | fault | model | mutation: first failing seed |
 | --- | --- | --- |
 | A copied marker | Half of the old disks return with their marker and its seal. The production code compares the seal | `MARKER_SEAL`: 210 |
-| A memory snapshot | A process cannot be copied. It is suspended while a new one runs on a copy of its disk, and resumes when that one's commits have only one other holder, which is isolated. 118 of 2,000 seeds | `ROLLBACK_DETECTION`: 91; `LEADER_ECHO_AFTER_SILENCE`: 211 |
+| A memory snapshot | A process cannot be copied. It is suspended while a new one runs on a copy of its disk, and resumes when that one's commits have only one other holder, which is isolated. About one seed in 20 | `ROLLBACK_DETECTION`: 91; `LEADER_ECHO_AFTER_SILENCE`: 211 |
 | Nonces | Half of an item's updates share an id, and any one send may be the first attempt. In 30% of the seeds, groups of four calls share their payload too | Five mutations of `WriteId`: 1 each; `CLAIM_COMMITS_BEFORE_REPLAY`: 1,935 |
 
 They found four defects.
@@ -165,6 +165,7 @@ Reading showed that a claim could also outlive its entry and meet another payloa
 The first model failed in about one of 3,000 seeds, for a reason that no node can detect. Its new process equals a crash at the instant of the
 snapshot, and lacked entries that the suspended one had received, but not written. The restored follower synced those and inferred their commit, before
 any message. A real machine continues and syncs them, so the model now delivers nothing to it for 50 ms before the snapshot. The manual states the limit.
+One of 3,400 further snapshots exceeded the liveness timeout while a catch-up progressed at the seed's 13 KB/s. Seeds with small limits and delays under 5 ms draw no snapshot.
 
 ## Write skew in the fault runner
 

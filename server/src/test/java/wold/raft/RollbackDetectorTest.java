@@ -49,7 +49,10 @@ class RollbackDetectorTest {
         new RollbackDetector(peer, 99).writeStamp(local.nodeId, writer);
         local.detector.handleStamp(peer.nodeId, new ByteReader(writer.toByteArray()));
 
-        detectsAClockThatStopped();
+        peer.nowMillis += 3_000;
+        peer.sendStamp(local);
+
+        assertThat(local.detector.getRollbackCount()).isOne();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 import static wold.simulation.SimulatedCluster.ANY_MACHINE;
 
+import java.util.Collections;
 import java.util.List;
 import wold.routing.Topology;
 
@@ -26,6 +27,11 @@ final class MemorySnapshotFault {
     /** Returns when the fault has ended. Injects none if the cluster is still recovering from earlier faults. */
     static void injectFault(SimulatedCluster cluster, ClusterInspector inspector) {
         Scheduler scheduler = cluster.scheduler;
+        // With such short round trips, the clients would write more than a small catch-up window sends before the
+        // liveness timeout.
+        if (cluster.settings.hasSmallLimits() && Collections.min(cluster.settings.siteDelayNanos()) < 5 * MILLISECOND) {
+            return;
+        }
         scheduler.runFor(SECOND);
         List<SimulatedLoop> loops = cluster.listLoops();
         if (!inspector.isEveryReplicaCurrent()) {
