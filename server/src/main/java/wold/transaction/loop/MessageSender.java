@@ -1,8 +1,5 @@
 package wold.transaction.loop;
 
-import org.agrona.collections.IntArrayList;
-import java.util.ArrayList;
-import java.util.List;
 import wold.routing.Router;
 import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
@@ -13,9 +10,6 @@ import wold.transaction.protocol.MessageCodec;
 public final class MessageSender {
     private final MessageCodec codec;
     private final Router router;
-    public int ownNodeId = -1;
-    public List<Message> localMessages = new ArrayList<>();
-    public IntArrayList localAddresses = new IntArrayList();
 
     MessageSender(Outbox outbox, Router router) {
         codec = new MessageCodec(outbox);
@@ -24,10 +18,7 @@ public final class MessageSender {
 
     /** Sends to the loop that owns {@code address}, a shard or a loop index. A message to no node is lost. */
     public void sendMessage(int nodeId, int address, Message message) {
-        if (nodeId == ownNodeId && (message instanceof Message.VoteReport || message instanceof Message.Resolve || message instanceof Message.Prepare)) {
-            localMessages.add(message);
-            localAddresses.addInt(address);
-        } else if (nodeId != PeerStatus.NO_NODE) {
+        if (nodeId != PeerStatus.NO_NODE) {
             codec.sendMessage(nodeId, address, message);
         }
     }
