@@ -13,7 +13,7 @@ own durability, snapshots and room for outcomes of up to 40 MB, since a cancella
 | --- | --- | --- |
 | Durability | own segment files; chunk rows in the item store | Chunk rows. A checkpoint and a snapshot are then atomic over items, votes and ledger with no further code. The price is that the chunks pass through compaction |
 | Large outcomes | fixed 48-byte entries with a heap map for overflow; variable-length records | Variable length. With a heap map, plain updates that return 200-byte items at 10,000/s would hold 1.2 GB of heap for ten minutes. A commit has an empty outcome, so its record is 40 bytes |
-| Removal from the index | backward-shift deletion; none | None. A shift reads the tokens of the moved slots, which are cache misses. A slot below the ring's head is stale, and the index is rebuilt in one sequential pass when it is 70% full |
+| Removal from the index | backward-shift deletion; none | None. A shift reads the tokens of the moved slots, which are cache misses. A slot below the ring's head is stale, and the index is [replaced](#replacing-a-full-index) when it is full |
 | When chunks are stored | at the checkpoint; as they fill | As they fill, every 32 KB. Putting a checkpoint's 60 MB at once stalled a loop for 15 to 30 ms in the storage benchmark |
 | Plain writes without an invocation id | a generated id with a short retention; at most once | At most once. A short retention makes safety depend on a clock: a resend plus a long pause would apply twice. The full retention would cost a bulk load 50 bytes per item for ten minutes |
 
@@ -30,3 +30,21 @@ support in the ring: an attempt stays in the shard's state until its `End`, and 
 The first draft of that lookup was wrong for void attempts. With a void attempt A still unfinished and its successor B
 finished, the token would have found A and started a third attempt. A void attempt therefore leaves the table by token
 before any later entry for that token is appended, and is never put into it on recovery.
+
+## Replacing a full index
+
+An index was rebuilt in one pass. With 120 shards at 140,000/s a shard has 720,000 records, so that pass took about 50 ms, and all
+shards of a loop reached it within two seconds, every 11 minutes. Short benchmarks never show it.
+
+The replacement is now filled 32,768 records per apply batch, oldest first, while the old index serves and takes the new records. One
+ledger per loop does so at a time, since two indexes in every shard would need a quarter more memory. It starts at a load of 65%, and an index that
+reaches 85% before its turn is still rebuilt at once. The pages now come from the storage's allocator, which asks for huge pages.
+
+Three runs each of [`LedgerStalls`](experiments/LedgerStalls.java), side by side on shared cores. The two changes were not measured apart.
+
+| build | most CPU ms in 100 ms | ns per record | peak MiB |
+| --- | --- | --- | --- |
+| 388258d | 180, 191, 283 | 206, 211, 222 | 857 |
+| e5b9e78 | 5, 9, 14 | 163, 166, 179 | 865 |
+
+Reading the pages through `MemorySegment` (c2e5935) cost 90 ns more per record than raw addresses, in one pair of runs.
