@@ -125,8 +125,10 @@ final class Workload implements AutoCloseable {
             runWrite(writes.drawPlainWrite());
         } else if (percentile < 60) {
             runTokenCall();
-        } else if (percentile < 63) {
-            writes.createWriteSkewPair().forEach(write -> startTask(() -> runWrite(write)));
+        } else if (percentile < 65) {
+            // Through one node, the two transactions reach their items at nearly the same time.
+Node node = clients.drawNode();
+writes.createWriteSkewPair().forEach(write -> startTask(() -> recorder.sendWrite(node, write)));
         } else {
             runRead(clients.drawNode(), writes.drawKeys());
         }
