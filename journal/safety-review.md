@@ -169,5 +169,10 @@ One of 3,400 further snapshots exceeded the liveness timeout while a catch-up pr
 
 ## Write skew in the fault runner
 
-3% of its operations are now pairs of transactions that each create the item whose absence the other checks. With `SHARED_MARKS_EXCLUDE_WRITES`,
-`./wold check --seed 7 --seconds 40 --nodes-per-site 1 --loops 1 --shards 16 --rate 300` reports a cycle through such a pair. Without the mutation it passes.
+5% of its operations are now pairs of transactions that each create the item whose absence the other checks. These runs of
+`./wold check --seconds 30 --loops 1 --shards 16 --rate 300` (one of 40 s) had the mutation `SHARED_MARKS_EXCLUDE_WRITES`. One run of each row without it passed.
+
+| pairs | nodes | runs that report a violation |
+| --- | --- | --- |
+| 3%, through random nodes | 3 | 3 of 4 |
+| 5%, both through one node | 6 | 4 of 4 |

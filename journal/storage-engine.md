@@ -106,6 +106,44 @@ the cores, and only 98.3% were final within 1 s; the audit passed. The leader's 
 | leader | 1,308 | 1,422 | 1,479 | 1,478 | 1,496 |
 | followers | 1,301, 1,289 | 1,410, 1,401 | 1,481, 1,453 | 1,471, 1,447 | 1,470, 1,447 |
 
+### The rise after the ledger is full
+
+One four-core KVM guest per site, `memory_mib = 11243`, 3 million members, one run per build. Native memory tracking and `smaps` were sampled every 30 s.
+388258d was offered 40,000/s, which overloaded the leader; it committed about 34,000/s. The leader's MiB, by minutes of purchases:
+
+| part | 3 | 11 | 18.5 |
+| --- | --- | --- | --- |
+| Resident | 5,730 | 6,597 | 6,663 |
+| Java heap | 2,248 | 2,248 | 2,248 |
+| Storage: row cache, write buffers, index pages, key filter | 2,933 | 2,978 | 3,030 |
+| Ledger and network buffers | 414 | 1,234 | 1,246 |
+| Collector, code and metaspace | 169 | 169 | 170 |
+
+Nothing leaked. The rise was storage's share, which had touched 3,030 of its 4,497 MiB: the write buffers keep their highest size, and the row cache
+grows with each row that is read for the first time. One follower rose by 10 MiB in that time, and the other by 9.
+
+A background thread now faults in the row cache and the write buffers, in 1,500 steps, one in each 200 ms that has a write. Doing so at the start would lengthen
+a restart and enlarge idle nodes. This saves no memory: the node takes its share early, here about 1,600 MiB that the page cache could have used. At 25,000/s:
+
+| resident MiB at minute | 5 | 10 | 12 | 14 | 16 | 18 | 20 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| leader | 7,270 | 7,747 | 7,747 | 7,821 | 7,819 | 7,819 | 7,819 |
+| follower at b | 7,373 | 7,778 | 7,787 | 7,820 | 7,820 | 7,820 | 7,826 |
+| follower at c | 7,186 | 7,787 | 7,795 | 7,832 | 7,830 | 7,831 | 7,837 |
+
+The step at minute 13 is the ledger's. Three times, the generator's requests failed for some seconds; at the first, the leader had no stall, suspicion or refusal. That was not traced.
+
+Each node was then killed in turn under that load, with 15.7 million tokens. **Two of the three missed or only just met the target of 10 s.**
+
+| seconds after the start command | b | c | a, the leader |
+| --- | --- | --- | --- |
+| First log line | 4.1 | 2.7 | 2.1 |
+| Listens | 8.0 | 4.9 | 4.2 |
+| Admits clients | 10.3 | 7.1 | 6.4 |
+| `/ready` answers 200 | 15.8 | 10.0 | 9.0 |
+
+In the overloaded run, b had 24.1 million tokens. It admitted clients after 9.1 s, and was ready after 21.1 s.
+
 ## What is left
 
 - Deleted keys leave the key filter only at a start after it has saturated.

@@ -127,8 +127,8 @@ final class Workload implements AutoCloseable {
             runTokenCall();
         } else if (percentile < 65) {
             // Through one node, the two transactions reach their items at nearly the same time.
-Node node = clients.drawNode();
-writes.createWriteSkewPair().forEach(write -> startTask(() -> recorder.sendWrite(node, write)));
+            Node node = clients.drawNode();
+            writes.createWriteSkewPair().forEach(write -> startTask(() -> recorder.sendWrite(node, write)));
         } else {
             runRead(clients.drawNode(), writes.drawKeys());
         }
