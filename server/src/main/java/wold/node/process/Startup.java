@@ -13,14 +13,16 @@ import wold.node.NodeStatus;
 import wold.node.warmup.WarmUp;
 import wold.raft.ReplicaStatus;
 import wold.runtime.ArrivalClock;
+import wold.runtime.PeerStatus;
 
 /** Keeps leaders and clients away from a started node for as long as other nodes would serve them better. */
 final class Startup {
     private static final Logger LOG = LoggerFactory.getLogger(Startup.class);
     private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
-    /** Covers the time in which peers notice the node and start to send what it has missed. */
+    /** Covers the time from the leaders' first messages until they send what the node has missed. */
     private static final long SETTLE_NANOS = MILLISECONDS.toNanos(700);
 
+    private static final long CONTACT_TIMEOUT_NANOS = SECONDS.toNanos(5);
     private static final long CATCH_UP_TIMEOUT_NANOS = SECONDS.toNanos(30);
     private static final long WARM_UP_TIMEOUT_NANOS = SECONDS.toNanos(60);
     /** More entries than this in {@link #SETTLE_NANOS} mean that other nodes serve over 1,000 transactions/s. */
@@ -77,11 +79,15 @@ final class Startup {
      * before leaders, so that the HTTP layer, which the warm-up does not run, is not compiled while the leaders arrive.
      */
     void admitClients(boolean isFounder) {
-        long startNanos = System.nanoTime();
+        // Returns only after the replay, which must not count as time without a backlog.
         long entryCount = countEntries();
+        long startNanos = System.nanoTime();
         // A node that is joining has no replica from which to tell whether the cluster is busy.
         boolean isJoining = !isFounder && entryCount == 0;
-        waitForCatchUp(startNanos, entryCount);
+        while (entryCount > 0 && !knowsMostLeaders() && System.nanoTime() - startNanos < CONTACT_TIMEOUT_NANOS) {
+            LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+        }
+        waitForCatchUp(System.nanoTime(), entryCount);
         while (isWarmingUp
                 && !isInLastWarmUpPhase
                 && !hasLeaders()
@@ -142,11 +148,18 @@ final class Startup {
                         loop.submitQuery(loop.components.getRaft()::isLagging).join());
     }
 
+    private boolean knowsMostLeaders() {
+        List<ReplicaStatus> replicas = listReplicas();
+        return 2 * replicas.stream().filter(replica -> replica.leaderId() != PeerStatus.NO_NODE).count() >= replicas.size();
+    }
+
     private long countEntries() {
+        return listReplicas().stream().mapToLong(ReplicaStatus::lastIndex).sum();
+    }
+
+    private List<ReplicaStatus> listReplicas() {
         CompletableFuture<NodeStatus> status = new CompletableFuture<>();
         node.collectStatus(status::complete);
-        return status.join().replicas().stream()
-                .mapToLong(ReplicaStatus::lastIndex)
-                .sum();
+        return status.join().replicas();
     }
 }
