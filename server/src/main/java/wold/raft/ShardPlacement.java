@@ -22,4 +22,9 @@ public interface ShardPlacement {
 
     /** Returns the node's order as leader of {@code shard}: lower is preferred. Equal ranks cause no transfer. */
     int getLeaderRank(int shard, int nodeId);
+
+    /** Returns whether the ranks of {@code shard} move its leader off a saturated node. */
+    default boolean isShed(int shard) {
+        return false;
+    }
 }

@@ -106,7 +106,7 @@ final class ShadowScenario implements AutoCloseable {
         }
         runCongestedSteps(CONGESTION_MILLIS);
         for (int millis = 0; millis < RETURN_TIMEOUT_MILLIS && !haveLeadersReturned(); millis += POLL_MILLIS) {
-            runSteps(POLL_MILLIS, REQUESTS_PER_STEP);
+            runSteps(POLL_MILLIS, REQUESTS_PER_STEP / 2);
         }
         // A new map invalidates what the gateways have cached, as a change of the leader site does.
         client.sendRequest(ShadowRequests.createMapChangeRequest(roundCount++));

@@ -38,4 +38,9 @@ public final class MapPlacement implements ShardPlacement {
     public int getLeaderRank(int shard, int nodeId) {
         return cache.getMap().topology().getCandidateRank(shard, nodeId);
     }
+
+    @Override
+    public boolean isShed(int shard) {
+        return cache.getMap().topology().getLeaderPlacement().shedShards().get(shard);
+    }
 }

@@ -8,11 +8,11 @@ import wold.raft.RaftLoop;
  */
 public final class TransferPacer {
     /** All of a loop's groups move within this many heartbeat intervals. Until then leaders are in two sites. */
-    private static final double HEARTBEATS_PER_HANDOVER = 2;
-    /** The same for a loop that lags or shuts down, and so must not keep its leaders. */
+    private static final double HEARTBEATS_PER_HANDOVER = 4;
+    /** The same for a node that is saturated or shuts down, and so must not keep its leaders. */
     private static final double HEARTBEATS_PER_URGENT_HANDOVER = 0.5;
-    /** A lagging peer gets its leaders more slowly, but does get them, because split leaders cost latency. */
-    private static final double HEARTBEATS_PER_HANDOVER_TO_LAGGING_PEER = 8;
+    /** The same while either node lags, because the resends to stalled shards add to its load. */
+    private static final double HEARTBEATS_PER_LAGGING_HANDOVER = 8;
 
     private final RaftLoop loop;
     private long nextTransferNanos;
@@ -22,13 +22,13 @@ public final class TransferPacer {
     }
 
     /** Returns whether a transfer may start now, and if so counts it. */
-    public boolean tryAcquireTransfer(boolean isPeerLagging) {
+    public boolean tryAcquireTransfer(boolean isShed, boolean isPeerLagging) {
         if (loop.nowNanos < nextTransferNanos) {
             return false;
         }
-        boolean isUrgent = loop.isLagging() || loop.isShuttingDown;
-        double heartbeatCount = isPeerLagging
-                ? HEARTBEATS_PER_HANDOVER_TO_LAGGING_PEER
+        boolean isUrgent = isShed || loop.isShuttingDown;
+        double heartbeatCount = isPeerLagging || (loop.isLagging() && !isUrgent)
+                ? HEARTBEATS_PER_LAGGING_HANDOVER
                 : isUrgent ? HEARTBEATS_PER_URGENT_HANDOVER : HEARTBEATS_PER_HANDOVER;
         long handoverNanos = (long) (heartbeatCount * loop.settings.heartbeatNanos());
         // The credit of one retry interval allows several transfers in one tick.

@@ -22,7 +22,7 @@ import wold.transaction.support.ChainedTable;
 public final class RequestRouter {
     private static final int FIRST_CHECK_MILLIS = 90;
     private static final int CHECK_MILLIS = 40;
-    private static final int RETRY_DELAY_MILLIS = 15;
+    private static final int RETRY_DELAY_MILLIS = 45;
     private static final int IMMEDIATE_REDIRECT_COUNT = 2;
     /** At this rate a loop iterates at least once per period, so polling is as prompt as a Watch and its answer. */
     private static final int MIN_NOTICES_PER_BUSY_TICK = 4;

@@ -8,6 +8,9 @@ import wold.transaction.support.TransactionSettings;
 
 /** Decides when an unanswered message between a coordinator and a participant is sent again. */
 public final class ResendPolicy {
+    /** A leader rejects each Prepare for about 150 ms while it transfers its shard. */
+    private static final int REJECTION_BACKOFF_MILLIS = 80;
+
     private final Router router;
     private final TimerWheel timers;
     private final Supplier<TransactionSettings> settings;
@@ -26,12 +29,14 @@ public final class ResendPolicy {
 
     /**
      * Returns whether a message to {@code shard}, unanswered since {@code firstMillis}, should be sent again. That is
-     * at once if it went to the wrong node. Otherwise the interval doubles, because on a congested link copies at a
+     * at once if its target has changed, and after a backoff if that rejected it. Otherwise the interval doubles, because on a congested link copies at a
      * fixed interval keep the link congested (journal/peak-on-real-machines.md).
      */
     public boolean isResendDue(int shard, int lastTargetId, long firstMillis, long lastSendMillis) {
-        return isMisrouted(shard, lastTargetId, lastSendMillis)
-                || timers.getNowMillis() - lastSendMillis
+        long elapsedMillis = timers.getNowMillis() - lastSendMillis;
+        return router.getTarget(shard) != lastTargetId
+                || (elapsedMillis >= REJECTION_BACKOFF_MILLIS && isMisrouted(shard, lastTargetId, lastSendMillis))
+                || elapsedMillis
                         >= settings.get().getResendIntervalMillis(lastSendMillis - firstMillis);
     }
 
