@@ -151,7 +151,19 @@ class ElectionTest {
 
         runUnderLoad(400, () -> {});
         assertThat(cluster.getNode(2).host.getLeaderCount()).isBetween(1, 5);
-        runUnderLoad(2_300, () -> {});
+        runUnderLoad(4_300, () -> {});
+        assertThat(cluster.isEveryShardServedBy(2)).isTrue();
+    }
+
+    @Test
+    void transfersSlowlyFromALaggingLeader() {
+        Runnable reportLag = () -> cluster.getNode(1).host.recordMeanLoopLag(MILLISECONDS.toNanos(20));
+        runUnderLoad(1_000, reportLag);
+        cluster.leaderPreference = List.of(2, 1, 3);
+
+        runUnderLoad(4_700, reportLag);
+        assertThat(cluster.getNode(2).host.getLeaderCount()).isBetween(2, 5);
+        runUnderLoad(4_000, reportLag);
         assertThat(cluster.isEveryShardServedBy(2)).isTrue();
     }
 

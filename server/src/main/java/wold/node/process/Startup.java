@@ -150,7 +150,11 @@ final class Startup {
 
     private boolean knowsMostLeaders() {
         List<ReplicaStatus> replicas = listReplicas();
-        return 2 * replicas.stream().filter(replica -> replica.leaderId() != PeerStatus.NO_NODE).count() >= replicas.size();
+        return 2
+                        * replicas.stream()
+                                .filter(replica -> replica.leaderId() != PeerStatus.NO_NODE)
+                                .count()
+                >= replicas.size();
     }
 
     private long countEntries() {

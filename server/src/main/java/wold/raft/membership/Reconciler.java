@@ -170,7 +170,10 @@ public final class Reconciler {
             }
         }
         boolean isPaced = !leader.isIdle() && (loop.isShuttingDown || loop.isDiskFull || !isRequired);
-        if (best != null && (!isPaced || best.peer.transferPacer.tryAcquireTransfer(loop.placement.isShed(group.shard), best.isLagging()))) {
+        if (best != null
+                && (!isPaced
+                        || best.peer.transferPacer.tryAcquireTransfer(
+                                loop.placement.isShed(group.shard), best.isLagging()))) {
             leader.transfer.start(best);
         }
         return best != null;

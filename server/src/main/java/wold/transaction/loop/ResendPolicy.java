@@ -36,8 +36,7 @@ public final class ResendPolicy {
         long elapsedMillis = timers.getNowMillis() - lastSendMillis;
         return router.getTarget(shard) != lastTargetId
                 || (elapsedMillis >= REJECTION_BACKOFF_MILLIS && isMisrouted(shard, lastTargetId, lastSendMillis))
-                || elapsedMillis
-                        >= settings.get().getResendIntervalMillis(lastSendMillis - firstMillis);
+                || elapsedMillis >= settings.get().getResendIntervalMillis(lastSendMillis - firstMillis);
     }
 
     public boolean isMisrouted(int shard, int lastTargetId, long lastSendMillis) {
