@@ -86,7 +86,7 @@ public record NodeConfig(
                 table.getInt("loop_period_micros", 0, 5000, DEFAULT_LOOP_PERIOD_MICROS),
                 table.hasKey("warm_up")
                         ? table.getBoolean("warm_up")
-                        : !self.gatewayOnly() && resources.canAffordWarmUp(nodesPerMachine),
+                        : !self.gatewayOnly() && (resources.sharesCore() || resources.canAffordWarmUp(nodesPerMachine)),
                 tls);
     }
 

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,12 +50,20 @@ public final class WarmUp {
 
     private WarmUp() {}
 
-    /** With the first tier alone, a cold method is at its final speed within milliseconds. */
+    /** Without one, {@link #compileFirstTier} replaces {@link #startWarmUp}. */
     public static boolean hasOptimizingCompiler() {
         return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .getVMOption("TieredStopAtLevel")
                 .getValue()
                 .equals("4");
+    }
+
+    /**
+     * Blocks for one shadow failover, which is enough for a compiler that uses no profiles. It precedes the replay of the
+     * log, because a small heap cannot hold both.
+     */
+    public static void compileFirstTier(int replicaCount) {
+        runScenario(replicaCount, () -> {}, scenario -> scenario.runRound(ShadowScenario.Fault.ISOLATE_SITE));
     }
 
     /**
@@ -68,7 +77,16 @@ public final class WarmUp {
             int replicaCount, LongSupplier servingLagNanos, Runnable onLastPhase, Runnable onFinished) {
         Thread thread = Thread.ofPlatform().name("warm-up").daemon().unstarted(() -> {
             Libc.lowerThreadPriority(NICENESS);
-            runWarmUp(replicaCount, servingLagNanos, onLastPhase);
+            var pause = new WarmUpPause(servingLagNanos, LockSupport::parkNanos);
+            runScenario(replicaCount, pause::waitWhileLagging, scenario -> {
+                for (int pass = 0; pass < PASS_COUNT; pass++) {
+                    for (ShadowScenario.Fault fault : ShadowScenario.Fault.values()) {
+                        scenario.runRound(fault);
+                    }
+                }
+                onLastPhase.run();
+                runUntilCompiled(scenario);
+            });
             lowerCompilerPriority();
             onFinished.run();
         });
@@ -92,21 +110,14 @@ public final class WarmUp {
         }
     }
 
-    private static void runWarmUp(int replicaCount, LongSupplier servingLagNanos, Runnable onLastPhase) {
+    private static void runScenario(int replicaCount, Runnable beforeStep, Consumer<ShadowScenario> runRounds) {
         long startNanos = System.nanoTime();
         PrintStream log = System.err;
         System.setErr(muteCurrentThread(log));
         long commitCount;
-        var pause = new WarmUpPause(servingLagNanos, LockSupport::parkNanos);
-        try (ShadowScenario scenario = new ShadowScenario(SEED, replicaCount, pause::waitWhileLagging)) {
+        try (ShadowScenario scenario = new ShadowScenario(SEED, replicaCount, beforeStep)) {
             scenario.createTables();
-            for (int pass = 0; pass < PASS_COUNT; pass++) {
-                for (ShadowScenario.Fault fault : ShadowScenario.Fault.values()) {
-                    scenario.runRound(fault);
-                }
-            }
-            onLastPhase.run();
-            runUntilCompiled(scenario);
+            runRounds.accept(scenario);
             commitCount = scenario.getCommitCount();
         } catch (RuntimeException | AssertionError error) {
             // The shadow cluster shares no state with the node, which is still correct.
