@@ -121,3 +121,29 @@ The stages at 80,000/s with six loops, in µs over three sites, sampled every 4 
 
 Raft is still at twice its limit. Its profile is flat, and consists of cache misses on shards that get one or two entries
 per visit.
+
+## A longer period for followers
+
+Five loops saturate on the leader below 140,000/s, and with more, half that rate crossed the threshold. At 70,000/s a leader's
+iteration has a fixed cost of about 120 µs for four transactions. A transaction waits for about three periods of the leader and one or two of a follower,
+and there are twice as many followers, so their period is the cheaper one to lengthen.
+
+One run each on 12 cores, with 2,000,000 members, before [the commit path's last changes](commit-path-cpu.md). The followers' minimum period was set in their files.
+
+| loops | followers' period | 70,000/s: p50 at a, b, c (ms) | CPU µs | 140,000/s: within 1 s | CPU µs |
+| --- | --- | --- | --- | --- | --- |
+| 5 | 600 µs | 44.7, 44.5, 64.6 | 118 | 92.9% | 77 |
+| 6 | 200 µs | 56.4, 52.6, 77.9 | 89 | 99.88% | 70 |
+| 6 | 600 µs | 52.7, 50.6, 70.7 | 104 | 99.991% | 65 |
+| 6, with a larger young generation | 1,000 µs | 44.9, 45.2, 65.2 | 114 | 98.0% | 68 |
+| 7 | 1,000 µs | 46.3, 46.7, 65.7 | 124 | 99.996% | 66 |
+| 8 | 800 µs | 56.1, 53.3, 73.4 | 97 | 99.997% | 64 |
+
+The slow rows showed a fault of the controller. Its feedback is positive, so it amplifies any difference between the nodes of a machine. In one run
+sites a and c stayed at 3 ms and site b at 200 µs, with the cores 52% busy: too little for b to switch, and too much for the others to return.
+
+Commit 10b1275 gives a node without leaders a minimum of 500 µs, raises the threshold to 78%, makes all nodes of a machine sample the same
+intervals, and gives a local node six loops. A node with busy link threads keeps the earlier values, because [its cycle](loop-cycle.md) needs the long period.
+[measurements.md](measurements.md) has the result.
+
+`LoopPacer`'s growth with the wait for a core stays a separate signal. It is per thread, and only it takes a node that shares a core beyond 3 ms.
