@@ -95,10 +95,11 @@ public final class LoadControl {
             return;
         }
         intervalStartNanos = nowNanos;
+        long startedCostNanos = queue.getIntervalCostNanos();
         queue.finishInterval(elapsedNanos);
         long inputDelayNanos = Math.max(lagMeter.getMeanNanos(), readDelayNanos);
         long delayNanos = Math.min(inputDelayNanos + queue.getDelayNanos(), maxWaitNanos);
-        levels.finishInterval(level.updateLevel(context.loopIndex(), delayNanos, elapsedNanos), nowNanos);
+        levels.finishInterval(level.updateLevel(context.loopIndex(), delayNanos, startedCostNanos, elapsedNanos), nowNanos);
         informedGateways.clear();
         long ownDelayNanos = queue.hasRunnableWrites() ? delayNanos : inputDelayNanos;
         boolean isDelayed = ownDelayNanos > AdmissionLevel.TARGET_DELAY_NANOS / 2;

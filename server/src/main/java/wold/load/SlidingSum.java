@@ -21,6 +21,10 @@ final class SlidingSum {
         expiredTotal = totalsAtIntervalStart[oldestIndex];
     }
 
+    long getIntervalSum() {
+        return total - totalsAtIntervalStart[Math.floorMod(oldestIndex - 1, totalsAtIntervalStart.length)];
+    }
+
     long getSum() {
         return total - expiredTotal;
     }
