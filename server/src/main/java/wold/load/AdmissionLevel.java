@@ -24,13 +24,6 @@ public final class AdmissionLevel {
     /** An empty queue says nothing about the spare capacity, so the rise accelerates by this much per second squared. */
     private static final double RECOVERY_ACCELERATION = 4;
 
-    /** The gain per second, and per unit of the logarithm of the ratio by which the throughput is below its mean. */
-    private static final double DEFICIT_GAIN = 3;
-
-    private static final double RECENT_THROUGHPUT_SECONDS = 0.1;
-    private static final double MEAN_THROUGHPUT_SECONDS = 2;
-    private static final double MAX_DEFICIT_RATIO = 5;
-
     private static final double TREND_SECONDS = 0.3;
     private static final double FALLING_DELAY_FRACTION = 0.9;
 
@@ -39,17 +32,12 @@ public final class AdmissionLevel {
     private double secondsBelowTarget;
     private double meanDelayNanos;
 
-    /** The cost of the writes that a loop starts, per unit of time. */
-    private double recentThroughput;
-
-    private double meanThroughput;
-
     public AdmissionLevel(int loopCount) {
         delayNanosByLoop = new long[loopCount];
     }
 
-    /** Records a loop's queueing delay and the writes that it started in the last {@code elapsedNanos}, and returns the level. */
-    synchronized double updateLevel(int loopIndex, long delayNanos, long startedCostNanos, long elapsedNanos) {
+    /** Records a loop's queueing delay, {@code elapsedNanos} after that loop's previous call, and returns the level. */
+    synchronized double updateLevel(int loopIndex, long delayNanos, long elapsedNanos) {
         delayNanosByLoop[loopIndex] = delayNanos;
         long maxDelayNanos = Arrays.stream(delayNanosByLoop).max().orElseThrow();
         double elapsedSeconds = elapsedNanos / 1e9 / delayNanosByLoop.length;
@@ -60,18 +48,9 @@ public final class AdmissionLevel {
             errorNanos = 0;
         }
         secondsBelowTarget = errorNanos > 0 ? secondsBelowTarget + elapsedSeconds : 0;
-        double deficit = updateDeficit((double) startedCostNanos / elapsedNanos, elapsedSeconds);
         double changePerSecond = INTEGRAL_GAIN * errorNanos / 1e9
-                + (RECOVERY_ACCELERATION * secondsBelowTarget + DEFICIT_GAIN * deficit) * Math.max(0, errorNanos) / TARGET_DELAY_NANOS;
+                + RECOVERY_ACCELERATION * secondsBelowTarget * errorNanos / TARGET_DELAY_NANOS;
         integral = Math.clamp(integral + changePerSecond * elapsedSeconds, MIN_LOG_LEVEL, MAX_LOG_LEVEL);
         return StrictMath.exp(integral - PROPORTIONAL_GAIN * maxDelayNanos / 1e9);
-    }
-
-    /** The level is a share of the requests, so it admits too little once their rate falls. The throughput shows by how much. */
-    private double updateDeficit(double throughput, double elapsedSeconds) {
-        recentThroughput += (throughput - recentThroughput) * Math.min(1, elapsedSeconds / RECENT_THROUGHPUT_SECONDS);
-        meanThroughput += (throughput - meanThroughput) * elapsedSeconds / MEAN_THROUGHPUT_SECONDS;
-        // From a level of 1 on, a fast rise would admit the backlog of retries at once.
-        return integral >= 0 || recentThroughput >= meanThroughput ? 0 : StrictMath.log(Math.min(MAX_DEFICIT_RATIO, meanThroughput / recentThroughput));
     }
 }

@@ -164,11 +164,6 @@ public final class AdmissionQueue {
         previousLagNanos = lagNanos;
     }
 
-    /** Returns the cost of the writes that have started since {@link #finishInterval}. */
-    long getIntervalCostNanos() {
-        return startedCostNanos.getIntervalSum();
-    }
-
     void finishInterval(long elapsedNanos) {
         historyNanos.addValue(elapsedNanos);
         historyNanos.startInterval();

@@ -95,11 +95,10 @@ public final class LoadControl {
             return;
         }
         intervalStartNanos = nowNanos;
-        long startedCostNanos = queue.getIntervalCostNanos();
         queue.finishInterval(elapsedNanos);
         long inputDelayNanos = Math.max(lagMeter.getMeanNanos(), readDelayNanos);
         long delayNanos = Math.min(inputDelayNanos + queue.getDelayNanos(), maxWaitNanos);
-        levels.finishInterval(level.updateLevel(context.loopIndex(), delayNanos, startedCostNanos, elapsedNanos), nowNanos);
+        levels.finishInterval(level.updateLevel(context.loopIndex(), delayNanos, elapsedNanos), nowNanos);
         informedGateways.clear();
         long ownDelayNanos = queue.hasRunnableWrites() ? delayNanos : inputDelayNanos;
         boolean isDelayed = ownDelayNanos > AdmissionLevel.TARGET_DELAY_NANOS / 2;

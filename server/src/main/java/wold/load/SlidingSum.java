@@ -21,10 +21,6 @@ final class SlidingSum {
         expiredTotal = totalsAtIntervalStart[oldestIndex];
     }
 
-    long getIntervalSum() {
-        return total - totalsAtIntervalStart[Math.floorMod(oldestIndex - 1, totalsAtIntervalStart.length)];
-    }
-
     long getSum() {
         return total - expiredTotal;
     }
