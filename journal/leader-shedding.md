@@ -15,6 +15,7 @@ came from a failure of a simpler one:
 | simpler rule | what happened | now |
 | --- | --- | --- |
 | A node is an outlier if no other leader is saturated | Not built. Gateways refuse every transaction that needs the slowest node, which relieves the others, so one node is saturated under general overload too | The others must be under 85% busy |
+| The others are under 85% busy | Refusals relieve them below that too. In the simulator, with two equal leaders, pauses and overloads of 25 items, 2 of 4 runs shed. Longer marks then cut goodput from 860 to 520-610/s, and it had not recovered 2 s after the overload | The limit is multiplied by the share that their gateways admit: 0 of 4. A leader that is a quarter slower still sheds just above its capacity, and that workload then loses a third of its goodput |
 | Busy time is CPU time plus run-queue time | Not built. It omits steal time, so a starved node would appear to have headroom | All time outside voluntary waits. A node that was stopped half of the time showed 23% CPU and 80 to 85% busy as a follower |
 | Shed after 1.5 s of queueing (88a7727) | On 14 real two-core machines at 120,000/s, it fired at each cold start and load step, and the split leaders made hot merchants late | 2.5 s of refusals, or 15 s of queueing, while two thirds of the others keep up |
 | Return as many leaders as fit if a leader costs twice a follower | In the simulator, whose followers are almost free: a relapse, with 13,801 refusals in 10 s | All load is attributed to the remaining leaders |

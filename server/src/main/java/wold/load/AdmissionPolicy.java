@@ -32,6 +32,7 @@ public final class AdmissionPolicy {
     private static final int HINT_STEPS_PER_REFUSED_SHARE = 30;
 
     private static final int AVERAGED_RESPONSE_COUNT = 512;
+    private static final int AVERAGED_ATTEMPT_COUNT = 128;
     private static final int SMALL_BUFFER_BYTES = 64 << 10;
     private static final int PAGE_RESERVE_BYTES = 128 << 10;
     private static final int MAX_UNAUTHENTICATED_WAITERS = 256;
@@ -47,6 +48,7 @@ public final class AdmissionPolicy {
     private double currentRank;
 
     private double refusedShare;
+    private double refusedFirstAttemptShare;
 
     public AdmissionPolicy(LoopContext context, NodeLevels levels) {
         this.context = context;
@@ -95,6 +97,9 @@ public final class AdmissionPolicy {
      * that of the most congested node, however many nodes a transaction has.
      */
     public @Nullable Refusal checkRank(boolean isRetry, int inFlightCount) {
+        if (!isRetry) {
+            refusedFirstAttemptShare -= refusedFirstAttemptShare / AVERAGED_ATTEMPT_COUNT;
+        }
         if (inFlightCount < MIN_IN_FLIGHT_COUNT) {
             return null;
         }
@@ -103,7 +108,7 @@ public final class AdmissionPolicy {
                 : context.random().nextDouble();
         boolean isRefused = rank >= levels.getCommonLevel();
         currentRank = isRefused ? 0 : rank;
-        return refuseIf(isRefused, Refusal.ADMISSION_LEVEL);
+        return isRefused ? refuseRank(rank) : null;
     }
 
     public void clearRank() {
@@ -117,7 +122,12 @@ public final class AdmissionPolicy {
 
     /** Compares the current request's rank with the {@link AdmissionLevel} of the leader of {@code shard}. */
     public @Nullable Refusal checkShard(int shard) {
-        return refuseIf(currentRank > levels.getShardLevel(shard), Refusal.ADMISSION_LEVEL);
+        return currentRank > levels.getShardLevel(shard) ? refuseRank(currentRank) : null;
+    }
+
+    /** Returns the share of this gateway's recent first attempts that no level has refused. */
+    public int getAdmittedPercent() {
+        return isShedding() ? (int) Math.round(100 * Math.max(0, 1 - refusedFirstAttemptShare)) : 100;
     }
 
     /** Operators' requests have no rank, so this bounds the memory and the scans of a loop's snapshot pages. */
@@ -211,6 +221,13 @@ public final class AdmissionPolicy {
             counts.put(refusal, refusalCounts[refusal.ordinal()]);
         }
         return counts;
+    }
+
+    private Refusal refuseRank(double rank) {
+        if (rank < MIN_RETRY_RANK) {
+            refusedFirstAttemptShare += 1.0 / AVERAGED_ATTEMPT_COUNT;
+        }
+        return countRefusal(Refusal.ADMISSION_LEVEL);
     }
 
     private @Nullable Refusal refuseIf(boolean isRefused, Refusal refusal) {

@@ -141,7 +141,7 @@ public final class PlacementHost implements MessageHandler, Membership {
     }
 
     /** The arguments say whether new work queues for lack of the loop's own resources, and whether some is refused. */
-    public void tick(boolean isQueueing, boolean isRefusing) {
+    public void tick(boolean isQueueing, boolean isRefusing, int admittedPercent) {
         ClusterMap map = context.getMap();
         if (map.version() != appliedVersion) {
             appliedVersion = map.version();
@@ -152,7 +152,7 @@ public final class PlacementHost implements MessageHandler, Membership {
             }
         }
         collaborators.router().tick();
-        health.tick(isQueueing, isRefusing);
+        health.tick(isQueueing, isRefusing, admittedPercent);
         context.timers().tick();
         expiry.tick();
     }

@@ -7,6 +7,7 @@ import static wold.simulation.Scheduler.SECOND;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import wold.raft.RaftHost;
 import wold.simulation.OpenLoad.Phase;
 
 /** Load control under the simulator's CPU cost model. Times are virtual. */
@@ -26,6 +27,19 @@ class OverloadTest {
         assertThat(overload.refusalCount).isPositive();
         assertThat(overload.getGoodputPerSecond()).isGreaterThan(minGoodputShare * sustainedRate);
         assertThat(recovered.getOnTimeShare()).isGreaterThanOrEqualTo(0.999);
+    }
+
+    @Test
+    void keepsLeadersOfSlowerNodeUnderGeneralOverload() {
+        var load = new OpenLoad(2, 25);
+        load.slowMachine.stepCostNanos += OpenLoad.STEP_COST_NANOS / 3;
+        RaftHost raft =
+                load.slowMachine.getProcess().loops.getFirst().getNodeLoop().getRaft();
+        int leaderCount = raft.getLeaderCount();
+        Phase overload = load.runPhase(1_500, 6 * SECOND);
+
+        assertThat(overload.refusalCount).isPositive();
+        assertThat(raft.getLeaderCount()).isEqualTo(leaderCount);
     }
 
     @Test

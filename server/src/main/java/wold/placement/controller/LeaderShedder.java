@@ -207,7 +207,8 @@ public final class LeaderShedder {
         home.earliestReturnNanos = nowNanos + home.returnDelayNanos;
     }
 
+    /** Counts the load that gateways refuse, since moving leaders helps only if the other nodes can then take all of it. */
     private static boolean hasHeadroom(Health health) {
-        return health.isResponsive() && health.busyPercent() < MAX_BUSY_PERCENT;
+        return health.isResponsive() && 100 * health.busyPercent() < MAX_BUSY_PERCENT * health.admittedPercent();
     }
 }

@@ -43,6 +43,7 @@ public final class HealthMonitor {
     private long reportNanos;
     private long tickNanos;
     private long saturatedNanos;
+    private int admittedPercent = Health.IDLE.admittedPercent();
 
     public HealthMonitor(ControlContext context, IntFunction<@Nullable ReplicaStatus> getLeaderStatus) {
         this.context = context;
@@ -60,8 +61,9 @@ public final class HealthMonitor {
         return meter.getDiskUsage();
     }
 
-    /** The arguments say whether new work queues for lack of the loop's own resources, and whether some is refused. */
-    public void tick(boolean isQueueing, boolean isRefusing) {
+    /** The first two arguments say whether new work queues for lack of the loop's own resources, and whether some is refused. */
+    public void tick(boolean isQueueing, boolean isRefusing, int newAdmittedPercent) {
+        admittedPercent = newAdmittedPercent;
         long nowNanos = context.getNanos();
         long elapsedNanos = Math.min(nowNanos - tickNanos, MAX_COUNTED_TICK_NANOS);
         boolean isTolerable = !isRefusing && saturatedNanos >= MAX_QUICK_QUEUEING_NANOS;
@@ -116,7 +118,8 @@ public final class HealthMonitor {
                 leaderCount,
                 (int) NANOSECONDS.toMillis(saturatedNanos),
                 smoothPercent(sentHealth.cpuPercent(), cpuNanos, elapsedNanos),
-                smoothPercent(sentHealth.busyPercent(), busyNanos, elapsedNanos));
+                smoothPercent(sentHealth.busyPercent(), busyNanos, elapsedNanos),
+                admittedPercent);
     }
 
     private static int smoothPercent(int previousPercent, long usedNanos, long elapsedNanos) {

@@ -16,10 +16,16 @@ import wold.runtime.ByteWriter;
  *     otherwise
  * @param cpuPercent the share of the time in which it ran
  * @param busyPercent the share of the time in which it ran or was prevented from running
+ * @param admittedPercent the share of first attempts that its gateway admits, by the levels of all nodes
  */
 public record Health(
-        List<Integer> unreadyCountBySite, int leaderCount, int saturatedMillis, int cpuPercent, int busyPercent) {
-    public static final Health IDLE = new Health(Collections.nCopies(Topology.SITE_COUNT, 0), 0, 0, 0, 0);
+        List<Integer> unreadyCountBySite,
+        int leaderCount,
+        int saturatedMillis,
+        int cpuPercent,
+        int busyPercent,
+        int admittedPercent) {
+    public static final Health IDLE = new Health(Collections.nCopies(Topology.SITE_COUNT, 0), 0, 0, 0, 0, 100);
 
     /** The bound of {@code saturatedMillis}. */
     public static final int MAX_SATURATED_MILLIS = 2_750;
@@ -47,6 +53,7 @@ public record Health(
                 reader.readVarint(),
                 reader.readVarint(),
                 reader.readVarint(),
+                reader.readVarint(),
                 reader.readVarint());
     }
 
@@ -55,7 +62,7 @@ public record Health(
             writer.writeVarint(unreadyCount);
         }
         writer.writeVarint(leaderCount).writeVarint(saturatedMillis);
-        writer.writeVarint(cpuPercent).writeVarint(busyPercent);
+        writer.writeVarint(cpuPercent).writeVarint(busyPercent).writeVarint(admittedPercent);
     }
 
     public Health mergeWith(Health other) {
@@ -66,6 +73,7 @@ public record Health(
                 leaderCount + other.leaderCount,
                 Math.max(saturatedMillis, other.saturatedMillis),
                 Math.max(cpuPercent, other.cpuPercent),
-                Math.max(busyPercent, other.busyPercent));
+                Math.max(busyPercent, other.busyPercent),
+                Math.min(admittedPercent, other.admittedPercent));
     }
 }
