@@ -83,7 +83,7 @@ A second reading covered the later edits, up to 388258d. It found no test that w
     journal/experiments/first-release/run-tests BUILT_CHECKOUT_OF_7f39cdd
 
 The script compiles each test of this table against the release's unchanged jars. It lists its adapters, such as a renamed class, or a
-fault that the release's fixtures could not inject. Every test fails there, and passes now.
+fault that the release's fixtures could not inject. Every test fails there, and passes now. The adapters fit the tests as of the script's last commit.
 
 | case | test | failure on 7f39cdd |
 | --- | --- | --- |
@@ -108,7 +108,7 @@ fault that the release's fixtures could not inject. Every test fails there, and 
 | A peer of another version | `TcpNetworkTest.answersAnotherProtocolVersionWithItsOwnAndCloses` | The connection closes without naming a version; see below |
 | `--version` | `MainTest.printsReleaseDataFormatAndPeerProtocol` | Unknown option |
 | The changelog and the upgrade procedure | `MainTest.changelogHasThisReleaseAndLinksToTheUpgradeProcedure` | No such file |
-| Unread HTTP/2 responses; headers of unfinished requests | `HttpMemoryTest.evictsStalledConnectionsAndServesOthers` | No connection is closed, in all six cases |
+| Unread HTTP/2 responses; headers of unfinished requests | `HttpMemoryTest.evictsStalledConnectionsAndServesOthers` | Times out while it waits for the evictions, in all six cases |
 | Small updates of 400 KB items | `LargeItemClusterTest.survivesConcurrentUpdates` | `OutOfMemoryError` ends the leader |
 | Batch reads of 400 KB items | `LargeItemClusterTest.survivesConcurrentBatchReads` | `OutOfMemoryError` ends the leader |
 | A transaction over 4 MB of stored items | `LargeItemTest.cancelsTransactionAboveFourMegabytesOfStoredItems` | Commits |
