@@ -58,9 +58,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         boolean voteDurable;
 
         boolean finalizeAcknowledged;
-        /** The time of its Deferral, until a Prepare has echoed it; otherwise 0. */
-        int deferralMicros;
-        /** Whether its Prepare waits for the tentative votes of other participants. */
+        /** Whether its Prepare waits for the tentative vote of an earlier participant with a hot item. */
         boolean awaitsEarlierVote;
         /** Whether its request to be the last agent was declined. */
         boolean delegationDeclined;

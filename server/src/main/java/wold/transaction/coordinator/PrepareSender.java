@@ -25,13 +25,13 @@ final class PrepareSender {
         orderHotParts(attempt, operations);
         for (Part part : attempt.parts) {
             if (!part.awaitsEarlierVote) {
-                sendPrepare(attempt, part, part.hot ? Message.Prepare.Kind.LATER : Message.Prepare.Kind.FIRST);
+                sendPrepare(attempt, part, part.hot ? Message.Prepare.Kind.LATER : Message.Prepare.Kind.FIRST, 0);
             }
         }
     }
 
     void sendLaterPrepare(Attempt attempt, Part part) {
-        sendPrepare(attempt, part, Message.Prepare.Kind.LATER);
+        sendPrepare(attempt, part, Message.Prepare.Kind.LATER, 0);
     }
 
     /**
@@ -56,25 +56,18 @@ final class PrepareSender {
         if (!part.hot && !part.voteDurable && !attempt.isPrepareWithheld(part)) {
             part.hot = true;
             attempt.hasHotPart = true;
-            part.deferralMicros = deferral.timeMicros();
+            Runnable sendDeferredPrepare = () -> {
+                if (attempt.leader.isServing() && attempt.outcome == null && part.voteIndex == 0) {
+                    restartVoteTimer(attempt);
+                    sendPrepare(attempt, part, Message.Prepare.Kind.LATER, deferral.timeMicros());
+                }
+            };
             if (attempt.isReleased() || attempt.hasDurableYesVotesExcept(part)) {
-                sendDeferredPrepare(attempt, part);
+                sendDeferredPrepare.run();
             } else {
-                services.deferrals.schedulePrepare(attempt.firstPrepareNanos, () -> sendDeferredPrepare(attempt, part));
+                services.deferrals.schedulePrepare(attempt.firstPrepareNanos, sendDeferredPrepare);
             }
             services.reachFaultPoint("coordinator.afterDeferral");
-        }
-    }
-
-    /** A participant that has not voted by now is slow or remote, and would prolong the hot mark. */
-    private void sendDeferredPrepare(Attempt attempt, Part part) {
-        if (!attempt.leader.isServing() || attempt.outcome != null || part.voteIndex != 0) {
-            return;
-        }
-        part.awaitsEarlierVote = true;
-        if (attempt.isReleased() || !attempt.reportsTentative || !awaitsOrderedVote(attempt)) {
-            part.awaitsEarlierVote = false;
-            sendDelayedPrepare(attempt, part);
         }
     }
 
@@ -160,7 +153,6 @@ final class PrepareSender {
             if (part.awaitsEarlierVote && firstHotPart == null) {
                 part.awaitsEarlierVote = false;
                 firstHotPart = part;
-                attempt.reportsTentative = true;
             } else if (part.awaitsEarlierVote) {
                 part.hot = true;
                 Objects.requireNonNull(firstHotPart).hot = true;
@@ -170,15 +162,13 @@ final class PrepareSender {
         }
     }
 
-    private void sendPrepare(Attempt attempt, Part part, Message.Prepare.Kind kind) {
+    private void sendPrepare(Attempt attempt, Part part, Message.Prepare.Kind kind, int deferralMicros) {
         LastAgent agent = attempt.lastAgent;
         boolean isAgent = agent != null && part.equals(agent.part);
         // A last agent that has voted on a copy of its first Prepare gets no final one.
         boolean mustVote = attempt.isReleased()
                 || part.delegationDeclined
                 || (agent != null && isAgent && agent.finalPrepareCount == 0);
-        int deferralMicros = part.deferralMicros;
-        part.deferralMicros = 0;
         part.sendMessage(
                 services,
                 new Message.Prepare(
