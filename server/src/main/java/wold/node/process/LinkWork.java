@@ -1,9 +1,14 @@
 package wold.node.process;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import wold.transport.SharedLinks;
 
 /** What a link thread does besides reading its sockets: it sends the frames that the loops have posted. */
 final class LinkWork implements LoopThread.Work {
+    /** Pings alone stay below this rate, and a cycle at the longest period is well above it. */
+    private static final int MIN_BUSY_FLUSHES_PER_SECOND = 100;
+
+    private final AtomicInteger flushCount = new AtomicInteger();
     private final SharedLinks links;
     private final LoopCycle cycle;
     private long lastFlushNanos = System.nanoTime();
@@ -33,6 +38,14 @@ final class LinkWork implements LoopThread.Work {
 
     void flushFrames() {
         lastFlushNanos = System.nanoTime();
-        links.flushFrames();
+        if (links.hasFrames()) {
+            flushCount.incrementAndGet();
+            links.flushFrames();
+        }
+    }
+
+    /** Returns whether the links were busy since the previous call. Another thread calls it once a second. */
+    boolean pollBusy() {
+        return flushCount.getAndSet(0) >= MIN_BUSY_FLUSHES_PER_SECOND;
     }
 }
