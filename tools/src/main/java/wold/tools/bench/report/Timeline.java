@@ -3,11 +3,13 @@ package wold.tools.bench.report;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 
 /** A run in intervals of 100 ms, by completion time. All times are from the start of the warm-up. */
 public record Timeline(List<Interval> intervals) {
     public static final int INTERVAL_MILLIS = 100;
 
+    private static final int COARSE_RANGE_COUNT = 256;
     private static final int INTERVALS_PER_SECOND = 1000 / INTERVAL_MILLIS;
 
     /**
@@ -91,11 +93,11 @@ public record Timeline(List<Interval> intervals) {
 
     /**
      * The column {@code seconds} is negative during the warm-up. Every range of token hashes has had a commit between
-     * {@code shard_gap_ms} before a row's start and its end.
+     * {@code shard_gap_ms} before a row's start and its end. {@code coarse_gap_ms} is the same for 256 ranges, which is a tighter bound for up to 128 shards.
      */
     public String formatCsv(long startWallMillis, long warmupMillis) {
         var csv = new StringBuilder("unix_ms,seconds,goodput_per_s,commits_per_s,p50_ms,p99_ms,max_ms,failures,errors,"
-                + "shard_gap_ms,arrivals,late,hot_arrivals,hot_late,p999_ms\n");
+                + "shard_gap_ms,arrivals,late,hot_arrivals,hot_late,p999_ms,coarse_gap_ms\n");
         int[] commitIndexByRange = new int[Interval.TOKEN_RANGE_COUNT];
         for (int index = 0; index < intervals.size(); index++) {
             Interval interval = intervals.get(index);
@@ -109,7 +111,7 @@ public record Timeline(List<Interval> intervals) {
             }
             csv.append(String.format(
                     Locale.ROOT,
-                    "%d,%.1f,%d,%d,%d,%d,%d,%d,%d,%d,%d,%d,%d,%d,%d\n",
+                    "%d,%.1f,%d,%d,%d,%d,%d,%d,%d,%d,%d,%d,%d,%d,%d,%d\n",
                     startWallMillis + timeMillis,
                     (timeMillis - warmupMillis) / 1000.0,
                     interval.goodCount * INTERVALS_PER_SECOND,
@@ -124,8 +126,17 @@ public record Timeline(List<Interval> intervals) {
                     interval.lateCount,
                     interval.hotArrivalCount,
                     interval.hotLateCount,
-                    interval.latencyMillis.getValueAtPercentile(99.9)));
+                    interval.latencyMillis.getValueAtPercentile(99.9),
+ (index - findOldestCoarseCommitIndex(commitIndexByRange)) * INTERVAL_MILLIS));
         }
         return csv.toString();
+    }
+
+    private static int findOldestCoarseCommitIndex(int[] commitIndexByRange) {
+        int width = commitIndexByRange.length / COARSE_RANGE_COUNT;
+        return IntStream.range(0, COARSE_RANGE_COUNT)
+                .map(range -> Arrays.stream(commitIndexByRange, range * width, (range + 1) * width).max().orElseThrow())
+                .min()
+                .orElseThrow();
     }
 }
