@@ -138,7 +138,7 @@ public final class RequestRouter {
         if (pending == null) {
             return;
         }
-        contacts.recordAnswer(pending.shard, senderId, result instanceof Result.Refused, services.timers.getNowMillis());
+        contacts.recordAnswer(pending.shard, senderId, services.timers.getNowMillis());
         boolean unsettled = result instanceof Result.InProgress || result instanceof Result.Refused;
         if (unsettled && pending.mayHaveStarted && isWrite(pending.request)) {
             // An earlier transmission of this request is running or may yet arrive, so this is not its answer.
@@ -157,7 +157,7 @@ public final class RequestRouter {
         pending.outstanding = false;
         pending.mayHaveStarted |= retry.mayHaveStarted();
         if (retry.leaderId() != PeerStatus.NO_NODE) {
-            contacts.releaseTransmission(pending.shard);
+            contacts.recordElectionEnd(pending.shard);
         }
         if (retry.leaderId() != senderId) {
             router.recordRedirect(pending.shard, senderId, retry.leaderId());
@@ -174,7 +174,7 @@ public final class RequestRouter {
         if (pending == null || pending.noticeResult != null) {
             return;
         }
-        contacts.recordAnswer(pending.shard, senderId, false, services.timers.getNowMillis());
+        contacts.recordAnswer(pending.shard, senderId, services.timers.getNowMillis());
         pending.noticeResult = notice.result();
         pending.uncommittedPositions = new ArrayList<>();
         boolean isBusy = countNotice() >= MIN_NOTICES_PER_BUSY_TICK;
@@ -288,7 +288,8 @@ public final class RequestRouter {
             if (elapsedMillis < getResendMillis(pending.request) * Math.min(pending.sendCount, 2L)) {
                 return;
             }
-            // A change of the target resends all of the shard's messages, which would slow a busy leader further.
+            // A change of the target resends all of the shard's messages, so a leader that is only slow must not cause
+            // one.
             if (pending.sendCount > 1
                     && !contacts.hasAnsweredSince(pending.shard, services.timers.getNowMillis() - elapsedMillis)) {
                 router.recordTimeout(pending.shard, pending.targetId);

@@ -127,7 +127,7 @@ public record Timeline(List<Interval> intervals) {
                     interval.hotArrivalCount,
                     interval.hotLateCount,
                     interval.latencyMillis.getValueAtPercentile(99.9),
- (index - findOldestCoarseCommitIndex(commitIndexByRange)) * INTERVAL_MILLIS));
+                    (index - findOldestCoarseCommitIndex(commitIndexByRange)) * INTERVAL_MILLIS));
         }
         return csv.toString();
     }
@@ -135,7 +135,9 @@ public record Timeline(List<Interval> intervals) {
     private static int findOldestCoarseCommitIndex(int[] commitIndexByRange) {
         int width = commitIndexByRange.length / COARSE_RANGE_COUNT;
         return IntStream.range(0, COARSE_RANGE_COUNT)
-                .map(range -> Arrays.stream(commitIndexByRange, range * width, (range + 1) * width).max().orElseThrow())
+                .map(range -> Arrays.stream(commitIndexByRange, range * width, (range + 1) * width)
+                        .max()
+                        .orElseThrow())
                 .min()
                 .orElseThrow();
     }

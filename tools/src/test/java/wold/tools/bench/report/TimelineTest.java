@@ -21,7 +21,8 @@ class TimelineTest {
         var timeline = new Timeline(new ArrayList<>());
         int rangeCount = Interval.TOKEN_RANGE_COUNT;
         for (int range = 0; range < rangeCount; range++) {
-            if (range * SHARD_COUNT < silentShard * rangeCount || (range + 1) * SHARD_COUNT > (silentShard + 1) * rangeCount) {
+            if (range * SHARD_COUNT < silentShard * rangeCount
+                    || (range + 1) * SHARD_COUNT > (silentShard + 1) * rangeCount) {
                 timeline.getInterval(Timeline.INTERVAL_MILLIS).recordCommittedRange(range);
             }
         }
