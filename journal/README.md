@@ -75,6 +75,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [event-loop](event-loop.md): Paced event loops, and their peer connections.
 - [loop-period](loop-period.md): The loop period grows while the cores are busy.
 - [link-threads](link-threads.md): Separate threads compress, encrypt and send the loops' frames.
+- [loop-cycle](loop-cycle.md): A busy node reads its links, runs its loops, sends and syncs in one cycle.
 - [shard-count](shard-count.md): A new cluster has 120 shards for every four nodes of a site.
 - [compiler-cost](compiler-cost.md): Less inlining halves the optimizing compiler's work.
 

@@ -9,7 +9,7 @@ and [shortening them](forty-eight-cores.md#layouts) had cost more in CPU than it
 ## Method
 
 Comparing runs was useless on shared hosts, so a patched build changed its settings every 4 s, on all nodes at once. Each row below is 4 to 7
-such phases. "Round trip" is from a first `Prepare` to its `Deferral`. Cells list three leaders of seven, with the slowest first.
+such phases. "Round trip" is from a first `Prepare` to its `Deferral`. Cells list three leaders of seven.
 
 ## Options
 
@@ -29,7 +29,7 @@ such phases. "Round trip" is from a first `Prepare` to its `Deferral`. Cells lis
 | One cycle of 5 ms | 20, 15, 15 | 89, 77, 75 | 93, 151, 132 | 97.5% |
 
 The finished version (5b74d80) keeps the frame budget, which those prototypes ignored. Alternating with independent threads, it left 16 to 21% of a
-core more idle on two leaders and a follower. Its round trips were equal, and one starved machine hid any effect on the hot purchases (92.4% against 94.0%).
+core more idle on two leaders and a follower. A second run gave 10 and 57%. Its round trips were equal, and one starved machine hid any effect on the hot purchases (92.4% against 94.0%).
 **So the established gain is CPU at equal latency.**
 
 ## What failed
@@ -41,8 +41,14 @@ core more idle on two leaders and a follower. Its round trips were equal, and on
 | `SCHED_IDLE` for checkpoints and the compiler; a loop's wait for a core doubles during a checkpoint | Slightly better in one run and slightly worse in the next |
 | A short scheduler slice for the link and log threads; and for the loops too | No gain; and a p99 hold about 20 ms longer |
 | A cycle of 2 ms | Equal to 3 ms |
+| Each loop pinned to one core, or to two | 97.4 and 97.3% of the hot purchases on time, against 96.9%. Not kept: threads that a loop starts would inherit its cores |
+
+A priority task now runs without a poll of the client sockets, as an awaited sync already did. That merged two kinds of wake-up; holds were 4 ms shorter on one
+leader of three, and equal on the others.
 
 ## Found on the way
 
 `ss` showed links between sites that carried data in one direction, and a bare acknowledgement for nearly every frame. When two nodes dialed each other
 within one round trip, each adopted the other's connection. 53e4ea4 fixes that; its gain was not measured apart.
+
+The cycle first began when a link thread paced itself. One leader's never did, so the links now count their flushes.

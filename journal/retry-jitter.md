@@ -10,7 +10,7 @@ At 140,000/s on real machines only 54% of the hot purchases were on time. A trac
 
 ## Model
 
-[`JitterModel.java`](experiments/hot-counter/JitterModel.java) draws each message's delay from a log-normal distribution. Percent on time:
+[`JitterModel.java`](experiments/hot-counter/JitterModel.java) draws, in its version of 388258d, each message's delay from a log-normal distribution. Percent on time:
 
 | policy | median hop 2 ms | 4 ms | 6 ms | 8 ms |
 | --- | --- | --- | --- | --- |
@@ -39,5 +39,33 @@ leaders' percentages. The first two rows are one run, and the others a second ru
 
 Late writers now wait eight holds. That was measured only in the model. Its cost is that a late purchase is later still: with 91% on time, about 1% of the hot
 purchases passed the generator's limit of 5 s.
+
+## A deferral of fixed length
+
+Waiting for twice an attempt's *own* round trip tripled that round trip's jitter, so the change above also made retries miss their slots. The present
+model has heavier tails. Percent on time:
+
+| the deferred `Prepare` is sent | median hop 4 ms | 5 ms | 6 ms | 7 ms |
+| --- | --- | --- | --- | --- |
+| No deferral | 96.6 | 91.4 | 84.5 | 77.1 |
+| Twice its round trip later | 98.4 | 97.0 | 94.8 | 91.7 |
+| **At a fixed age of the attempt** (c293f0b) | 99.5 | 98.6 | 96.7 | 93.2 |
+| At a fixed age of the request, which needs the gateway's clock | 99.6 | 98.7 | 96.8 | 93.4 |
+| and after the other tentative votes | 99.6 | 98.7 | 96.8 | 93.6 |
+| After the other durable votes, as a last agent with an exclusive mark | 98.7 | 96.9 | 94.1 | 90.6 |
+| At the writer's slot, which would be a queue | 99.7 | 98.9 | 97.3 | 93.8 |
+
+So a queue in the coordinator would gain almost nothing. On 7, 3 and 2 four-core machines at 150,000/s, [alternating every 4 s](loop-cycle.md#method), the fixed age took the hold's
+p90 from 80 to 82 ms to 72 to 75. Hot purchases went from 97, 97 and 98% on time to 99, 99 and 98%, in the phases that a stalled generator did not disturb.
+
+These gained nothing in ten phases each, while the second site's hosts were slow:
+
+| change | hot purchases on time |
+| --- | --- |
+| None | 94.0% |
+| Wait for the other tentative votes (a9f7ee5, reverted) | 93.7% |
+| and urgency from 200 ms instead of 400 | 94.3% |
+| or an age of 26 ms instead of 35 | 93.8% |
+| or the priority path for every hot vote | 94.6%; in another run, 94.9% with and without |
 
 Nothing here queues or reserves. A deferral's length does not depend on the mark, and whoever meets a mark at evaluation is cancelled.
