@@ -167,6 +167,11 @@ snapshot, and lacked entries that the suspended one had received, but not writte
 any message. A real machine continues and syncs them, so the model now delivers nothing to it for 50 ms before the snapshot. The manual states the limit.
 One of 3,400 further snapshots exceeded the liveness timeout while a catch-up progressed at the seed's 13 KB/s. Seeds with small limits and delays under 5 ms draw no snapshot.
 
+## An exiting process that seemed to run again
+
+`stopsNodeThatWasRestartedDuringItsRemoval` failed once on a busy machine. `NodeProcess.isRunning` could return true after it had returned false: it did so
+for 516 of 1,500 exiting shells. Ignoring truncated arguments left 61, and recognizing a process that is being reaped left none.
+
 ## Write skew in the fault runner
 
 5% of its operations are now pairs of transactions that each create the item whose absence the other checks. These runs of

@@ -46,12 +46,15 @@ record NodeProcess(long pid, Path configFile) {
         try {
             String arguments =
                     new String(Files.readAllBytes(processDirectory.resolve("cmdline")), StandardCharsets.UTF_8);
-            if (!arguments.isEmpty()) {
+            // An exit between two reads of the file truncates the arguments.
+            if (arguments.endsWith("\0")) {
                 return arguments.contains("\0--config\0" + configFile + "\0");
             }
             // The arguments are unreadable during exec, and while the last threads still hold ports and locks.
             List<String> status = Files.readAllLines(processDirectory.resolve("status"));
             return (status.contains("Name:\tjava") || status.contains("Name:\tsetsid"))
+                    && !status.contains("State:\tX (dead)")
+                    && !status.contains("Threads:\t0")
                     && !(status.contains("State:\tZ (zombie)") && status.contains("Threads:\t1"));
         } catch (IOException exception) {
             return false;
