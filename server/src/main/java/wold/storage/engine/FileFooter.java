@@ -10,7 +10,7 @@ import wold.runtime.ByteWriter;
  * @param sectionOffsets the start of each section, and then the start of this footer
  * @param rowBytes the size of all rows before compression
  * @param keyHashSum identifies the set of keys
- * @param isCompressed whether every block is compressed that compression shrinks enough
+ * @param isCompressed whether every block is compressed that compression shrinks enough; false if the footer ends before it
  */
 @SuppressWarnings("ArrayRecordComponent")
 record FileFooter(
@@ -49,6 +49,6 @@ record FileFooter(
                 reader.readVarlong(),
                 reader.readVarlong(),
                 reader.readLong(),
-                reader.readVarint() != 0);
+                reader.hasRemaining() && reader.readVarint() != 0);
     }
 }
