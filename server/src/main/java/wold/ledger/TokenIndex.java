@@ -51,9 +51,10 @@ final class TokenIndex {
         return usedSlotCount > slotCount * 0.65 || records.getTail() - baseOffset > offsetMask / 4 * 3L;
     }
 
-    /** Returns whether every record of the queue can be indexed. */
-    boolean hasRoomForAll() {
-        long maxNewCount = (records.getTail() - Math.max(indexedOffset, records.getHead())) / TokenLedger.HEADER_WORDS;
+    /** Returns whether all {@code recordCount} records of the queue can be indexed. */
+    boolean hasRoomForAll(long recordCount) {
+        long unindexedWordCount = records.getTail() - Math.max(indexedOffset, records.getHead());
+        long maxNewCount = Math.min(recordCount, unindexedWordCount / TokenLedger.HEADER_WORDS);
         return usedSlotCount + maxNewCount < slotCount * 0.85 && records.getTail() - baseOffset <= offsetMask;
     }
 

@@ -121,6 +121,20 @@ class TokenLedgerTest {
     }
 
     @Test
+    void finishesReplacingTheIndexOfRecordsWithInlineOutcomes() {
+        Random random = new Random(1);
+        int rebuildStepCount = 0;
+        for (int count = 1; count <= 100_000; count++) {
+            ledger.addRecord(createDigest(random), createDigest(random), new byte[TokenLedger.MAX_INLINE_BYTES]);
+            if (count % 100 == 0) {
+                ledger.indexNewRecords();
+                rebuildStepCount += pool.rebuildCount;
+            }
+        }
+        assertThat(rebuildStepCount).isBetween(1, 4);
+    }
+
+    @Test
     void keepsLargeOutcomesOutOfMemory() {
         Random random = new Random(1);
         for (int count = 0; count < 100; count++) {
