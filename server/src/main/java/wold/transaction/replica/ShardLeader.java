@@ -22,7 +22,7 @@ import wold.transaction.protocol.Position;
 import wold.transaction.support.SweepList;
 
 /**
- * A serving leader for one term: its log, and the part of its tail state that is not in the loop's shared tables.
+ * A serving leader for one term: its log, and the attempts, marks and fences of its tail state.
  * Nearly every message finds its shard cold in the CPU cache, so the common case reads this one object.
  */
 public final class ShardLeader extends LeaderLog {
