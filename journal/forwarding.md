@@ -69,4 +69,4 @@ and 22 gave 148,963/s and 99.32% with a period of 4.5 ms. The per-shard watermar
 
 The limit was then bytes, not packets. Each leader's single tunnel thread was 85% busy with 130 MB/s, and a TCP round
 trip inside the site took 13 to 23 ms. That led to compressing frames. [scaling.md](scaling.md) and
-[thousand-machines.md](thousand-machines.md) have the larger clusters.
+[thousand-machines.md](thousand-machines.md) have the larger clusters, and [site-grid.md](site-grid.md) the grid that replaced these relays.

@@ -1,5 +1,7 @@
 # Preparing for 1,000 one-core machines
 
+The dedicated relays of this entry have been replaced by [a grid of machines](site-grid.md).
+
 ## Problem
 
 The target is 900 servers with one core, 4 GiB and three nodes each, and 100 generators: 2,700 nodes for 1,024 shards. A run

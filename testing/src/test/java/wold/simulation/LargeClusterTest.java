@@ -88,6 +88,9 @@ class LargeClusterTest {
             }
         }
         assertThat(commitOnEveryShard("entry nodes dead")).isLessThan(5 * SECOND);
+        // Requests pass their exit nodes until the gateway suspects its entry nodes.
+        scheduler.runFor(2 * SECOND);
+        assertThat(commitOnEveryShard("entry nodes suspected")).isLessThan(5 * SECOND);
     }
 
     private TableDefinition formCluster() {
