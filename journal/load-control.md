@@ -25,6 +25,8 @@ after a takeover, and three lag averages. `OverloadTest` runs it in the simulato
 | Always newest first | Not built. After a pause of 100 ms at two thirds of the capacity, the oldest write would wait for 300 ms instead of 100 |
 | Gains of 5 and 10, and a fixed rise of 2 per second | In the simulator, goodput per 250 ms swung from 7,000 to 18,000/s around 12,500 |
 | **Gains of 3 and 5, an accelerating rise, anti-windup** | 7,300 to 16,000/s in the first 2 s at three times the capacity, then 11,400 to 14,000. Anti-windup alone shortened the time until no first attempt was refused from 1.0 to 0.75 s |
+| A target delay of 80 or 100 ms instead of 40 | Alternating every 6 s on four cores: 53,800 against 52,400/s, within the noise. In the simulator, 1% more with 2 items and 1% less with 25 |
+| **Reverted** (46f7263): raise the level by the ratio by which the throughput has fallen | In the simulator, goodput rose by 1%, but recovery from a threefold overload took 1.4 s instead of 0.7 |
 
 The two budget rows are exploratory: periods of 4 s in one run, 45,000/s offered to three one-loop nodes on three cores of a busy machine.
 
@@ -59,6 +61,28 @@ So the gateway now waits out most of the retry hint before it sends the refusal 
 connection that waits. The extra cost of HTTP/1.1 in general is the same kernel time: of the 10.5% of a leader's loop that
 responses took, about a tenth was outside Netty's write and its system call. We found nothing worth cutting.
 
+### With TLS on real machines
+
+On three four-core servers, goodput at 1.5 times the sustained rate fell to two thirds of it within 6 s. Two 6 s profiles of the leader's loops:
+
+| share of the loops' time | near the sustained rate | at 1.5 times that |
+| --- | --- | --- |
+| Its own gateway: sockets, TLS, parsing and responses | 39% | 62% |
+| of which TLS handshakes | under 2% | at least 9% |
+
+A refusal costs that node most of what it costs to receive and answer a commit, and an excess transaction is refused 1.7 times. Each delayed
+refusal also holds a connection, so the clients' pools grow by thousands of handshakes. We found no remedy inside the node:
+
+| option | why it was not built |
+| --- | --- |
+| Refuse at the other sites' gateways first, or at the leader's first | Calculated from the profile's unit costs, all three orders give 20,000 to 23,000/s |
+| A shorter delay | It saves handshakes once, and adds up to four refusals to each excess transaction |
+| Fewer handshakes while the node refuses requests | `/ready` needs a handshake too, and cannot be recognized before it |
+
+Part of the first measurements was the generator's fault. When a node closed one new connection, it failed all requests that waited for
+any connection, and moved them to other sites. Without that, on two cores, requests without a reply fell from 739,000 to 3,300, and goodput at
+21,000/s rose from 16,600 to 20,300/s (one exploratory run each).
+
 ## Connections
 
 The listener accepted one connection per iteration, and now accepts 256. A loop starts 64 of them per iteration, or 4 with TLS.
@@ -75,13 +99,14 @@ a shard, or sees that no other node serves: 20.8 s.
 
 **Goodput on such nodes was still under 10% at 17 s after that commit.** They skip the warm-up. In a profile, the compilers took 56% of
 the leader's core, and about half of the loop's remaining time went to connections whose clients had timed out. Compiling ahead of
-time would be the next design.
+time would be the next design. [restart.md](restart.md) has the work on larger nodes.
 
-## Results on 12 cores
+## First results on 12 cores
 
-[docs/overload.md](../docs/overload.md#measurements) has the table. Its `wold` rows for the standard mix, 25 and 100 items measured 5721c18, and
-the others 70e0f25. Between these commits, stock clients' goodput in a threefold overload rose from 24,700/s to 88,700 and 92,300/s, and
+Between 5721c18 and 70e0f25, stock clients' goodput in a threefold overload rose from 24,700/s to 88,700 and 92,300/s, and
 refusals fell from 3,800,000 to 460,000. The delayed refusals were not measured apart from the other changes, the generator's included.
 
-Two results miss their targets, and neither was profiled: the recovery with 2 KB items in one of two runs, and the restart.
-With 2 KB items, the suspect is the refusal of all writes while checkpoints lag, which bypasses the queue.
+Three results missed their targets: the recovery with 2 KB items ([checkpoint-pacing.md](checkpoint-pacing.md)), the restart
+([restart.md](restart.md)), and 96% on time with `--variant single-table` at 95,000/s. The last was an overload on a contended host. That variant has more
+participants, and in one profile of each at 36,000/s the leader's loops took 35.0 µs per transaction against 30.7. The difference was in
+the handling of prepares and votes.
