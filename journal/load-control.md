@@ -25,7 +25,7 @@ after a takeover, and three lag averages. `OverloadTest` runs it in the simulato
 | Always newest first | Not built. After a pause of 100 ms at two thirds of the capacity, the oldest write would wait for 300 ms instead of 100 |
 | Gains of 5 and 10, and a fixed rise of 2 per second | In the simulator, goodput per 250 ms swung from 7,000 to 18,000/s around 12,500 |
 | **Gains of 3 and 5, an accelerating rise, anti-windup** | 7,300 to 16,000/s in the first 2 s at three times the capacity, then 11,400 to 14,000. Anti-windup alone shortened the time until no first attempt was refused from 1.0 to 0.75 s |
-| A target delay of 80 or 100 ms instead of 40 | Alternating every 6 s on four cores: 53,800 against 52,400/s, within the noise. In the simulator, 1% more with 2 items and 1% less with 25 |
+| A target delay of 80 or 100 ms instead of 40 | Alternating every 6 s in three overloads of two minutes: 53,800 against 52,400/s, 52,100 against 52,700, and with stock clients 38,100 against 37,500. In the simulator, 1% more with 2 items and 1% less with 25 |
 | **Reverted** (46f7263): raise the level by the ratio by which the throughput has fallen | In the simulator, goodput rose by 1%, but recovery from a threefold overload took 1.4 s instead of 0.7 |
 
 The two budget rows are exploratory: periods of 4 s in one run, 45,000/s offered to three one-loop nodes on three cores of a busy machine.
