@@ -88,4 +88,4 @@ so only the simulation above isolates the detector's gain. The runs, in order:
   interval. Without any failover it lies 200 to 290 ms after the start of its measurement, at 60,000/s. A base timeout of 200 ms would gain 50 ms, but
   make pauses of 300 ms cause elections, and was not tried.
 - **A resumed node causes errors for 2 to 3 s**, and one that was isolated causes none. Presumably it refuses clients while it reads the backlog in its
-  sockets. That was not profiled, and neither was the run with 99.79%.
+  sockets. That guess was wrong: see [node-return.md](node-return.md).

@@ -65,7 +65,7 @@ Means of the six leaders over two minutes, at 25,000 transactions/s each:
 a p90 of 95 to 150, and a hot item is busy for 10 holds a second. At 60% utilization, on 80 cores, the same code had 98.8%. The loops' profile is flat: no method has over 3%.
 
 After the site cut, three new leaders were offered twice their capacity while they compiled the leader's code. Two of the pipelined cluster's logged over 90 stalls each, and goodput was
-about half of what their cores should give. That was not profiled.
+about half of what their cores should give. [site-loss-at-peak.md](site-loss-at-peak.md) has the causes.
 
 ## Relays
 

@@ -16,7 +16,8 @@ RocksDB, which receives each checkpoint as one sorted file.
   rows in order. Overwriting in place would save only about a quarter of the space.
 - **No engine snapshots.** A frozen buffer enters the engine only after the reads that started before the freeze. That one
   rule also keeps a slow load from restoring a stale value.
-- **A write admits a row to the cache only until the cache first fills**, so event rows cannot displace accounts.
+- **A write admits a row to the cache only until the cache first fills**, so event rows cannot displace accounts. That
+  [froze a follower's cache](site-loss-at-peak.md), so updates are now admitted later too.
 - **An install fills a new generation**, and all waiting installs share one flush. Ingesting a file per shard would have
   made 1,025 sorted runs.
 

@@ -288,8 +288,7 @@ public final class RequestRouter {
             if (elapsedMillis < getResendMillis(pending.request) * Math.min(pending.sendCount, 2L)) {
                 return;
             }
-            // A change of the target resends all of the shard's messages, so a leader that is only slow must not cause
-            // one.
+            // A change of the target resends all of the shard's messages, which would slow a busy leader further.
             if (pending.sendCount > 1
                     && !contacts.hasAnsweredSince(pending.shard, services.timers.getNowMillis() - elapsedMillis)) {
                 router.recordTimeout(pending.shard, pending.targetId);
