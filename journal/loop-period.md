@@ -144,6 +144,7 @@ sites a and c stayed at 3 ms and site b at 200 µs, with the cores 52% busy: too
 
 Commit 10b1275 gives a node without leaders a minimum of 500 µs, raises the threshold to 78%, makes all nodes of a machine sample the same
 intervals, and gives a local node six loops. A node with busy link threads keeps the earlier values, because [its cycle](loop-cycle.md) needs the long period.
-[measurements.md](measurements.md) has the result.
+[In turn with 388258d](measurements.md#46db879-against-388258d), no node left its minimum period at 70,000/s, where the earlier commit had a split in every run.
+The cores were then 75 to 78% busy, so the followers' minimum became 600 µs.
 
 `LoopPacer`'s growth with the wait for a core stays a separate signal. It is per thread, and only it takes a node that shares a core beyond 3 ms.

@@ -3,9 +3,32 @@
 [The manual](../docs/benchmarks.md) has the current figures. This page has their remaining details, and then the figures
 that they replaced.
 
+## `46db879` against `388258d`
+
+Default settings, which give five loops at `388258d` and six at `46db879`. Three runs in turn on new clusters, with 2,000,000 members: 70,000/s for 9 s, then 140,000/s for 12 s.
+The guest had EPYC cores of family 25; others have family 26. Every audit passed.
+
+| | `388258d` | `46db879` |
+| --- | --- | --- |
+| 70,000/s: p50 at site a (ms) | 61.9, 49.2, 55.3 | 44.5, 44.8, 45.1 |
+| at site b | 58.2, 51.3, 52.0 | 44.3, 44.5, 44.8 |
+| at site c | 73.2, 71.5, 72.1 | 64.3, 64.5, 64.8 |
+| 140,000/s: within 1 s (%) | 99.947, 99.605, 99.959 | 99.997, 99.998, 99.997 |
+| hot transactions within 1 s (%) | 97.3, 93.2, 97.9 | 99.84, 99.90, 99.84 |
+| p99 (ms) | 283, 771, 272 | 188, 194, 191 |
+| CPU µs | 65.2, 67.3, 64.4 | 65.1, 69.4, 65.8 |
+| of which the leader's loops | 29.6, 31.0, 29.4 | 30.9, 32.8, 31.3 |
+| both followers' loops | 22.6, 23.5, 22.6 | 24.8, 26.7, 25.2 |
+| the checkpoint threads | 6.0, 5.9, 6.3 | 4.8, 5.3, 4.9 |
+| the leader's collector | 3.2, 3.2, 3.0 | 1.1, 1.1, 1.1 |
+| The leader's iterations per second | 1,330, 1,193, 1,300 | 1,931, 1,898, 1,892 |
+
+**The CPU per transaction did not fall.** Five loops are saturated at this rate, so they batch more, and send the followers fewer frames. With equal
+loops and an equal period, [side by side](replica-cpu.md#method), a transaction went from 72.5 to 67.3 µs (one exploratory run at 17,000/s).
+
 ## `8efdfd4`: five and seven loops
 
-[The manual's command](../docs/benchmarks.md#purchases), alternating on new clusters. Each cluster ran 60,000/s and then the higher rate.
+3,000,000 members, 15 s at the lower rate and 20 s at the higher, alternating on new clusters. Each cluster ran 60,000/s and then the higher rate.
 Every audit passed, and the vCPUs waited under 2 s for the host in each run.
 
 | loops | rate | goodput | within 1 s (%): all, hot | p50 at a, b, c (ms) | p99: all, hot (ms) | CPU µs |

@@ -4,7 +4,8 @@
 
 At 388258d a transaction cost 60 to 65 µs, of which Raft, the log, the row cache, the write buffers, checkpoints, expressions, the
 collector and the loops' own work took about half ([cpu-per-transaction.md](cpu-per-transaction.md)). The aim for these stages was 8 µs less.
-**It was missed: the changes below gain about 2 µs**, nearly all of it in checkpoints.
+**It was missed: the changes below gain about 1 µs.** [On 12 cores](measurements.md#46db879-against-388258d) the three checkpoint threads went from 6.0 to 4.9 µs,
+and the loops showed no gain.
 
 ## Method
 
@@ -22,6 +23,7 @@ loops of equal builds then agree within 2%. Each row is one exploratory run, in 
 | The row cache prefetches every line of an entry, not three | 27f9b76, reverted in 45ae0ed | Reads 1.79 | 1.94, with the row above | Loss |
 | A write saves its first eight key bytes, and the sort is by radix | ce42399 | Sort 0.47, 0.52 | 0.23 to 0.32 | Kept |
 | No reference store for each message and row; fast paths for one-byte varints and for names | e019999, reverted in 2fdd22f | Loops 25.8, 12.8, 11.8 | 26.1, 12.8, 11.8 | No gain |
+| A period of 4 ms instead of 3 | configuration | Loops 24.7, 12.1, 11.1 | 24.0, 11.6, 10.7 | Not adopted: p50 rises by 3.6 ms |
 | A busy Raft log keeps its array; 2 KB items on nodes of 1.4 GiB | cbc1fb1, reverted in 474038b | Array growth 0.14; 18 marking cycles | 0.05; 17 | No gain |
 
 The sort matters more on a processor without AVX-512, where `Arrays.sort` took 0.4 µs on each node.

@@ -14,7 +14,7 @@ final class BasePeriod {
     /** The utilization that the busy period saves. The threshold is lowered by it, so that the period does not oscillate. */
     private static final double SAVED_UTILIZATION = 0.3;
     /** A transaction waits for fewer iterations of a follower than of a leader (journal/loop-period.md). */
-    private static final long MIN_FOLLOWER_PERIOD_NANOS = 500_000;
+    private static final long MIN_FOLLOWER_PERIOD_NANOS = 600_000;
     /** The change of {@code level} in one update, over the utilization's distance from the threshold. */
     private static final double GAIN = 5;
 

@@ -22,7 +22,7 @@ class BasePeriodTest {
     @Test
     void hasALongerMinimumWithoutLeaders() {
         BasePeriod period = new BasePeriod(new LoopTiming(200_000, 3_000_000, 0, 0, 0, 0));
-        assertThat(settlePeriod(period, 0.1, false, false)).isEqualTo(500_000);
+        assertThat(settlePeriod(period, 0.1, false, false)).isEqualTo(600_000);
         assertThat(settlePeriod(period, 0.1, false, true)).isEqualTo(200_000);
         assertThat(settlePeriod(period, 0.1, true, false)).isEqualTo(200_000);
     }
