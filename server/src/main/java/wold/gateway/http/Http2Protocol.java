@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.EmptyHttp2Headers;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
@@ -142,8 +143,13 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
     }
 
     /** Gives the frame reader its limits, and keeps the decoded list for the listener, whose argument is empty. */
-    private final class HeadersDecoder extends HeaderListDecoder {
+    private final class HeadersDecoder extends DefaultHttp2HeadersDecoder {
+        private final HpackDecoder decoder = new HpackDecoder();
         private @Nullable HeaderList headers;
+
+        HeadersDecoder() {
+            super(false, HttpSettings.MAX_HEADER_BYTES);
+        }
 
         @Override
         public Http2Headers decodeHeaders(int streamId, ByteBuf block) throws Http2Exception {
@@ -153,7 +159,7 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
                 throw Http2Exception.connectionError(Http2Error.ENHANCE_YOUR_CALM, "the connection was evicted");
             }
             HeaderList decoded = connection.getServer().acquireHeaders();
-            decodeBlock(streamId, block, decoded);
+            decoder.decodeBlock(streamId, block, decoded);
             headers = decoded;
             return EmptyHttp2Headers.INSTANCE;
         }

@@ -19,11 +19,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wold.gateway.header.HeaderName;
 
-class HeaderListDecoderTest {
+class HpackDecoderTest {
     private static final List<String> NAMES =
             List.of("authorization", "content-type", "www-authenticate", "x-a", "x-b", "x-" + "n".repeat(200));
 
-    private final HeaderListDecoder decoder = new HeaderListDecoder();
+    private final HpackDecoder decoder = new HpackDecoder();
     private final HeaderList decoded = new HeaderList();
 
     @ParameterizedTest
