@@ -65,6 +65,26 @@ public final class AdmissionPolicy {
         return refuseIf(connections.isExhausted(), Refusal.CONNECTIONS);
     }
 
+    /** Checks a new connection from which no loop iteration has started to read. */
+    public @Nullable Refusal checkQueuedConnection(long remainingNanos) {
+        return refuseIf(remainingNanos < 0, Refusal.CONNECTIONS);
+    }
+
+    public @Nullable Refusal checkStream(int openCount, int maxCount) {
+        return refuseIf(openCount >= maxCount, Refusal.HTTP2_STREAMS);
+    }
+
+    /**
+     * Refuses an open connection if {@code transfers} exceeds {@code percent} of its limit, and this loop has over half an
+     * even share of that.
+     */
+    public @Nullable Refusal checkTransfers(ByteBudget transfers, int percent, int loopCount) {
+        long maxBytes = transfers.getMaxBytes() * percent / 100;
+        return refuseIf(
+                2 * transfers.getViewBytes() * loopCount > maxBytes && transfers.getUsedBytes() > maxBytes,
+                Refusal.TRANSFER_MEMORY);
+    }
+
     /** A large buffer may fill only three quarters of the budget, so that bulk transfers cannot starve small requests. */
     public @Nullable Refusal checkHttpBuffer(ByteBudget buffers, int byteCount) {
         long maxBytes = byteCount <= SMALL_BUFFER_BYTES ? buffers.getMaxBytes() : buffers.getMaxBytes() / 4 * 3;

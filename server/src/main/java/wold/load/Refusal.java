@@ -5,6 +5,8 @@ import java.util.Locale;
 /** Every reason for which {@link AdmissionPolicy} refuses work. Peer messages carry the ordinals. */
 public enum Refusal {
     CONNECTIONS(Effect.DROP, "the node has no file descriptor or memory for the connection"),
+    HTTP2_STREAMS(Effect.DROP, "the connection has too many open streams"),
+    TRANSFER_MEMORY(Effect.DROP, "incomplete requests and unsent responses fill the node's buffers"),
     HTTP_MEMORY(Effect.THROTTLE, "the node's request and response buffers are full"),
     UNAUTHENTICATED_REQUESTS(Effect.THROTTLE, "too many unauthenticated requests are waiting"),
     SNAPSHOT_READS(Effect.THROTTLE, "too many snapshot pages are being read at a time"),
@@ -33,7 +35,7 @@ public enum Refusal {
         THROTTLE_WITH_HINT,
         /** Status 503, since a retry succeeds only after an operator's action. */
         UNAVAILABLE,
-        /** No response: the client connects again, or the peer resends its message. */
+        /** No response: the client retries, or the peer resends its message. */
         DROP
     }
 

@@ -2,6 +2,7 @@ package wold.gateway.http;
 
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import wold.load.AdmissionPolicy;
 import wold.runtime.Clock;
 
 /** Bounds what new connections cost one loop, and keeps the status pages reachable at the connection limit. */
@@ -19,12 +20,14 @@ final class ConnectionAdmission {
     private record Reservation(HttpConnection connection, long deadlineNanos) {}
 
     private final Clock clock;
+    private final AdmissionPolicy policy;
     private final long maxWaitNanos;
     private final ArrayDeque<PendingStart> pendingStarts = new ArrayDeque<>();
     private final ArrayDeque<Reservation> reservations = new ArrayDeque<>();
 
-    ConnectionAdmission(Clock clock, HttpSettings settings) {
+    ConnectionAdmission(Clock clock, HttpSettings settings, AdmissionPolicy policy) {
         this.clock = clock;
+        this.policy = policy;
         maxWaitNanos = TimeUnit.MILLISECONDS.toNanos(settings.clientTimeoutMillis());
     }
 
@@ -71,7 +74,8 @@ final class ConnectionAdmission {
 
     void closeExpiredConnections() {
         long nowNanos = clock.getNanos();
-        while (!pendingStarts.isEmpty() && pendingStarts.getFirst().deadlineNanos < nowNanos) {
+        while (!pendingStarts.isEmpty()
+                && policy.checkQueuedConnection(pendingStarts.getFirst().deadlineNanos - nowNanos) != null) {
             pendingStarts.removeFirst().connection.close();
         }
         while (!reservations.isEmpty() && reservations.getFirst().deadlineNanos < nowNanos) {

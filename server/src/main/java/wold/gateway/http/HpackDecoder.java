@@ -17,7 +17,7 @@ import wold.runtime.DecodingException;
 
 /**
  * Decodes one connection's header blocks (RFC 7541) into {@link HeaderList}s, without copying the values that are not
- * indexed. Netty decodes Huffman-coded strings. journal/gateway.md compares this with Netty's decoder.
+ * indexed. Netty decodes Huffman-coded strings. journal/libraries.md compares this with Netty's decoder.
  */
 final class HpackDecoder {
     private static final int INDEXED = 0x80;

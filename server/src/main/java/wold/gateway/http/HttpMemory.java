@@ -1,5 +1,8 @@
 package wold.gateway.http;
 
+import org.jspecify.annotations.Nullable;
+import wold.load.AdmissionPolicy;
+import wold.load.Refusal;
 import wold.runtime.ByteBudget;
 
 /** One loop's view of the memory budgets of a node's client connections. */
@@ -46,10 +49,9 @@ public final class HttpMemory {
         transfers.addBytes(deltaBytes);
     }
 
-    /** Returns whether transfers exceed {@code percent} of their limit, and this loop has over half an even share of that. */
-    boolean exceedsTransferLimit(int percent) {
-        long maxBytes = transfers.getMaxBytes() * percent / 100;
-        return 2 * transfers.getViewBytes() * loopCount > maxBytes && transfers.getUsedBytes() > maxBytes;
+    @Nullable
+    Refusal checkTransfers(AdmissionPolicy policy, int percent) {
+        return policy.checkTransfers(transfers, percent, loopCount);
     }
 
     ByteBudget getConnectionBudget() {

@@ -59,7 +59,7 @@ public final class HttpServer {
         this.settings = settings;
         this.policy = policy;
         this.handler = handler;
-        connectionAdmission = new ConnectionAdmission(clock, settings);
+        connectionAdmission = new ConnectionAdmission(clock, settings, policy);
         timers = new TimerWheel(clock);
         responseHeaders = new ResponseHeaders(firstRequestId, clock.getWallMillis());
         http1Heads = new HeadCache(responseHeaders, responseHeaders::encodeHttp1Head);
@@ -134,12 +134,12 @@ public final class HttpServer {
      * {@link HttpConnection#getTransferByteTicks}. It may close the connection that calls it.
      */
     void evictConnectionsIfFull() {
-        if (memory.exceedsTransferLimit(100)) {
+        if (!connections.isEmpty() && memory.checkTransfers(policy, 100) != null) {
             List<HttpConnection> candidates = new ArrayList<>(connections);
             candidates.sort(Comparator.comparingLong(HttpConnection::getTransferByteTicks));
-            while (!candidates.isEmpty() && memory.exceedsTransferLimit(EVICTION_TARGET_PERCENT)) {
+            do {
                 candidates.removeLast().closeAndRelease();
-            }
+            } while (!candidates.isEmpty() && memory.checkTransfers(policy, EVICTION_TARGET_PERCENT) != null);
         }
     }
 

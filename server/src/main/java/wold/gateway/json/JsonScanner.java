@@ -17,7 +17,7 @@ import wold.runtime.AsciiScans;
 
 /**
  * The tokens of a JSON text, read in place. A string of plain ASCII is a slice of the input; Jackson decodes all others.
- * journal/gateway.md compares this with Jackson's parser.
+ * journal/libraries.md compares this with Jackson's parser.
  */
 final class JsonScanner {
     static final int END_OF_INPUT = -1;

@@ -8,14 +8,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import wold.load.AdmissionPolicy;
 import wold.load.PolicyFixture;
+import wold.load.Refusal;
 import wold.runtime.ManualClock;
 
 class ConnectionAdmissionTest {
     private final ManualClock clock = new ManualClock();
-    private final HttpServer server = new HttpServer(
-            clock, 0, HttpSettings.DEFAULT, new HttpMemory(1 << 20, 1), PolicyFixture.createPolicy(), null);
-    private final ConnectionAdmission admission = new ConnectionAdmission(clock, HttpSettings.DEFAULT);
+    private final AdmissionPolicy policy = PolicyFixture.createPolicy();
+    private final HttpServer server =
+            new HttpServer(clock, 0, HttpSettings.DEFAULT, new HttpMemory(1 << 20, 1), policy, null);
+    private final ConnectionAdmission admission = new ConnectionAdmission(clock, HttpSettings.DEFAULT, policy);
     private final List<HttpConnection> connections = Stream.generate(
                     () -> new HttpConnection(server, new EmbeddedChannel()))
             .limit(100)
@@ -35,6 +38,7 @@ class ConnectionAdmissionTest {
         assertThat(connections)
                 .filteredOn(connection -> connection.getChannel().isOpen())
                 .hasSize(startedIndexes.size());
+        assertThat(policy.getRefusalCounts()).containsEntry(Refusal.CONNECTIONS, 95L);
     }
 
     @Test
