@@ -21,17 +21,23 @@ final class MemorySnapshotFault {
     private static final long STAMP_EXCHANGE_NANOS = 3 * SECOND;
 
     private static final long SYNC_NANOS = 50 * MILLISECOND;
+    private static final long BACKLOG_TIMEOUT_NANOS = 240 * SECOND;
 
     private MemorySnapshotFault() {}
+
+    /** With short round trips, the clients can write more than a small catch-up window sends within the liveness timeout. */
+    static void waitForBacklog(SimulatedCluster cluster, ClusterInspector inspector) {
+        if (cluster.settings.hasSmallLimits() && Collections.min(cluster.settings.siteDelayNanos()) < 5 * MILLISECOND) {
+            cluster.scheduler.runUntil(
+                    BACKLOG_TIMEOUT_NANOS,
+                    () -> inspector.findUnsettledShard(true).isEmpty(),
+                    () -> "a replica did not catch up after a memory snapshot");
+        }
+    }
 
     /** Returns when the fault has ended. Injects none if the cluster is still recovering from earlier faults. */
     static void injectFault(SimulatedCluster cluster, ClusterInspector inspector) {
         Scheduler scheduler = cluster.scheduler;
-        // With such short round trips, the clients would write more than a small catch-up window sends before the
-        // liveness timeout.
-        if (cluster.settings.hasSmallLimits() && Collections.min(cluster.settings.siteDelayNanos()) < 5 * MILLISECOND) {
-            return;
-        }
         scheduler.runFor(SECOND);
         List<SimulatedLoop> loops = cluster.listLoops();
         if (!inspector.isEveryReplicaCurrent()) {

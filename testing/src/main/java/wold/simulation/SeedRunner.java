@@ -79,13 +79,17 @@ final class SeedRunner {
         scheduler.printTrace(() -> "== liveness phase");
         faults.stopFaults();
         simulation.firstFaultNanos = faults.getFirstFaultNanos();
-        if (!plan.losesMachines() && !plan.changesMembers() && scheduler.drawChance(0.15)) {
+        boolean hasMemorySnapshot = !plan.losesMachines() && !plan.changesMembers() && scheduler.drawChance(0.15);
+        if (hasMemorySnapshot) {
             MemorySnapshotFault.injectFault(cluster, simulation.inspector);
         }
         workload.stopClients();
         conflictModes.stopChanges();
         snapshots.stopClients();
         scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, workload::isIdle, () -> "a request has no outcome");
+        if (hasMemorySnapshot) {
+            MemorySnapshotFault.waitForBacklog(cluster, simulation.inspector);
+        }
         scheduler.runUntil(
                 LIVENESS_TIMEOUT_NANOS,
                 () -> operator.getLeavingMachines().isEmpty(),
