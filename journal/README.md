@@ -85,6 +85,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [forwarding](forwarding.md): Messages take indirect paths, so that a node has few links.
 - [thousand-machines](thousand-machines.md): Relays, collectors and small nodes for 1,000 one-core machines.
 - [site-grid](site-grid.md): A grid of machines replaces dedicated relays; the packet roofline.
+- [four-billion-items](four-billion-items.md): The limits that the full data size showed, and the runs on 96 machines.
 - [forty-eight-cores](forty-eight-cores.md): The layouts and settings that were tried for 150,000/s on 48 cores.
 - [scale-runs](scale-runs.md): The runs of 0.1.0 on 6 to 1,000 machines, and its sizing figures.
 
