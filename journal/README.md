@@ -44,6 +44,8 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [lost-disks](lost-disks.md): A quorum of empty or old disks cannot elect a leader.
 - [failure-detection](failure-detection.md): One failure detector, whose timeout falls again after a stall.
 - [failover](failover.md): A warm-up compiles the code of a failover before it is needed.
+- [site-loss-at-peak](site-loss-at-peak.md): Followers cache the working set, and a backlog waits at the gateways during an election.
+- [node-return](node-return.md): A returning node takes clients only when it can serve them, and leaders slowly.
 - [stable-leadership](stable-leadership.md): Timeouts and the site order adapt to slow machines.
 - [dead-node](dead-node.md): One dead leader node moves all leaders to the second site.
 - [leader-shedding](leader-shedding.md): A saturated node sheds leaders, and a lasting imbalance lowers its weight.
