@@ -65,6 +65,6 @@ class RunResultTest {
                         "sustained=false count=2 within_1s_pct=50.000",
                         "attempts_per_commit=1.500 cpu_us_per_transaction=100.0");
         assertThat(sum.measurements().timeline().formatCsv(5000, 1000))
-                .contains("\n5200,-0.8,0,10,40,40,40,0,0,200,0,0,0,0,40\n");
+                .contains("\n5200,-0.8,0,10,40,40,40,0,0,200,0,0,0,0,40,200\n");
     }
 }
