@@ -158,6 +158,8 @@ The control plane's priority queue of timers was replaced by the timer wheel. Ra
 stay apart: they share only the technique, and a common loop would need an interface call per object, which lengthens the
 loops whose misses must overlap.
 
+[in-flight-state.md](in-flight-state.md) has the changes after these.
+
 ## Not tried
 
 The estimates come from profiles. None exceeds 0.6 µs:

@@ -67,45 +67,39 @@ about 13 ms to the median latency. Below its threshold the cost hardly changed: 
 
 ## Where the time goes
 
-Commit 6f17da2 on one machine at 110,000/s, with 6,000,000 members, sampled every 4 ms for 30 s and grouped by
-[`summarize_stages.py`](experiments/summarize_stages.py). A compaction ran for 21 to 28 s of that time, depending on the
-site, so the total is above the 79 µs of a whole run. The columns for earlier commits are one profile each, at 80,000/s
-and 70,000/s and hours apart; differences under 20% may be the host's. The limit is the warm unit cost from the roofline, or
-from the stage's own microbenchmark, where there is one. Stages at twice their limit or more are bold.
+One exploratory profile of 8f81f1e, on a third of the 12-core setup: three nodes of two loops on four cores, 48 shards, 500,000 members and
+40,000/s, of which 98.9% finished within 1 s. It was sampled every 2 ms for 12 s and grouped by
+[`summarize_stages.py`](experiments/summarize_stages.py). On 12 cores at 125,000/s, 3e9bfb4 took 61 to 67 µs in all ([in-flight-state.md](in-flight-state.md)).
 
-| stage | site a | site b | site c | total µs | at 0ae9309 | at d4fc8ff | warm limit |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| commit protocol | 15.1 | 2.4 | 2.2 | **19.6** | 27.0 | 32.5 | 5.5 ([commit-path-cpu.md](commit-path-cpu.md#the-warm-limit)) |
-| checkpoint and compaction | 5.3 | 5.7 | 6.2 | 17.2 | 21.7 | 17.5 | none; RocksDB's steady cost is 14 to 20 ([item-store.md](item-store.md#the-remaining-cpu-cost)) |
-| Raft | 4.3 | 2.0 | 1.9 | **8.1** | 10.6 | 15.0 | 3.9 ([raft-core.md](raft-core.md)) |
-| row cache and write buffer | 3.3 | 1.3 | 1.6 | 6.3 | 8.6 | 6.8 | not measured |
-| loop wake-up, poll and socket reads | 1.7 | 2.1 | 2.1 | 5.9 | 15.3 | 14.8 | falls with the batch size |
-| items and expressions | 2.4 | 0.9 | 0.9 | **4.2** | 5.2 | 7.3 | 2.0 ([gateway.md](gateway.md#limits-for-equal-work)) |
-| JSON and validation | 1.3 | 1.2 | 1.2 | 3.7 | 6.4 | 8.5 | 3.5 (the same page) |
-| SigV4 | 1.1 | 1.0 | 1.0 | 3.1 | 4.4 | 3.6 | 2.5 (the same page) |
-| peer frames | 1.8 | 0.6 | 0.7 | 3.0 | 5.7 | 8.0 | not measured |
-| collector and compiler | 2.5 | 0.1 | 0.2 | 2.8 | 2.9 | 2.6 | |
-| client sockets | 1.0 | 0.9 | 0.9 | 2.8 | 7.2 | 8.3 | falls with the batch size |
-| peer sockets | 1.4 | 0.7 | 0.7 | 2.8 | 6.6 | 7.1 | falls with the batch size |
-| HTTP/2 framing | 0.8 | 0.7 | 0.7 | 2.2 | 5.1 | 5.8 | not measured |
-| log write and sync | 0.7 | 0.7 | 0.7 | 2.1 | 4.4 | 5.8 | 2.1 at one sync per millisecond; it now syncs less often |
-| ledger | 1.0 | 0.3 | 0.3 | **1.6** | 2.4 | 2.9 | 0.7 ([commit-path-cpu.md](commit-path-cpu.md#the-warm-limit)) |
-| total | 43.6 | 20.7 | 21.3 | 85.5 | 133.5 | 146.5 | |
+The earlier columns are one profile each on 12 cores, at 110,000/s, 80,000/s and 70,000/s. Differences under 20% may be the host's. The limit is the
+warm unit cost from the roofline, or from the stage's own microbenchmark. Stages at twice their limit or more are bold.
 
-The limits for JSON, SigV4 and items were 2.9, 2.1 and 1.0 in earlier tables, for one purchase instead of the workload's mean
-transaction. Peer frames are compressed only between machines, which would add 3.6 µs on the leader and 1 µs on each follower.
+| stage | site a | site b | site c | total µs | at 6f17da2 | at 0ae9309 | at d4fc8ff | warm limit |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| commit protocol | 9.7 | 1.4 | 1.6 | **12.7** | 19.6 | 27.0 | 32.5 | 5.5 ([commit-path-cpu.md](commit-path-cpu.md#the-warm-limit)) |
+| loop wake-up, poll and socket reads | 2.4 | 2.4 | 2.3 | 7.1 | 5.9 | 15.3 | 14.8 | falls with the batch size |
+| log write and sync | 1.7 | 1.7 | 1.7 | **5.1** | 2.1 | 4.4 | 5.8 | 2.1 on 12 cores; here a sync serves a third as many transactions |
+| row cache and write buffer | 2.5 | 1.4 | 1.1 | 5.0 | 6.3 | 8.6 | 6.8 | not measured |
+| client sockets | 1.3 | 1.4 | 1.3 | 4.0 | 2.8 | 7.2 | 8.3 | falls with the batch size |
+| checkpoint and compaction | 1.4 | 1.3 | 1.3 | 4.0 | 17.2 | 21.7 | 17.5 | none; this run is too short for steady compaction ([storage-engine.md](storage-engine.md)) |
+| peer sockets | 1.9 | 1.0 | 1.1 | 3.9 | 2.8 | 6.6 | 7.1 | falls with the batch size |
+| items and expressions | 2.2 | 0.7 | 0.7 | 3.6 | 4.2 | 5.2 | 7.3 | 2.0 ([gateway.md](gateway.md#limits-for-equal-work)) |
+| JSON and validation | 1.3 | 1.1 | 1.0 | 3.4 | 3.7 | 6.4 | 8.5 | 3.5 (the same page) |
+| Raft | 1.4 | 0.7 | 0.9 | 3.0 | 8.1 | 10.6 | 15.0 | 3.9 ([raft-core.md](raft-core.md)) |
+| SigV4 | 1.0 | 0.9 | 0.9 | 2.8 | 3.1 | 4.4 | 3.6 | 2.5 ([gateway.md](gateway.md#limits-for-equal-work)) |
+| collector and compiler | 1.6 | 0.4 | 0.6 | 2.6 | 2.8 | 2.9 | 2.6 | |
+| HTTP/2 framing | 0.7 | 0.7 | 0.7 | 2.2 | 2.2 | 5.1 | 5.8 | not measured |
+| peer frames | 1.0 | 0.3 | 0.3 | 1.5 | 3.0 | 5.7 | 8.0 | not measured |
+| ledger | 0.5 | 0.2 | 0.2 | 0.9 | 1.6 | 2.4 | 2.9 | 0.7 ([commit-path-cpu.md](commit-path-cpu.md#the-warm-limit)) |
+| total | 30.6 | 15.6 | 15.7 | 61.9 | 85.5 | 133.5 | 146.5 | |
+
+Peer frames are compressed only between machines, which would add 3.6 µs on the leader and 1 µs on each follower.
 
 ## Conclusions
 
-The cost at the sustained rate is now below 97 µs, the best peer's figure. **The targets of 48 µs and 140,000/s are missed.**
+The cost is below 97 µs, the best peer's figure. **The target of 48 µs is missed.**
 
-1. Four stages are at twice their limit or more. At their limits they would give back 21 µs, which leaves 64 µs of this
-   profile. So tuning these stages cannot reach 48 µs.
-2. The commit protocol is the largest gap, with 14 µs. Its profile is flat: the largest method, a lookup in the in-flight
-   tables, has 1.5 µs. [Removing whole parts](commit-path-cpu.md#what-removing-a-part-would-save) saved at most 13% each on the leader.
-3. Checkpoints and compactions take 17 µs, of which 11 are RocksDB's compaction threads and 3.8 its file writer. No option
-   reduced that cost per row. A compaction no longer causes an overload.
-4. The stages that are paid per loop iteration fell from 34 to 14 µs. A period above 3 ms would shrink them further, but hot
-   merchants already fall to 99.6% within 1 s at this rate.
-5. The nodes use 8.7 of the 12 cores at 110,000/s, and the leader's five loops use 3.6 to 4.0 of their five. Those loops are
-   the resource nearest to saturation. No higher rate was run for three minutes.
+1. The commit protocol is still the largest gap, with 7 µs. Its profile is flat, and [no remaining design](in-flight-state.md#not-built)
+   is estimated at over 2 µs.
+2. The stages that are paid per loop iteration (wake-up, both kinds of sockets, the log) take 20 µs here. A longer period would shrink them, at a cost in latency.
+3. With every stage that has a limit at that limit, this profile would still have 49 µs.
