@@ -165,7 +165,7 @@ Reading showed that a claim could also outlive its entry and meet another payloa
 The first model failed in about one of 3,000 seeds, for a reason that no node can detect. Its new process equals a crash at the instant of the
 snapshot, and lacked entries that the suspended one had received, but not written. The restored follower synced those and inferred their commit, before
 any message. A real machine continues and syncs them, so the model now delivers nothing to it for 50 ms before the snapshot. The manual states the limit.
-One of 3,400 further snapshots exceeded the liveness timeout while a catch-up progressed at the seed's 13 KB/s. Seeds with small limits and delays under 5 ms draw no snapshot.
+One of 3,400 further snapshots exceeded the liveness timeout while a catch-up progressed at the seed's 13 KB/s. Seeds with small limits and delays under 5 ms therefore get 240 s for that catch-up.
 
 ## An exiting process that seemed to run again
 
@@ -181,3 +181,34 @@ for 516 of 1,500 exiting shells. Ignoring truncated arguments left 61, and recog
 | --- | --- | --- |
 | 3%, through random nodes | 3 | 3 of 4 |
 | 5%, both through one node | 6 | 4 of 4 |
+
+## Review of the rewritten commit path, routing, storage and load control
+
+The whole diff of the server from 388258d was read, with attention to what the simulator does not run. It had two defects.
+Neither gave a wrong answer. Each test failed before its fix.
+
+| defect | cause | test |
+| --- | --- | --- |
+| No row file of 388258d opened | A flag was appended to the footer within one data format. It is now optional. No test opened a file of an earlier build of this engine | `FileFooterTest` |
+| With outcomes above about 60 bytes, the stepwise replacement of a token index never finished | The bound on unindexed records assumed empty outcomes. Each step discarded the new index and began again, until the old one was full and the loop stalled for a whole rebuild: 163 steps instead of at most 4 | `TokenLedgerTest.finishesReplacingTheIndexOfRecordsWithInlineOutcomes` |
+
+| suspicion | check | result |
+| --- | --- | --- |
+| Marks, shared marks and votes now share one index, and the simulator's few keys never collide | 600 seeds with the hashes of items, attempts and tokens masked to two bits | Passed |
+| Other stored data no longer opens | Three nodes of 7f39cdd, and of 388258d, took 87,000 items and stopped. The new build started on their disks, and 50 tokens were resent | Equal digests of all items, so nothing applied twice |
+| A transaction that waits at its gateway during an election is reported as refused, although an earlier send may apply | Reading | `mayHaveStarted` is set before the wait |
+| A sweep makes `tentativeMarkCount` skip a vote | Reading | The count can only be too high, which repeats a report |
+
+The key of a claim changed, so the claims that 388258d recorded in its last ten minutes are not found. Release 0.1.0 has none.
+
+### Changed tests
+
+| change | assessment |
+| --- | --- |
+| The mutation `MARKER_SEAL` moved to the simulator | **Weaker:** nothing showed any more that a test notices a real node without the seal. Restored as `MARKER_SEAL_ON_REAL_FILES` |
+| After a liveness timeout, seeds with small limits and short delays drew no memory snapshot | **Weaker:** that removed their safety checks too. They draw it again, and only the catch-up has a longer timeout. 1,261 forced snapshots in such seeds passed, 715 of them with the ordinary timeout. The seed that had timed out was not rerun |
+| A machine receives nothing for 50 ms before its memory snapshot | It excludes a crash at that instant, which the [manual](../docs/guarantees.md#undetectable-faults) lists as undetectable. 388258d simulated no memory snapshot |
+| `PipelinedReadTest` no longer requires a delay of 160 ms | As strict. A delay now ends at a multiple of 100 ms, so a fault point proves it instead. The upper bound is unchanged, and the start times still cover each millisecond of a timer slot |
+| `ElectionTest` allows 4.7 s instead of 2.7 s for a voluntary handover | Follows a deliberate halving of the pace. No fault is involved |
+| The simulator no longer draws `maxAttempts = 8` | The setting is gone. The same share of seeds gets the smallest write budget |
+| `SpilledLogTest`, `ForwardingTableTest` | Follow the new designs. The bounds on hops and links are tighter, but the largest site has 250 nodes instead of 300 |
