@@ -73,6 +73,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [cpu-per-transaction](cpu-per-transaction.md): The cost of each stage against its roofline.
 - [commit-path-cpu](commit-path-cpu.md): Watermarks, batching and prefetching on the commit path.
 - [in-flight-state](in-flight-state.md): A leader indexes its marks without references, and leaves their items in the log.
+- [libraries](libraries.md): The HPACK decoder, JSON reader, hash table and timer wheel against Netty, Jackson and Agrona.
 - [raft-cache-misses](raft-cache-misses.md): Fewer cache misses for each visit to a Raft group.
 - [replica-cpu](replica-cpu.md): Cheaper checkpoints, and the changes and JVM options that gained nothing.
 - [event-loop](event-loop.md): Paced event loops, and their peer connections.

@@ -27,6 +27,7 @@ import wold.tools.command.TransactionCommand;
         footer = {
             "  java         Run a Java program with the client library and the AWS SDK.",
             "In a source checkout:",
+            "  build        Build the program if its sources have changed.",
             "  test         Run every test and check.",
             "  simulate     Run the deterministic simulator.",
             "  check        Check the guarantees on a local cluster under faults.",

@@ -49,8 +49,14 @@ public final class DeployCommand implements Runnable {
         int addedCount = new Deployment(cluster, basePort, shards.shardCount, shards.replicaCount, dataDirectory)
                 .generateFiles(hostsFile)
                 .size();
+        if (addedCount == 0) {
+            System.out.printf(
+                    "No host is new. The hosts' files are in %s%n",
+                    cluster.getPath().resolve("hosts"));
+            return;
+        }
         System.out.printf(
-                "Generated %d nodes. Copy %s/HOST to each new host, and run `wold server --config NODE.toml` there for"
+                "New nodes: %d. Copy %s/HOST to each new host, and run `wold server --config NODE.toml` there for"
                         + " each node.%nThe access key is in %s%n",
                 addedCount, cluster.getPath().resolve("hosts"), cluster.getClusterFilePath());
     }
