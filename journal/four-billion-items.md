@@ -43,3 +43,25 @@ Two limits were found by reading the code, and have tests but no measurement:
 - **The key filter was expected to fail first.** At 126 million keys in 224 MiB, all 44 disk reads per second together are 0.6% of the checks that an event is absent. A node listened 3 s after its first log line.
 - **Index pages** are about 2% of the rows, and their cache has 336 MiB for 26 GB. Purchases hardly need them, and a statement costs about five disk reads.
 - **A rebuild was expected to disturb purchases.** While an emptied node received 23 MiB/s of compressed rows for ten minutes, 99.998% were on time, and the audit passed.
+
+## The full run
+
+96 servers and 12 generators, 960 shards, default settings. [The manual](../docs/scale.md#four-billion-items) has the result and the command. It was the first attempt.
+
+- **Load.** 64 loaders ran beside the followers, with `--load-only --load-concurrency 510`, at up to 5.5 million rows/s in all. The fastest took 604 s, the median 727 s and the slowest about 950 s.
+  All servers were then killed, and started on 17c26f0.
+- **Audit.** Each generator counted 357 million items, in 199 to 290 s. It found 265,454,593 event rows and exactly 3,960,000,000 history rows.
+
+| mean per machine, over the 20 minutes | site a, leading | site b | site c |
+| --- | --- | --- | --- |
+| Event loop; its wait for a core | 0.48; 0.27 cores | 0.31; 0.19 | 0.30; 0.17 |
+| The tunnel and other processes | 0.59 | 0.56 | 0.54 |
+| Withheld by the host | 0.07 | 0.08 | 0.06 |
+| Idle | 0.67 | 0.90 | 0.96 |
+| Disk requests that read, per second | 164 | 25 | 23 |
+
+**The data size cost little.** A leader's read threads took 0.04 cores, its checkpoints and merges 0.03, and about 50 item reads per second missed the cache. Sorted files grew from 15,120 to
+16,650 MiB per node. A leader's resident memory was 2,879, 3,360, 3,752 and 3,759 MiB after each five minutes.
+
+**Hot merchants were three quarters of the late purchases.** The worst five minutes (99.914%, hot 97.2%) began when the hosts withheld about a third of a core from two leaders.
+Those shed leaders to site b, and their weights fell, so replicas of 4 million items also moved during the run.
