@@ -119,6 +119,10 @@ public final class Progress {
 
     /** A leader whose disk is stalled sends nothing, so that its followers time out. {@link #checkTimeouts} resumes. */
     void streamEntries() {
+        if (mode == Mode.STREAMING && sentIndex < log.getBaseIndex()) {
+            // The log was compacted during the stall.
+            resumeAfter(sentIndex);
+        }
         while (mode == Mode.STREAMING && sentIndex < leader.getWrittenIndex() && !loop.isDiskStalled) {
             sendEntries(log);
         }
