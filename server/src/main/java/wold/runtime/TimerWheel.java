@@ -20,7 +20,7 @@ public final class TimerWheel {
     public TimerWheel(Clock clock) {
         this.clock = clock;
         nowMillis = clock.getNanos() / 1_000_000;
-        currentSlot = nowMillis / SLOT_MILLIS;
+        currentSlot = Math.floorDiv(nowMillis, SLOT_MILLIS);
         for (int index = 0; index < SLOT_COUNT; index++) {
             slots.add(null);
         }
@@ -37,8 +37,8 @@ public final class TimerWheel {
             long dueMillis = nowMillis + delayMillis;
             return scheduleTask(MAX_DELAY_MILLIS, () -> scheduleTask(dueMillis - nowMillis, task));
         }
-        long slot = nowMillis / SLOT_MILLIS + Math.max(1, delayMillis / SLOT_MILLIS);
-        int index = (int) (slot % SLOT_COUNT);
+        long slot = Math.floorDiv(nowMillis, SLOT_MILLIS) + Math.max(1, delayMillis / SLOT_MILLIS);
+        int index = Math.floorMod(slot, SLOT_COUNT);
         List<@Nullable Runnable> tasks = slots.get(index);
         if (tasks == null) {
             tasks = new ArrayList<>();
@@ -69,11 +69,11 @@ public final class TimerWheel {
 
     public void tick() {
         nowMillis = clock.getNanos() / 1_000_000;
-        long lastSlot = nowMillis / SLOT_MILLIS;
+        long lastSlot = Math.floorDiv(nowMillis, SLOT_MILLIS);
         // All due tasks are taken out first, because after a pause a new task can land in a slot that is due.
         List<List<@Nullable Runnable>> due = new ArrayList<>();
         for (long slot = Math.max(currentSlot + 1, lastSlot - SLOT_COUNT + 1); slot <= lastSlot; slot++) {
-            List<@Nullable Runnable> tasks = slots.set((int) (slot % SLOT_COUNT), null);
+            List<@Nullable Runnable> tasks = slots.set(Math.floorMod(slot, SLOT_COUNT), null);
             if (tasks != null) {
                 due.add(tasks);
             }

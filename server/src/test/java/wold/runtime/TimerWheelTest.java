@@ -22,6 +22,19 @@ class TimerWheelTest {
     }
 
     @Test
+    void runsTasksWhileTheClockIsNegative() {
+        clock.nowNanos = -1_000_000_000;
+        var negativeTimers = new TimerWheel(clock);
+        negativeTimers.scheduleTask(40, () -> runMillis.add(negativeTimers.getNowMillis()));
+        for (int step = 0; step < 10; step++) {
+            clock.nowNanos += 5_000_000;
+            negativeTimers.tick();
+        }
+
+        assertThat(runMillis).containsExactly(-960L);
+    }
+
+    @Test
     void pauseDoesNotShortenALongDelay() {
         timers.scheduleTask(10_000, () -> runMillis.add(timers.getNowMillis()));
         advanceClock(4_000, 4_000);
