@@ -70,6 +70,7 @@ final class SeedRunner {
         var operator = new SimulatedOperator(cluster, simulation.inspector);
         var faults = new FaultDriver(cluster, plan, simulation.inspector, operator);
         var snapshots = new SnapshotWorkload(cluster, simulation.client, tables.getFirst());
+        simulation.workloadStartNanos = scheduler.getNanos();
         workload.startClients();
         snapshots.startClients();
         faults.scheduleNextFault();
