@@ -31,12 +31,12 @@ one-core leader affords about 750 frames/s inside its site. By arithmetic, with 
 | 256 | 4 × 4 × 4 × 4 | 12 | 3 | 33, 26 |
 | 256 | 24 dedicated relays at 3,000 frames/s | 34 | 3 | 24 |
 
-Dedicated relays gain nothing over the grid, need an operator's layout, and one slow relay delays a third of the transactions. They are deleted. A transaction has
-four to six such messages in sequence, so 200 ms is out of reach for 256 one-core leaders even on paper.
+Dedicated relays gain nothing over the grid, need an operator's layout, and one slow relay delays many transactions. They are deleted. A transaction has
+four to six such messages in sequence, which gives about 215 ms for 256 one-core leaders.
 
 ## Two-core machines
 
-32, 16 and 12 machines. The first row is the previous design, apart from the ownership of links.
+32, 16 and 12 machines. The first row approximates the previous design.
 
 | 130,000/s | period ms, frames/s | p50 ms | hot within 1 s | a leader's packets/s, idle cores |
 | --- | --- | --- | --- | --- |
@@ -60,7 +60,7 @@ four to six such messages in sequence, so 200 ms is out of reach for 256 one-cor
 | Twice the weight between sites | 1.5, 2,000 | 131, 130 | 96, 95% | 10.6 |
 
 **Wrong guess: a frame rate that follows the spare CPU.** The machines had 0.7 idle core, but with more frames the loop waited for a core about as long as it ran. So the
-budget stays constant, and the number of links is limited instead. The default period, which was also tuned for larger machines, stays too.
+budget stays constant, and the number of links is limited instead. A period of 1.5 ms was slightly better than the default, which larger machines share and which was kept.
 
 ## One-core machines
 
@@ -101,3 +101,23 @@ frames, and fixed periods of 4, 6 and 9 ms were no better. That layout is slower
 
 Not built: sending each dimension in a slot of cluster time would let a message take successive hops without waiting, for about 19 ms instead of 26 on 256 machines.
 It needs iterations that fit a slot, which these machines do not deliver.
+
+## Rate by cluster size
+
+Commit 24a63c8 on two-core machines, a third in each site, with 1, 3 and 6 million accounts. Each default step was one run of 20 s after a ramp of 8 s (50 s for the first):
+
+    ./wold bench --cluster cluster.json --members N --rate RATE --warmup-seconds 8 --seconds 20 --connections 1 --tick-micros 5000
+
+The pipelined steps were phases of one run (`--phase-factors`), so the later ones had more load on each hot merchant. Every audit passed. Offered thousands per second, and percent within 1 s:
+
+| machines | default | pipelined |
+| --- | --- | --- |
+| 6 | 16: 99.98, 19: 99.99, **22: 99.97**, 26: 98.9, 30: 89.7, 35: 92.5 | **26: 100**, 30: 95.4, 34: 82.0, 39: 71.9, 44: 58.7, 51: 67.7 |
+| 24 | 50: 99.92, 58: 99.99, **67: 99.98**, 77: 99.89, 88: 88.9, 100: 81.4 | **75: 100**, 86: 97.8, 98: 90.5, 113: 82.2, 128: 74.2, 146: 69.3 |
+| 96 | 130: 99.99, 155: 98.6, 180: 99.78, 205: 99.58; last, **176: 99.98** | **185: 99.93**, 211: 99.52, 241: 99.72, 278: 99.81 |
+
+The step at 176,000/s was added after the others, at exactly the target. It had a ramp of 25 s and lasted 40 s; p50 was 117 ms, and hot merchants had 99.1%. The smaller clusters got no such
+second try, and their late transactions might also have been fewer with one.
+
+At 96 machines the limit was not capacity: at 278,000/s the sampled leaders still had 0.5 idle core, and p50 was 153 ms. Ordinary transactions were late in bursts of refusals. One leader logged 47 stalls and no
+other node more than 2. It shed all its leaders twice, and got them back within 25 s, as the load paused between runs. Slower returns after repeated shedding were not tried.
