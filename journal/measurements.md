@@ -3,6 +3,39 @@
 [The manual](../docs/benchmarks.md) has the current figures. This page has their remaining details, and then the figures
 that they replaced.
 
+## Other workloads of `24a63c8`
+
+Two 8-core guests ran these rows in order, each on a new cluster: three nodes with 6 GiB, three loops and 60 shards on six cores, a fixed period of 3 ms, and 25 s after a ramp of 40 s.
+There were 1,000,000 members, or 150,000 with 2 KB items. Each cell has both guests, and every audit passed.
+
+| option | per second | within 1 s (%) | CPU µs | CPU seconds taken by the host |
+| --- | --- | --- | --- | --- |
+| none | 36,000 | 99.999, 99.998 | 107.0, 97.6 | 21, 75 |
+| `--key-type number` | 36,000 | 99.999, 100 | 97.4, 92.5 | 21, 39 |
+| `--key-type binary` | 36,000 | 100, 100 | 96.3, 92.8 | 9, 15 |
+| `--variant single-table` | 36,000 | 99.985, 99.942 | 105.0, 109.7 | 1, 70 |
+| `--items 25` | 7,000 | 99.997, 99.997 | 445.0, 471.5 | 12, 39 |
+| `--item-bytes 2048` | 13,000 | 99.999, 99.999 | 232.6, 240.3 | 13, 36 |
+| none | 36,000 | 100, 99.999 | 90.2, 86.3 | 2, 38 |
+
+An exploratory series of `78f5d2c` on four cores of a quieter guest, at the same rate and period, took only 50.5, 49.6 and 49.7 µs with string, number and binary keys. The last of
+those runs finished only 87.9% within 1 s, on a machine that other work shared.
+
+## Data five times the memory
+
+One two-core machine for each site, with TLS and `memory_mib = 1024`. A file on tmpfs left 1,536 MiB available before the node started. Loading 46,000,000 accounts
+took 862 s. The small data set was a second set of tables on the same nodes. Each run lasted 40 s after a ramp of 40 s, and passed its audit.
+
+| commit | accounts | per second | within 1 s (%): all, hot | CPU µs at a, b, c |
+| --- | --- | --- | --- | --- |
+| `10b1275` | 300,000 | 4,000 | 99.991 | 141, 95, 100 |
+| `10b1275` | 46,000,000 | 4,000 | 99.976, 98.8 | 236, 84, 83 |
+| `1097f3f`, after a restart | 300,000 | 7,000 | 99.936, 96.8 | 121, 58, 49 |
+| `1097f3f` | 46,000,000 | 7,000 | 80.6, 47.9 | 115, 223, 60 |
+
+The leader pays about 95 µs more per transaction for accounts that are not cached. In the last run goodput was 5,649/s, and the CPU figures suggest that the leaders moved to site b.
+What limited it was not isolated.
+
 ## `46db879` against `388258d`
 
 Default settings, which give five loops at `388258d` and six at `46db879`. Three runs in turn on new clusters, with 2,000,000 members: 70,000/s for 9 s, then 140,000/s for 12 s.
@@ -46,9 +79,21 @@ Every audit passed, and the vCPUs waited under 2 s for the host in each run.
 | 7 | 140,000 | 139,963 | 99.981, 99.08 | 73.3, 65.4, 85.9 | 226, 975 | 72.8 |
 | 7 | 140,000 | 139,890 | 99.994, 99.70 | 68.9, 62.7, 83.0 | 199, 798 | 69.2 |
 
-The manual's other workloads and operations ran once each on another guest, whose host was contended. The vCPUs waited 217 s (number
+Other workloads, with 1,000,000 members and five loops for 15 s:
+
+| option | per second | within 1 s (%) | p50, p99 (ms) | CPU µs |
+| --- | --- | --- | --- | --- |
+| `--key-type number` | 95,000 | 99.991 | 75, 215 | 84 |
+| `--key-type binary` | 95,000 | 99.963 | 84, 291 | 84 |
+| `--variant single-table` | 95,000 | **96.0** | 101, over 5,000 | 94 |
+| `--items 25` | 14,000 | 99.982 | 70, 319 | 607 |
+| `--item-bytes 2048`, 300,000 members | 30,000 | **63.0** | 297, over 5,000 | 388 |
+| `--http 1.1` | 90,000 | **99.876** | 84, 372 | 109 |
+| `--client stock` | 90,000 | 99.961 | 82, 259 | 108 |
+
+These and the operations ran once each on another guest, whose host was contended. The vCPUs waited 217 s (number
 keys, then binary keys on that cluster), 147 s (single table), 60 s (25 items), 15 s (2 KB items), 81 s (HTTP/1.1, then the stock client)
-and 122 s (operations). The warm-up was 17 s, or 6 s for a second step. Every audit passed. In the manual's order, 99.5, 98.1, 72.2, 99.1,
+and 122 s (operations). The warm-up was 17 s, or 6 s for a second step. Every audit passed. In the table's order, 99.5, 98.1, 72.2, 99.1,
 46.9, 96.7 and 98.0% of the hot transactions were on time. Goodput was 91,107/s with a single table and 18,911/s with 2 KB items.
 
 Worse than in 0.1.0, for causes that were not isolated: 2 KB items (63.0% on time against 99.69%), a small `Scan` (33,800/s against
