@@ -230,3 +230,9 @@ The effect on a real cluster was not measured.
 Of seeds 1 to 100,000 on 8efdfd4, only 55700 failed: one shard had no leader for over 60 s. A restarted node's first answer from a peer came 9 s late, across a
 suspension, and became its estimate of the round trip. Its election timeout was then 36 to 72 s, and the other two voters were recovering and needed its vote. The estimate now
 rises by at most the suspicion timeout in each window. With that fix, 3737e3b passes all 100,000 seeds.
+
+## Failed seeds on commit 24a63c8
+
+**64251: a follower committed an entry of a restored leader.** The leader's silence was recorded for each of its processes. Just before its first append, a delayed
+clock stamp of an earlier process replaced that record, so the follower required no echo. The silence now belongs to the node, and a stamp with an outdated echo
+does not shorten it. `RollbackDetectorTest` delivers the stamp during and after the silence.

@@ -31,6 +31,8 @@ public final class RollbackDetector {
     /** Exceeds the interval of the periodic stamps. */
     private static final long MIN_GAP_NANOS = SECONDS.toNanos(2);
 
+    private static final long NO_ECHO = Long.MIN_VALUE;
+
     /** The clock of one process of a peer. */
     private static final class PeerClock {
         final long processId;
@@ -43,27 +45,10 @@ public final class RollbackDetector {
         long boundNanos;
         long boundLocalNanos;
 
-        /** The local time of the last contact. */
-        long contactNanos;
-
-        /** Whether a silence ended at {@code silenceEndNanos}, and the peer has echoed no later stamp. */
-        boolean awaitsEcho;
-
-        long silenceEndNanos;
-
-        PeerClock(long processId, long firstNanos, long localNanos) {
-            contactNanos = localNanos;
+        PeerClock(long processId, long firstNanos) {
             latestNanos = firstNanos;
             beforeGapNanos = firstNanos;
             this.processId = processId;
-        }
-
-        void recordContact(long localNanos) {
-            if (localNanos - contactNanos > MIN_GAP_NANOS) {
-                awaitsEcho = true;
-                silenceEndNanos = localNanos;
-            }
-            contactNanos = localNanos;
         }
 
         long computeUpperBound(long localNanos) {
@@ -72,7 +57,47 @@ public final class RollbackDetector {
         }
     }
 
+    /** The silences of a peer, in local time. They span its processes, because an append does not name its process. */
+    private static final class PeerContact {
+        long contactNanos;
+        long latestEchoNanos = NO_ECHO;
+
+        /** Whether a silence ended at {@code silenceEndNanos}, and the peer has echoed no later stamp. */
+        boolean awaitsEcho;
+
+        long silenceEndNanos;
+
+        PeerContact(long nowNanos) {
+            contactNanos = nowNanos;
+        }
+
+        void recordContact(long nowNanos) {
+            if (isSilent(nowNanos)) {
+                awaitsEcho = true;
+                silenceEndNanos = nowNanos;
+            }
+            contactNanos = nowNanos;
+        }
+
+        /** Returns whether an echo was awaited. */
+        boolean recordStamp(long nowNanos, long echoNanos) {
+            // A stamp with an outdated echo may be a delayed one of an earlier process, so it must not hide a silence.
+            if (echoNanos >= latestEchoNanos || isSilent(nowNanos)) {
+                recordContact(nowNanos);
+            }
+            latestEchoNanos = Math.max(latestEchoNanos, echoNanos);
+            boolean wasAwaitingEcho = awaitsEcho;
+            awaitsEcho &= echoNanos < silenceEndNanos;
+            return wasAwaitingEcho;
+        }
+
+        private boolean isSilent(long nowNanos) {
+            return nowNanos - contactNanos > MIN_GAP_NANOS;
+        }
+    }
+
     private final Clock clock;
+    private final Map<Integer, PeerContact> contactsByNodeId = new HashMap<>();
     private final Map<Integer, PeerClock> clocksByNodeId = new HashMap<>();
 
     /** A delayed stamp of a peer's earlier process must not erase the bound of its current one. */
@@ -107,7 +132,7 @@ public final class RollbackDetector {
 
     /** Returns whether {@code nodeId} was silent, and may have been restored without having detected that yet. */
     public synchronized boolean isAwaitingEcho(int nodeId) {
-        PeerClock peer = clocksByNodeId.get(nodeId);
+        PeerContact peer = contactsByNodeId.get(nodeId);
         if (peer == null) {
             return false;
         }
@@ -120,7 +145,7 @@ public final class RollbackDetector {
         long peerProcessId = body.readLong();
         long peerNanos = body.readLong();
         boolean hasEcho = body.hasRemaining() && body.readLong() == processId;
-        long echoNanos = hasEcho ? body.readLong() : 0;
+        long echoNanos = hasEcho ? body.readLong() : NO_ECHO;
         long earlierEchoNanos = hasEcho ? body.readLong() : 0;
         long nowNanos = readClock();
         PeerClock peer = clocksByNodeId.get(senderId);
@@ -130,16 +155,16 @@ public final class RollbackDetector {
                     : replacedClocksByNodeId.get(senderId);
             peer = replaced != null && replaced.processId == peerProcessId
                     ? replaced
-                    : new PeerClock(peerProcessId, peerNanos, nowNanos);
+                    : new PeerClock(peerProcessId, peerNanos);
             clocksByNodeId.put(senderId, peer);
         }
         if (peerNanos - peer.latestNanos > MIN_GAP_NANOS) {
             peer.beforeGapNanos = peer.latestNanos;
         }
         peer.latestNanos = Math.max(peer.latestNanos, peerNanos);
-        peer.recordContact(nowNanos);
-        boolean needsAnswer = peer.awaitsEcho;
-        peer.awaitsEcho &= !hasEcho || echoNanos < peer.silenceEndNanos;
+        boolean needsAnswer = contactsByNodeId
+                .computeIfAbsent(senderId, _ -> new PeerContact(nowNanos))
+                .recordStamp(nowNanos, echoNanos);
         if (hasEcho && (echoNanos > nowNanos || isInGap(echoNanos) || isInGap(earlierEchoNanos))) {
             recordRollback("node=" + senderId + " has a message that this process has not sent");
         } else if (peerNanos - TOLERANCE_NANOS > peer.computeUpperBound(nowNanos)) {
@@ -170,6 +195,7 @@ public final class RollbackDetector {
         LOG.warn("This machine was suspended or restored from a snapshot, so its replicas recover: {}", evidence);
         // The new id invalidates the echoes that are still in flight.
         processId++;
+        contactsByNodeId.clear();
         clocksByNodeId.clear();
         replacedClocksByNodeId.clear();
         rollbackCount.incrementAndGet();

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.Clock;
@@ -45,9 +47,7 @@ class RollbackDetectorTest {
 
     @Test
     void detectsAClockThatStoppedAfterADelayedStampOfAnEarlierProcess() {
-        var writer = new ByteWriter(0);
-        new RollbackDetector(peer, 99).writeStamp(local.nodeId, writer);
-        local.detector.handleStamp(peer.nodeId, new ByteReader(writer.toByteArray()));
+        deliverStampOfEarlierProcess();
 
         peer.nowMillis += 3_000;
         peer.sendStamp(local);
@@ -64,6 +64,25 @@ class RollbackDetectorTest {
 
         assertThat(local.detector.getRollbackCount()).isZero();
         assertThat(peer.detector.getRollbackCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_500, 3_000})
+    void awaitsAnEchoAfterASilenceDespiteADelayedStampOfAnEarlierProcess(int arrivalMillis) {
+        local.nowMillis = arrivalMillis;
+        deliverStampOfEarlierProcess();
+        local.nowMillis = 3_000;
+        peer.nowMillis = 3_000;
+        assertThat(local.detector.isAwaitingEcho(peer.nodeId)).isTrue();
+
+        exchangeStamps();
+        assertThat(local.detector.isAwaitingEcho(peer.nodeId)).isFalse();
+    }
+
+    private void deliverStampOfEarlierProcess() {
+        var writer = new ByteWriter(0);
+        new RollbackDetector(peer, 99).writeStamp(local.nodeId, writer);
+        local.detector.handleStamp(peer.nodeId, new ByteReader(writer.toByteArray()));
     }
 
     private static final class TestProcess implements Clock {
