@@ -236,3 +236,7 @@ rises by at most the suspicion timeout in each window. With that fix, 3737e3b pa
 **64251: a follower committed an entry of a restored leader.** The leader's silence was recorded for each of its processes. Just before its first append, a delayed
 clock stamp of an earlier process replaced that record, so the follower required no echo. The silence now belongs to the node, and a stamp with an outdated echo
 does not shorten it. `RollbackDetectorTest` delivers the stamp during and after the silence.
+
+**23730: a committed node removal was lost.** A torn write left a map file with the header section of version 4 and the node states of an older version. Each section
+passed its own checksum. The node cached that mix as version 4, and derived version 5 from it. A table or an access key could have been lost in the same way.
+The file now has a checksum over all sections. `CatalogTest` tears the write at every byte. Release 0.1.0 wrote one gzip stream, and was not affected.

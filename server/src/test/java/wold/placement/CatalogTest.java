@@ -3,6 +3,7 @@ package wold.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
@@ -11,6 +12,7 @@ import wold.item.ConflictMode;
 import wold.item.TableDefinition;
 import wold.placement.catalog.Catalog;
 import wold.placement.map.AccessKey;
+import wold.placement.map.ClusterMap;
 import wold.placement.map.MapStatus;
 import wold.routing.Topologies;
 
@@ -71,6 +73,31 @@ class CatalogTest {
         cluster.startNode(Topologies.createMember("c", 1));
         assertThat(cluster.getHost(6).getMap().tables()).containsOnlyKeys("first");
         cluster.runUntil(500, () -> cluster.getHost(6).getMap().tables().size() == 2);
+    }
+
+    @Test
+    void loadsNoMixOfTwoVersionsFromATornMapFile() {
+        var contentByName = cluster.diskByNodeId.get(6).contentByName;
+        createTable("first");
+        createTable("table-a");
+        byte[] oldContent = contentByName.get("cluster-map-1");
+        deleteTable("table-a");
+        createTable("table-b");
+        ClusterMap newMap = cluster.getHost(6).getMap();
+        byte[] newContent = contentByName.get("cluster-map-0");
+
+        for (int writtenBytes = 0; writtenBytes <= newContent.length; writtenBytes++) {
+            byte[] tornContent = Arrays.copyOf(oldContent, oldContent.length + newContent.length);
+            System.arraycopy(newContent, 0, tornContent, 0, writtenBytes);
+            contentByName.clear();
+            contentByName.put("cluster-map-0", tornContent);
+            cluster.startNode(Topologies.createMember("c", 1));
+            ClusterMap loadedMap = cluster.getHost(6).getMap();
+            assertThat(loadedMap.tables().containsKey("table-b"))
+                    .as("writtenBytes=%d", writtenBytes)
+                    .isEqualTo(loadedMap.version() == newMap.version());
+        }
+        assertThat(cluster.getHost(6).getMap().tables()).isEqualTo(newMap.tables());
     }
 
     @Test

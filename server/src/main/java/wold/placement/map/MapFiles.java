@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wold.item.Digest;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.DecodingException;
@@ -19,6 +20,9 @@ import wold.runtime.StorageException;
 public final class MapFiles {
     private static final Logger LOGGER = LoggerFactory.getLogger(MapFiles.class);
     private static final String NAME_PREFIX = "cluster-map-";
+
+    /** The first byte of a file with a checksum. A file of release 0.1.0 starts with the map's length, which is positive. */
+    private static final int CHECKSUM_MARKER = 0;
 
     private final Disk disk;
     private final Executor executor;
@@ -62,11 +66,28 @@ public final class MapFiles {
         try (Disk.File file = disk.openFile(name)) {
             byte[] content = new byte[Math.toIntExact(file.getSize())];
             file.read(ByteBuffer.wrap(content), 0);
-            return ClusterMapCodec.decode(new ByteReader(content).readBytes());
+            return ClusterMapCodec.decode(extractMap(content));
         } catch (DecodingException | StorageException e) {
             LOGGER.warn("ignoring damaged file={}: {}", name, e.getMessage());
             return null;
         }
+    }
+
+    /** A torn write can leave intact sections of two versions, so their own checksums do not suffice. */
+    private static byte[] extractMap(byte[] content) {
+        var reader = new ByteReader(content);
+        if (reader.readByte() != CHECKSUM_MARKER) {
+            return new ByteReader(content).readBytes();
+        }
+        byte[] encoded = reader.readBytes();
+        if (reader.readLong() != computeChecksum(encoded)) {
+            throw new DecodingException("checksum mismatch in the cluster map of byteCount=" + encoded.length);
+        }
+        return encoded;
+    }
+
+    private static long computeChecksum(byte[] encoded) {
+        return Digest.compute(encoded, 0, encoded.length).high();
     }
 
     private void writeFile() {
@@ -75,8 +96,10 @@ public final class MapFiles {
             return;
         }
         String name = NAME_PREFIX + nextFileIndex;
+        ByteWriter content =
+                new ByteWriter(0).writeByte(CHECKSUM_MARKER).writeBytes(encoded).writeLong(computeChecksum(encoded));
         try (Disk.File file = disk.openFile(name)) {
-            file.write(ByteBuffer.wrap(new ByteWriter(0).writeBytes(encoded).toByteArray()), 0);
+            file.write(ByteBuffer.wrap(content.toByteArray()), 0);
             file.sync();
             nextFileIndex = 1 - nextFileIndex;
         } catch (StorageException e) {
