@@ -295,3 +295,74 @@ check the item that the other writes. Both committed in 14 of 1,338 pairs with t
 - In step 1 on 8efdfd4, only 260 to 420 transactions committed per second, against 840 to 1,160 before it. The cores were reduced and
   shared, and the JVMs were cold, so these runs say nothing about goodput under overload.
 - No run had power loss, one-way partitions, relays, the warm-up, a backup with several workers or a restore into another cluster.
+
+## Sixth check: the rewritten commit path, routing, storage and load control
+
+18 runs of `./wold check` on 24a63c8 had no violation. Up to three ran at once on eight shared cores, so no time here measures speed.
+The [review of the diff](safety-review.md#review-of-the-rewritten-commit-path-routing-storage-and-load-control) preceded them.
+
+| promise | exercised by |
+| --- | --- |
+| Commits are durable | 113,703 commits |
+| Reads are atomic and current | 139,754 reads |
+| A token applies at most once | 49,044 replayed outcomes |
+| A token is kept for ten minutes | 1,666 replays at 570 s |
+| Another payload is refused | 9,096 mismatches |
+| A rejected write never applies | 80,790 rejections |
+| A loser gets a reason per item | 53,289 conflicts |
+| Conditions see committed state | 34,600 failed conditions |
+| An isolated site refuses writes | 16,850 refused writes |
+| Two sites keep committing | 45 faults |
+| No item stays pending | 268,986 items |
+| No crash or malformed reply | 796,327 replies |
+
+The default is two nodes per site, two loops and `mixed` conflict modes.
+
+| options | replies | commits | reads | replayed outcomes |
+| --- | --- | --- | --- | --- |
+| `--schedule coordinator-crash --conflict-mode exclusive --rate 300` | 6,183 | 1,711 | 2,011 | 619 |
+| `--schedule coordinator-crash --conflict-mode mixed --rate 300` | 6,869 | 1,881 | 2,350 | 714 |
+| `--schedule coordinator-crash --conflict-mode pipelined --rate 300` | 6,205 | 2,018 | 2,152 | 592 |
+| `--schedule empty-disk --conflict-mode exclusive --rate 300` | 27,168 | 2,992 | 3,100 | 1,095 |
+| `--schedule empty-disk --conflict-mode mixed --rate 300` | 28,453 | 3,298 | 3,609 | 1,302 |
+| `--schedule empty-disk --conflict-mode pipelined --rate 300` | 19,609 | 1,795 | 1,855 | 707 |
+| `--schedule full-restart --conflict-mode exclusive --rate 300` | 19,535 | 2,133 | 2,364 | 1,006 |
+| `--schedule full-restart --conflict-mode mixed --rate 300` | 24,840 | 2,177 | 2,045 | 1,072 |
+| `--schedule full-restart --conflict-mode pipelined --rate 300` | 23,661 | 1,964 | 2,052 | 934 |
+| `--schedule old-disk --conflict-mode exclusive --rate 300` | 20,062 | 1,863 | 2,055 | 821 |
+| `--schedule old-disk --conflict-mode mixed --rate 300` | 16,999 | 1,438 | 1,543 | 622 |
+| `--schedule old-disk --conflict-mode pipelined --rate 300` | 25,920 | 2,355 | 2,447 | 1,048 |
+| `--seed 922101 --seconds 200 --nodes-per-site 4 --rate 200 --replay-age 570` | 82,592 | 13,500 | 16,269 | 5,503 |
+| `--seed 922202 --seconds 150 --nodes-per-site 4 --conflict-mode pipelined --rate 300` | 82,534 | 14,426 | 18,314 | 6,014 |
+| `--seed 922303 --seconds 150 --nodes-per-site 4 --loops 1 --conflict-mode exclusive --rate 300` | 93,058 | 12,656 | 15,414 | 5,319 |
+| `--seed 922404 --seconds 130 --nodes-per-site 1 --loops 6 --conflict-mode exclusive --rate 600` | 141,076 | 23,028 | 32,219 | 11,437 |
+| `--seed 922505 --seconds 130 --conflict-mode pipelined --rate 300` | 79,107 | 12,843 | 15,692 | 5,251 |
+| `--seed 922606 --seconds 130 --rate 300` | 92,456 | 11,625 | 14,263 | 4,988 |
+
+Seed 922303 was started twice. The first start ended before any load, because a node's port was in use. A test suite, which draws its
+ports from that range, was running on the machine. Seeds 911001 and 911002 passed on c25a41e, with 298,049 replies.
+
+### Under the purchase load
+
+The runner's rates make only small batches. So `./wold bench --members 300000 --history-rows 1 --statement-rate 50 --seconds 130` ran
+on four nodes per site and 16 shards, beside `./wold check --cluster FILE --rate 150`. A script killed a leader for 20 s, isolated the
+leader site for 12 s and paused a follower for 8 s.
+
+| commit | mode | `--rate` | purchases committed | audit | the runner's replies | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| c25a41e | `pipelined`, with hot readers | 6,000 | 766,699 | passed | 23,705 | 0 |
+| 24a63c8 | `exclusive` | 3,000 | 384,318 | passed | 23,797 | 0 |
+
+The upgrades from 7f39cdd and 388258d were repeated with 24a63c8, and again kept every item and the 50 resent tokens.
+
+### Slow probes in a run's first fault
+
+In two `empty-disk` runs the probe transactions took 12.0 and 14.4 s, as in earlier checks. Both clusters had committed under ten
+transactions in the 2 s before the fault, at a load average of about 70. Repeated without other runs, the same options took 0.17 and 0.29 s.
+That points to new JVMs on saturated cores, and not to the failover. In the other runs the longest was 5.9 s.
+
+### Gaps
+
+- No run had the grid, which starts at 18 nodes per site. Only the simulator records histories across it.
+- No run had power loss, one-way partitions, five replicas, TLS, backups or a load near the limit.
+- Nothing shows whether a node reached the utilization that enables the loop cycle.
