@@ -240,3 +240,6 @@ does not shorten it. `RollbackDetectorTest` delivers the stamp during and after 
 **23730: a committed node removal was lost.** A torn write left a map file with the header section of version 4 and the node states of an older version. Each section
 passed its own checksum. The node cached that mix as version 4, and derived version 5 from it. A table or an access key could have been lost in the same way.
 The file now has a checksum over all sections. `CatalogTest` tears the write at every byte. Release 0.1.0 wrote one gzip stream, and was not affected.
+
+**51248: no node learned of a committed map.** Its writer was switched off before it announced the version, and only the next change or a new controller would have read it.
+The controller now reads the map every 10 s (`ControllerTest.spreadsMapWhoseWriterStoppedBeforeAnnouncingIt`).

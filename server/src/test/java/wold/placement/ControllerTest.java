@@ -127,6 +127,13 @@ class ControllerTest {
     }
 
     @Test
+    void spreadsMapWhoseWriterStoppedBeforeAnnouncingIt() {
+        cluster.runFor(5_000);
+        cluster.getHost(6).removeNode("a1", _ -> cluster.stopNode(6));
+        cluster.runUntil(12_000, () -> !cluster.getHost(2).getMap().topology().hasState(4, State.ACTIVE));
+    }
+
+    @Test
     void tellsNodeWhyItCannotJoin() {
         cluster.startNode(new Member(50, "a0", "a", "127.0.0.1:1", "http://127.0.0.1:2"));
         cluster.runFor(2_000);

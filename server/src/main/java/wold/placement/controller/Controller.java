@@ -1,5 +1,7 @@
 package wold.placement.controller;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -33,6 +35,9 @@ public final class Controller {
     /** Beyond this count the entries of the removed nodes with the lowest ids are forgotten. */
     private static final int MAX_REMOVED_NODES = 1000;
 
+    /** Only a read finds a committed map whose writer stopped before it announced that version. */
+    private static final long REFRESH_INTERVAL_NANOS = SECONDS.toNanos(10);
+
     private final ControlContext context;
     private final MetadataClient metadata;
     private final TableDropper dropper;
@@ -43,6 +48,7 @@ public final class Controller {
     private final WeightBalancer weightBalancer;
     private final Set<Move> finishedMoves = new HashSet<>();
     private long nextStepNanos = Long.MIN_VALUE;
+    private long nextRefreshNanos;
     private boolean updating;
     private boolean dropping;
 
@@ -64,6 +70,7 @@ public final class Controller {
         long heartbeatNanos = context.settings()
                 .getHeartbeatIntervalNanos(context.getTopology().getNodes().size());
         siteSelector = new LeaderSiteSelector(context.settings().leaderSiteDelayNanos() + 2 * heartbeatNanos);
+        nextRefreshNanos = context.getNanos() + REFRESH_INTERVAL_NANOS;
         metadata.setMinVersion(getMinMapVersion());
         // The last writer may have stopped before it told any node of its map.
         updateTopology();
@@ -84,6 +91,10 @@ public final class Controller {
         nextStepNanos = context.getNanos()
                 + context.settings()
                         .getMapIntervalNanos(context.getTopology().getNodes().size());
+        if (context.getNanos() >= nextRefreshNanos) {
+            nextRefreshNanos = context.getNanos() + REFRESH_INTERVAL_NANOS;
+            metadata.refreshMap(_ -> {});
+        }
         ClusterMap map = context.getMap();
         weightBalancer.advanceTime(map.topology(), context.getNanos());
         finishedMoves.retainAll(new HashSet<>(map.topology().getMoves()));
