@@ -1,7 +1,10 @@
 package wold.raft;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import wold.raft.log.RaftLog;
 import wold.runtime.ByteReader;
@@ -21,6 +24,34 @@ class LogMemoryTest {
         assertThat(follower.storage.getUnsyncedBytes()).isBetween(1L, 2 * maxBytes);
 
         follower.isDiskStalled = false;
+        cluster.runUntil(30_000, cluster::hasConverged);
+    }
+
+    @Test
+    void resumesAFollowerWhoseEntriesWereCompactedDuringAStallOfTheLeader() {
+        TestCluster cluster = TestCluster.startCluster(3, 3, 4, RaftSettings.DEFAULT.withMaxLogBytes(4_000));
+        TestNode leader = cluster.getNode(1);
+        long heartbeatMillis = NANOSECONDS.toMillis(cluster.settings.heartbeatNanos());
+        // Node 3 misses three entries, and its rejections arrive only after the leader has stopped sending.
+        cluster.isLost = envelope -> envelope.targetId() == 3;
+        leader.runIteration(() -> IntStream.range(0, 3)
+                .forEach(value -> leader.stateMachines.get(0).appendCommand(value, 500, true)));
+        cluster.runFor(50);
+        var rejections = new ArrayList<TestCluster.Envelope>();
+        cluster.isLost = envelope -> envelope.type() == RaftMessage.REJECTION && rejections.add(envelope);
+        cluster.runFor(3 * heartbeatMillis);
+        leader.isDiskStalled = true;
+        cluster.appendCommands(1);
+        cluster.runFor(2 * heartbeatMillis + 200);
+        cluster.isLost = _ -> false;
+        rejections.forEach(cluster::sendMessage);
+        cluster.runFor(100);
+
+        // The first append compacts the log, and the second replaces its arrays.
+        cluster.appendCommands(1, (int) cluster.settings.maxLogBytes());
+        cluster.runFor(300);
+        cluster.appendCommands(500);
+        leader.isDiskStalled = false;
         cluster.runUntil(30_000, cluster::hasConverged);
     }
 

@@ -172,6 +172,10 @@ public final class RaftLog {
     }
 
     public void writeSpan(ByteWriter writer, long previousIndex, long endIndex) {
+        if (previousIndex < Math.min(endIndex, getBaseIndex())) {
+            throw Invariants.createViolation(
+                    "cannot send entries after previousIndex=%d: baseIndex=%d", previousIndex, getBaseIndex());
+        }
         writer.writeVarint(previousIndex).writeVarint(getTerm(previousIndex));
         for (long index = previousIndex; index < endIndex; ) {
             long runEnd = index + 1 >= lastRunFirstIndex
