@@ -1,6 +1,6 @@
-# Failover runs of version 0.1.0
+# Failover runs
 
-These runs led to [one failure detector](failure-detection.md) and to [load control](load-control.md).
+The first three sections are runs of version 0.1.0. They led to [one failure detector](failure-detection.md) and to [load control](load-control.md).
 
 ## At 80,000/s
 
@@ -62,3 +62,25 @@ and for 10 to 12 s. The audit passed. A gap is the longest time without a commit
 | isolate the site | 900 | 98.9%, 64% |
 
 The shares of a kill or pause start 3 s after the fault. Those of an isolation cover its first 6 s.
+
+## Version 0.2.0
+
+Commit 24a63c8. [The manual](../docs/failover.md#figures) has the worst figures, and [a CSV file](experiments/failover-0.2.0.csv) every run. The sustained rate is the
+highest step below the first that missed 99.9%:
+
+| setup, client | thousands per second: percent within 1 s |
+| --- | --- |
+| One machine, `wold` | 120: 99.99, **130**: 99.999, 140: 98.2, 150: 99.97 |
+| One machine, `stock` | 80: 99.997, **90**: 99.99, 100: 94.7, 110: 99.99, 120: 98.0 |
+| Six machines, `wold` | 60: 99.99, **70**: 99.93, 80: 98.6 |
+| Six machines, `stock` | 35: 99.996, **42**: 99.99, 50: 98.5 |
+
+The six machines' steps ran on slightly earlier commits.
+
+- **One machine had fewer than ten runs of each fault.** Two clusters gave no figures. The first, at 120,000/s, was stopped before it filled the disk. Its script survived, and
+  injected faults into the second.
+- **The six machines missed every target in most runs.** With the `wold` client they had 26,000 errors in the 6 s before the first fault, so 56,000/s was no longer 80%. After
+  the last kill of the site, one new leader was saturated at 20,000 to 25,000 commits/s, with 1.2 cores for the tunnel and 0.3 withheld by the host. The faults followed a fixed
+  schedule, and the second kill of the site began before all leaders had returned. [At 50,000/s](site-loss-at-peak.md#options-without-a-gain), 40 minutes earlier, two isolations of the site had 100% of the ordinary
+  transactions on time and no error at the return.
+- **The first halving of a leader's CPU missed in two of four clusters,** and no later one did. That was not profiled, and neither was the stock client's share after a node's isolation on one machine.
