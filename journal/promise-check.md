@@ -361,8 +361,20 @@ In two `empty-disk` runs the probe transactions took 12.0 and 14.4 s, as in earl
 transactions in the 2 s before the fault, at a load average of about 70. Repeated without other runs, the same options took 0.17 and 0.29 s.
 That points to new JVMs on saturated cores, and not to the failover. In the other runs the longest was 5.9 s.
 
+### After the last fixes
+
+Each round had the four named schedules at `--rate 300`, and one seed with `--nodes-per-site 4 --rate 200`, all `mixed`. None had a violation.
+
+| commit | seed | replies | commits | reads | replayed outcomes |
+| --- | --- | --- | --- | --- | --- |
+| 12e3815 | 933101, 130 s | 128,419 | 20,110 | 23,439 | 7,912 |
+| 49541fe | 944101, 120 s | 119,448 | 15,503 | 19,005 | 6,252 |
+
+12e3815 changed the map file, so both upgrades were repeated with it, and passed. Two of its runs started together, and their first probes took 12 and 13 s.
+
 ### Gaps
 
 - No run had the grid, which starts at 18 nodes per site. Only the simulator records histories across it.
-- No run had power loss, one-way partitions, five replicas, TLS, backups or a load near the limit.
+- No run had power loss, one-way partitions, five replicas, TLS, backups, the warm-up or a load near the limit.
 - Nothing shows whether a node reached the utilization that enables the loop cycle.
+- The replay at 570 s was not repeated after 24a63c8. The ledger has not changed since.
