@@ -78,9 +78,10 @@ highest step below the first that missed 99.9%:
 The six machines' steps ran on slightly earlier commits.
 
 - **One machine had fewer than ten runs of each fault.** Two clusters gave no figures. The first, at 120,000/s, was stopped before it filled the disk. Its script survived, and
-  injected faults into the second.
+  injected faults into the second. The last two clusters shared their cores with another benchmark; the file marks their runs.
 - **The six machines missed every target in most runs.** With the `wold` client they had 26,000 errors in the 6 s before the first fault, so 56,000/s was no longer 80%. After
   the last kill of the site, one new leader was saturated at 20,000 to 25,000 commits/s, with 1.2 cores for the tunnel and 0.3 withheld by the host. The faults followed a fixed
   schedule, and the second kill of the site began before all leaders had returned. [At 50,000/s](site-loss-at-peak.md#options-without-a-gain), 40 minutes earlier, two isolations of the site had 100% of the ordinary
   transactions on time and no error at the return.
+- The stock client's faults on six machines ran while their network had over 256 machines, which can delay the first packets on an idle path.
 - **The first halving of a leader's CPU missed in two of four clusters,** and no later one did. That was not profiled, and neither was the stock client's share after a node's isolation on one machine.
