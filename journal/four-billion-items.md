@@ -63,5 +63,40 @@ Two limits were found by reading the code, and have tests but no measurement:
 **The data size cost little.** A leader's read threads took 0.04 cores, its checkpoints and merges 0.03, and about 50 item reads per second missed the cache. Sorted files grew from 15,120 to
 16,650 MiB per node. A leader's resident memory was 2,879, 3,360, 3,752 and 3,759 MiB after each five minutes.
 
-**Hot merchants were three quarters of the late purchases.** The worst five minutes (99.914%, hot 97.2%) began when the hosts withheld about a third of a core from two leaders.
+**Hot merchants were three quarters of the late purchases.** The worst five minutes (99.914%, hot 97.2%) came while the hosts withheld up to a third of a core from two leaders.
 Those shed leaders to site b, and their weights fell, so replicas of 4 million items also moved during the run.
+
+## Faults
+
+A second run of 1,100 s used the same processes. Three machine failures were not planned: two servers of site c during and after the first audit, and one generator at about second 400.
+The two servers had 3.7 GiB resident, like all others. Their shards were rebuilt on the rest of site c in 12 and 14 minutes, partly during this run.
+
+Without that generator the offered load was 137,500/s, and the benchmark could not finish. The table has the results that ten other generators had stored in `bench_control`; none of their replies or statements showed a violation.
+A one-second run then audited the store: balances and counters matched all 494,498,212 event rows, and the history was complete. It lacked the second run's replies, so **it would not have found a commit that was lost as a whole**.
+
+| seconds | event | within 1 s: all, hot | p50, p99 ms | longest gap of a key range |
+| --- | --- | --- | --- | --- |
+| 0 to 29 | Two repairs in site c | 99.960%, 98.0% | 124, 325 | 0.1 s |
+| 29 to 40 | A leader is killed at 31, and started | 99.753%, 93.8% | 128, 535 | 0.9 s |
+| 40 to 117 | It catches up and warms up | 99.847%, 93.0% | 129, 437 | 0.3 s |
+| 117 to 130 | Another leader's machine is destroyed at 120 | 99.411%, 90.0% | 132, 703 | 1.3 s |
+| 130 to 400 | Its repair starts at 150 | 99.662%, 87.6% | 140, 559 | 1.1 s |
+| 400 to 750 | Repair, at 137,500/s | 99.859%, 94.3% | 134, 421 | 0.6 s |
+| 750 to 900 | Repair | 99.910%, 95.7% | 135, 377 | 0.2 s |
+| 900 to 949 | Repair; another leader sheds shards | 99.853%, 96.0% | 134, 433 | 0.3 s |
+| 949 to 960 | Site a is cut off at 951, with 9 or 10 shards unrepaired | 93.378%, 59.7% | 186, over 5,000 | 1.1 s |
+| 960 to 990 | Site b leads | 99.356%, 67.8% | 179, 743 | 0.1 s |
+| 990 to 1,030 | Site a returns at 991, and leads again within 20 s | 99.322%, 83.4% | 148, 795 | 0.3 s |
+| 1,030 to 1,060 | Repair | 99.943%, 97.1% | 132, 347 | 0.1 s |
+| 1,060 to 1,100 | Repair; it ends at about 1,210, without load | 99.955%, 97.8% | 128, 333 | 0.1 s |
+
+Over the whole run, 99.89% of the ordinary purchases and 99.97% of the statements were on time. The restarted node listened after 10 s, and its warm-up under load took two minutes.
+At the end, the disks of sites a and c were 79% full on average, so another repair would have needed a new machine.
+
+## What is left
+
+- **One leader sends a whole repair.** A node's shards are contiguous and share their other replicas, so 30 receivers had one sender, with a quarter of a core idle.
+  Site c's replica could send half, and stored blocks could be sent without decompressing them.
+- **The start of a repair costs more than the death.** In seconds 150 to 153, 4 to 8% of the purchases were late. That was not profiled.
+- **The log is spilled for shards that still wait for their snapshot.** The sender's file reached 2,112 MiB.
+- A generator that fails ends the benchmark without a report.

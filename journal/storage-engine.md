@@ -90,7 +90,7 @@ was killed, its files were dropped from the page cache, and it restarted on two 
 | Reading and installing a shard of 868 MB, without a network | 6.1 s |
 
 The load wrote 59 GB. A partition was merged whole whenever it had grown by a factor: 3, or 1.25 with low space. For rows that
-are never overwritten that frees nothing, which is why `GarbageSampler` now decides. This run was not repeated with it.
+are never overwritten that frees nothing, which is why `GarbageSampler` now decides. [four-billion-items.md](four-billion-items.md) has later runs at this size.
 
 Three real nodes on two cores each held 27 million items in 6 shards, at 4,500/s (806f806, exploratory). An emptied node was rebuilt in 166 s,
 at about 40 MB/s, which is what one TCP connection carries at this round trip. A killed node admitted clients 7.3 s after its first log line, and 11 s after
