@@ -70,6 +70,7 @@ Those shed leaders to site b, and their weights fell, so replicas of 4 million i
 
 A second run of 1,100 s used the same processes. Three machine failures were not planned: two servers of site c during and after the first audit, and one generator at about second 400.
 The two servers had 3.7 GiB resident, like all others. Their shards were rebuilt on the rest of site c in 12 and 14 minutes, partly during this run.
+Until about second 580, the network tunnel was in a mode that delays the first packet to a peer that has been idle. That may have slowed the first two faults.
 
 Without that generator the offered load was 137,500/s, and the benchmark could not finish. The table has the results that ten other generators had stored in `bench_control`; none of their replies or statements showed a violation.
 A one-second run then audited the store: balances and counters matched all 494,498,212 event rows, and the history was complete. It lacked the second run's replies, so **it would not have found a commit that was lost as a whole**.
