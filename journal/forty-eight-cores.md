@@ -98,3 +98,53 @@ Goodput no longer collapses in overload: on 24 such machines, 7f39cdd gave 30,20
 Commit 8efdfd4 on 5, 4 and 3 four-core machines, with `./wold check --cluster cluster.json --rate 400 --seconds 200 --conflict-mode mixed` and stock clients at 9,000/s. All
 servers lost power twice, one leader once more, and another paused for 3 s; markers were deleted before each restart. There was no violation in 112,340 replies, and the
 benchmark's audit passed. After the two full losses, commits stopped for about 20 s, and goodput was back 10 and 4 s later.
+
+On 24a63c8, the same layout lost all power twice more, with stock clients at 6,000/s. There was no violation in 123,335 replies, the audit passed, and the longest gap was 21 s.
+
+## After the loop cycle
+
+These runs have [the loop cycle](loop-cycle.md) or its prototypes, [the fixed deferral](retry-jitter.md#a-deferral-of-fixed-length) and [less garbage](in-flight-state.md). All offered 150,000/s.
+Other test clusters, of up to 600 cores, ran at the same time, possibly on the same hosts. **No run compared them with 0f5cdb6 on the same machines,** so differences from the tables above may be the hosts'.
+
+| layout, cores | mode | accounts, seconds | within 1 s: all, hot | note |
+| --- | --- | --- | --- | --- |
+| 7, 3, 2: 48 | exclusive | 6 million, 72 to 240 | 99.93, 99.84, 99.88, 99.90 and 99.88%; hot 93 to 97% | With settings that alternated. Two machines of the third site cannot hold the data of 20 minutes |
+| 6, 3, 3: 48 | exclusive | 6 million, 120 | 99.82%, 91.6% | |
+| 7, 3, and four two-core machines: 48 | exclusive | 60 million, stopped after about 300 | One generator had 87 to 99% of its goodput | Three of the two-core machines logged 282 to 793 stalls, and one of the second site 241. Not audited |
+| 6, 3, 3: 48 | exclusive | 60 million, stopped after about 400 | One generator had given up on 1.2% | The slowest leader saturated and shed shards. Not audited. The first-numbered machines of the next row |
+| 8, 4, 3: 60 | exclusive | 60 million, 1,200 | 99.87%, 95.5% | By five minutes: 99.87, 99.90, 99.79 and 99.92% |
+| 6, 3, 3: 48 | pipelined | 60 million, void | One generator had given up on 0.14% after 18 minutes | Another generator's machine was lost. Most failures fell in one minute, when a leader shed its shards |
+@Q@
+
+Four further runs, with as little as 86% on time, are left out: one generator timed out for tens of seconds while the others did not. Two of those generators were seen losing CPU to their hosts; the other causes were not isolated.
+
+Cores of the 60-core run, as means over 19 minutes, with the range of the machines:
+
+| use | a leader, 18,750 transactions/s | a follower of the second site, 37,500/s |
+| --- | --- | --- |
+| Event loops | 0.90 to 1.19 | 0.74 to 0.80 |
+| The tunnel and other processes | 0.47 to 0.75 | 0.79 to 0.88 |
+| Link thread | 0.32 to 0.37 | 0.21 |
+| Log, checkpoints and merges | 0.15 to 0.19 | 0.29 |
+| Withheld by the host | 0.05 to 0.33 | 0.08 to 0.32 |
+| Idle | 1.09 to 1.66 | 1.35 to 1.55 |
+| The loops' wait for a core, which overlaps the above | 0.36 to 0.78 | 0.54 to 0.72 |
+
+A third of each machine is idle, yet its loops wait for a core for half as long as they run, or more. In-site round trips therefore stay at 15 to 20 ms, where the model needs about 14 for 97% of
+the hot purchases. In one sample, four followers with equal work used 0.37 to 0.80 core, and the slowest machine sets the result. On 48 cores that machine also saturates.
+
+Next: move shards from a slow leader to its own site within seconds, since only 69 to 76% of the hot purchases were on time while one had shed them to the second site.
+
+### The leader site's loss, with a full second site
+
+6, 6 and 3 machines, pipelined, 60 million accounts, commit a496760:
+
+| period | within 1 s: all, hot |
+| --- | --- |
+| 20 s before, in which one leader stalled | 99.09%, 98.62% |
+| The first 3 s after the cut | 74.4%, 64.8% |
+| The next 27 s | 99.975%, 99.96% |
+| 50 s from the site's return | 95.2%, 93.9% |
+| 3 to 25 s after a leader was killed, while the leaders changed sites | 99.12%, 98.35% |
+
+The return and the change of sites were not profiled.

@@ -243,3 +243,14 @@ The file now has a checksum over all sections. `CatalogTest` tears the write at 
 
 **51248: no node learned of a committed map.** Its writer was switched off before it announced the version, and only the next change or a new controller would have read it.
 The controller now reads the map every 10 s (`ControllerTest.spreadsMapWhoseWriterStoppedBeforeAnnouncingIt`).
+
+**6865 and 67849: a leader stopped.** While its disk was stalled it sent nothing, but it still compacted its log past a streaming follower. It then read before the log's start.
+The follower now catches up from the spill, and `RaftLog.writeSpan` asserts its range. Four versions of the scripted test passed without the fix, because the compacted bytes
+usually remain in the array; the assertion made it fail.
+
+**452: a negative monotonic clock** gave the timer wheel a negative index. Java permits such a clock.
+
+**72921: the checker was wrong.** It allowed a mark to outlast its reply by 200 ms before the first fault. Here the controller moved the leaders without a fault, and the `Commit` reached
+the new leader 406 ms after the reply. A run with such a transfer now allows 600 ms; the others keep 200.
+
+With these changes, c9700da passes seeds 1 to 100,000.
