@@ -114,7 +114,7 @@ Other test clusters, of up to 600 cores, ran at the same time, possibly on the s
 | 6, 3, 3: 48 | exclusive | 60 million, stopped after about 400 | One generator had given up on 1.2% | The slowest leader saturated and shed shards. Not audited. The first-numbered machines of the next row |
 | 8, 4, 3: 60 | exclusive | 60 million, 1,200 | 99.87%, 95.5% | By five minutes: 99.87, 99.90, 99.79 and 99.92% |
 | 6, 3, 3: 48 | pipelined | 60 million, void | One generator had given up on 0.14% after 18 minutes | Another generator's machine was lost. Most failures fell in one minute, when a leader shed its shards |
-@Q@
+| The same machines again | pipelined | 60 million, 1,200 | 99.78%, 99.72% | By five minutes: 99.65, 100, 100 and 99.47%. One leader caused both bursts; in the second its host withheld 1.4 cores, and it shed nothing |
 
 Four further runs, with as little as 86% on time, are left out: one generator timed out for tens of seconds while the others did not. Two of those generators were seen losing CPU to their hosts; the other causes were not isolated.
 
