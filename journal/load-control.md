@@ -110,3 +110,24 @@ Three results missed their targets: the recovery with 2 KB items ([checkpoint-pa
 ([restart.md](restart.md)), and 96% on time with `--variant single-table` at 95,000/s. The last was an overload on a contended host. That variant has more
 participants, and in one profile of each at 36,000/s the leader's loops took 35.0 µs per transaction against 30.7. The difference was in
 the handling of prepares and votes.
+
+## Three machines
+
+[docs/overload.md](../docs/overload.md#measurements) has the last three of four rounds. The first, of a1368bf, had:
+
+| workload | client | base rate | goodput at 1.5 and 3 times | on time after the worse (%) |
+| --- | --- | --- | --- | --- |
+| standard | `wold` | 50,000 | 48,200, 60,200 | 99.96 |
+| standard | `stock` | 30,000; it sustained 33,000 | **26,100**, 27,200 | 99.95 |
+| 25 items | `wold` | 7,500 | 10,300, 10,800 | 99.96 |
+| 25 items | `stock` | 7,000 | 9,960, 7,540 | 99.97 |
+| 100 items | `wold` | 1,200 | 1,790, 1,810 | 100 |
+| 100 items | `stock` | 1,200 | 1,690, 1,730 | 99.97 |
+| 2 KB items | `wold` | 12,000 | 16,200, 18,600 | 99.93 |
+| 2 KB items | `stock` | 11,000 | 14,600, 13,700 | 99.97 |
+
+Its restarts took 3.0 and 4.8 s from the first commit. Two misses of the later rounds were not profiled:
+
+- **2 KB items fell to about 40% of the base rate** in two of four rounds. In one that we examined, the leader's three loops used 2.0 to 2.5 cores during the first overload, and its collector almost none.
+- **100 items fell to 941 and 1,010/s** at 1.5 times the base rate, but reached 1,700/s at 3 times. Both were the first overload after a restart, and the compiler became active as it began.
+  A refusal's first deoptimization is the suspect.

@@ -28,6 +28,9 @@ machine, and each figure is one run: the seconds from the first commit until 99%
 
 The two losing changes were a line each, behind a system property, and were not committed. The time to the first commit, 9 to 15 s, did not change.
 
+On 12 otherwise idle cores at 50,000/s, one run took 8.2 s. One of 24a63c8 at 52,000/s did not recover in 21 s, on a machine whose load average was 99 from other programs.
+Eight runs on three machines took 3.0 to 5.9 s.
+
 ## Left
 
 Machine 1 was the slowest, and misses the target in every row. Two causes showed in its traces:
