@@ -3,6 +3,21 @@
 [The manual](../docs/benchmarks.md) has the current figures. This page has their remaining details, and then the figures
 that they replaced.
 
+## `f723195` in turn with older commits and PostgreSQL
+
+[The manual](../docs/benchmarks.md#purchases) has the runs. The guest had EPYC cores of family 25. Its vCPUs waited 159 s for the host in the first round, 11 s in the second and 3 s in the third.
+Every audit passed.
+
+| system, rate | hot within 1 s (%) | p50 at site a (ms) | the leader's CPU µs |
+| --- | --- | --- | --- |
+| `f723195`, 140,000/s | 94.3, 99.84, 99.87 | 80, 70, 69 | 38.5, 35.8, 35.4 |
+| `f723195`, 160,000/s | 82.6, 99.86, 99.89 | 119, 72, 68 | 38.7, 33.5, 31.0 |
+| `7f39cdd`, 110,000/s | 90.7, 99.73, 99.69 | 80, 66, 67 | 41.7, 36.3, 37.6 |
+| `d662eea`, 30,000/s, 1,000,000 members | 22, 22, 30 | 207, 203, 180 | 193, 227, 129 |
+| PostgreSQL, 45,000/s | 0, 0, 0 | 3,916, 4,215, 4,370 | |
+
+PostgreSQL had 2,000,000 members, a ramp of 12 s directly after its load, and neither huge pages nor a CPU cgroup. It has held this rate on other guests, and no lower rate was tried.
+
 ## Other workloads of `24a63c8`
 
 Two 8-core guests ran these rows in order, each on a new cluster: three nodes with 6 GiB, three loops and 60 shards on six cores, a fixed period of 3 ms, and 25 s after a ramp of 40 s.
