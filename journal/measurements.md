@@ -18,6 +18,15 @@ Every audit passed.
 
 PostgreSQL had 2,000,000 members, a ramp of 12 s directly after its load, and neither huge pages nor a CPU cgroup. It has held this rate on other guests, and no lower rate was tried.
 
+## Twenty minutes of `f723195`
+
+[The manual](../docs/benchmarks.md#twenty-minutes) has the result. Of 29,009 late transactions, 28,224 arrived in the fifth minute. Over the whole run p99 was 149 ms and p99.9 508 ms,
+99.75% of the hot transactions were on time, and a transaction took 139 µs. The median p99.9 of the intervals was 208 ms in the 3 s before each of the leader's 84 checkpoints ended, and 205 ms otherwise.
+No collection was full, and the longest pause was 57 ms. Resident memory rose by 78 to 98 MiB per node in the last ten minutes, of which 61 MiB were the ledger. A site's files reached 22 to 26 GiB.
+
+The restart took 12.4 s until the node's first log line, 6.1 s more to open its storage and replay the log, and 5.9 s more until it admitted clients. The first part was not explained; the audit's scan
+was loading the same cores. With 7.9 million tokens on a node of 6 GiB, the whole restart of `10b1275` took 5.7 s.
+
 ## Other workloads of `24a63c8`
 
 Two 8-core guests ran these rows in order, each on a new cluster: three nodes with 6 GiB, three loops and 60 shards on six cores, a fixed period of 3 ms, and 25 s after a ramp of 40 s.
