@@ -10,6 +10,7 @@ import wold.runtime.DiskTrust;
 import wold.runtime.LoopContext;
 import wold.runtime.Marker;
 import wold.runtime.StorageException;
+import wold.runtime.Versions;
 import wold.storage.engine.Engine;
 import wold.storage.engine.Format1Converter;
 import wold.storage.engine.StoreMetadata;
@@ -42,7 +43,9 @@ public record RecoveredDisk(
             if (owner != null) {
                 if (owner.dataFormat() == 1) {
                     Format1Converter.convertStore(context);
-                    // From here on, a release that reads only format 1 refuses the directory.
+                }
+                if (owner.dataFormat() < Versions.DATA_FORMAT) {
+                    // From here on, an earlier release refuses the directory.
                     OwnerFile.write(disk, clusterId, loop.nodeId(), owner.lineage());
                 }
                 disk.deleteFormat1Store();
