@@ -160,21 +160,26 @@ final class Decimals {
     static String formatNumber(Value number) {
         int exponent = getExponent(number);
         int digitCount = countDigits(number);
-        int lowest = Math.min(getLowestExponent(number), 0);
         StringBuilder text = new StringBuilder(isNegative(number) ? "-" : "");
-        for (int power = Math.max(exponent, 0), highest = power; power >= lowest; power--) {
-            int index = exponent - power;
-            int digit = index >= 0 && index < digitCount ? getDigit(number, index) : 0;
-            if (power == -1) {
+        if (exponent < 0) {
+            text.append("0.").repeat('0', -2 * (exponent + 1));
+        } else if (digitCount == 0) {
+            text.append('0');
+        }
+        for (int index = 0; index < digitCount; index++) {
+            int digit = getDigit(number, index);
+            int power = exponent - index;
+            if (power == -1 && index > 0) {
                 text.append('.');
             }
-            if (power < highest || digit >= 10) {
+            if (index > 0 || power < 0 || digit >= 10) {
                 text.append((char) ('0' + digit / 10));
             }
-            if (power >= 0 || power > lowest || digit % 10 != 0) {
+            if (power >= 0 || index < digitCount - 1 || digit % 10 != 0) {
                 text.append((char) ('0' + digit % 10));
             }
         }
+        text.repeat('0', 2 * Math.max(getLowestExponent(number), 0));
         return text.toString();
     }
 

@@ -38,6 +38,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wold.transaction.protocol.Result;
 
 /** Netty's full HTTP/2 stack is the client, so it checks the server's framing, HPACK and flow control. */
@@ -149,6 +151,34 @@ class Http2Test {
         server.releaseAnswers(streams.size());
         for (Stream stream : streams) {
             assertThat(stream.body().get().getBytes(UTF_8)).isEqualTo(encodeJson("{'Item':" + item + "}"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10_000, 1 << 30})
+    void sendsResponsesWhoseJsonTogetherExceedsTheBuffers(int windowBytes) throws Exception {
+        Http2Connection state = connection.pipeline().get(Http2FrameCodec.class).connection();
+        server.loop
+                .submit(() -> {
+                    state.local().flowController().incrementWindowSize(state.connectionStream(), windowBytes);
+                    return connection.writeAndFlush(
+                            new DefaultHttp2SettingsFrame(new Http2Settings().initialWindowSize(windowBytes)));
+                })
+                .get();
+        String item = "{'member_id':{'S':'m'},'text':{'S':'" + "\\u0001".repeat(400_000) + "'}}";
+        assertThat(call("PutItem", encodeJson("{'TableName':'accounts','Item':" + item + "}")))
+                .isEqualTo("{}");
+        server.runOnLoop(() -> server.fixture.database.holding = true);
+        byte[] request = encodeJson("{'TableName':'accounts','Key':{'member_id':{'S':'m'}}}");
+        List<Stream> streams = IntStream.range(0, 30)
+                .mapToObj(_ -> send(createHeaders("GetItem", request), request, true, true))
+                .toList();
+        server.releaseAnswers(streams.size());
+
+        String expected = new String(encodeJson("{'Item':" + item + "}"), UTF_8);
+        for (Stream stream : streams) {
+            String body = stream.body().get();
+            assertThat(body.equals(expected)).as("%.200s", body).isTrue();
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 import wold.gateway.http.Response;
 import wold.gateway.json.Json;
+import wold.gateway.json.JsonDocument;
 
 /** The error types of the API, with the status, namespace and message member that DynamoDB gives each. */
 public enum ApiError {
@@ -72,11 +73,11 @@ public enum ApiError {
     /** {@code members} writes the members that follow the type and the message. */
     public Response toResponse(String message, int retryAfterMillis, Consumer<JsonGenerator> members) {
         String shortened = message.length() > MAX_MESSAGE_CHARS ? message.substring(0, MAX_MESSAGE_CHARS) : message;
-        byte[] body = Json.writeObject(json -> {
+        JsonDocument body = Json.writeObject(json -> {
             json.writeStringProperty("__type", type);
             json.writeStringProperty(messageMember, shortened);
             members.accept(json);
         });
-        return new Response(status, Response.EMPTY_JSON.contentType(), body, retryAfterMillis);
+        return JsonResponses.createResponse(status, body).withRetryHint(retryAfterMillis);
     }
 }

@@ -22,7 +22,8 @@ final class HeadCache {
     @SuppressWarnings("ReferenceEquality") // Another instance only costs an encoding.
     byte[] getHead(Response response) {
         int length = response.body().length;
-        if (response != Response.EMPTY_JSON && (response.status() < 400 || length > MAX_ERROR_BYTES)) {
+        if (response != Response.EMPTY_JSON
+                && (response.status() < 400 || length > MAX_ERROR_BYTES || response.streamedBody() != null)) {
             return encoder.apply(response);
         }
         int slot = Math.floorMod(length + response.retryAfterMillis(), SLOT_COUNT);

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -170,10 +171,6 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
         partialHeadBytes = byteCount;
     }
 
-    private static int getRetainedBytes(Response response) {
-        return Exchange.OVERHEAD_BYTES + response.body().length;
-    }
-
     private void stopReceiving(Http1Exchange lastExchange) {
         lastExchange.closesConnection = true;
         receiving = null;
@@ -188,18 +185,15 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
         Http1Exchange first;
         while ((first = exchanges.peek()) != null && first.response != null) {
             Response response = first.response;
+            if (first.unsentChunks == null) {
+                beginResponse(first, response, output);
+            }
+            if (first.unsentChunks != null && !writeChunks(first.unsentChunks, output)) {
+                break;
+            }
             exchanges.remove();
-            if (isShutdownAnnounced && exchanges.isEmpty()) {
-                stopReceiving(first);
-            }
-            hasResponded = true;
             closing = first.closesConnection;
-            connection.addTransferBytes(-getRetainedBytes(response));
-            output.writeBytes(server.createHttp1Head(response));
-            output.writeBytes(closing ? CLOSING_HEAD_END : HEAD_END);
-            if (!first.isHead()) {
-                output.writeBytes(response.body());
-            }
+            connection.addTransferBytes(-response.getRetainedBytes());
         }
         if (first != null && first.expectsContinue) {
             first.expectsContinue = false;
@@ -212,6 +206,29 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
         } else {
             connection.send(output);
         }
+    }
+
+    private void beginResponse(Http1Exchange exchange, Response response, ByteBuf output) {
+        if (isShutdownAnnounced && exchanges.size() == 1) {
+            stopReceiving(exchange);
+        }
+        hasResponded = true;
+        output.writeBytes(server.createHttp1Head(response));
+        output.writeBytes(exchange.closesConnection ? CLOSING_HEAD_END : HEAD_END);
+        if (!exchange.isHead()) {
+            output.writeBytes(response.body());
+            StreamedBody streamed = response.streamedBody();
+            exchange.unsentChunks = streamed == null ? null : streamed.chunks().iterator();
+        }
+    }
+
+    /** Returns whether the last chunk was written. */
+    private boolean writeChunks(Iterator<byte[]> chunks, ByteBuf output) {
+        int quotaBytes = connection.acquireStreamingQuota();
+        while (chunks.hasNext() && output.readableBytes() < quotaBytes) {
+            output.writeBytes(chunks.next());
+        }
+        return !chunks.hasNext();
     }
 
     @Override
@@ -253,7 +270,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
         for (Http1Exchange exchange; (exchange = exchanges.poll()) != null; ) {
             exchange.abandonRequest();
             if (exchange.response != null) {
-                connection.addTransferBytes(-getRetainedBytes(exchange.response));
+                connection.addTransferBytes(-exchange.response.getRetainedBytes());
             }
         }
     }
@@ -325,6 +342,10 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
         @Nullable
         Response response;
 
+        /** The rest of a streamed body, once its head is written. */
+        @Nullable
+        Iterator<byte[]> unsentChunks;
+
         boolean expectsContinue;
         boolean closesConnection;
 
@@ -357,7 +378,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
             }
             if (connection.getChannel().isActive()) {
                 response = newResponse;
-                connection.addTransferBytes(getRetainedBytes(newResponse));
+                connection.addTransferBytes(newResponse.getRetainedBytes());
                 connection.scheduleFlush();
             }
         }

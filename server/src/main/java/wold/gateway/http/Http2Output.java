@@ -67,15 +67,15 @@ final class Http2Output {
         frame.writeBytes(head);
     }
 
-    /** Writes the body from {@code offset} to {@code end}, and ends the stream if that is the end of the body. */
-    void writeData(int streamId, byte[] body, int offset, int end) {
+    /** Writes {@code body} from {@code offset} to {@code end}. With {@code endOfStream}, the last frame ends the stream. */
+    void writeData(int streamId, byte[] body, int offset, int end, boolean endOfStream) {
         if (end - offset > Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE) {
             reserveLargeBuffer(end - offset);
         }
 
         for (int position = offset; position < end; ) {
             int length = Math.min(end - position, Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE);
-            int flags = position + length == body.length ? Http2Flags.END_STREAM : 0;
+            int flags = endOfStream && position + length == end ? Http2Flags.END_STREAM : 0;
             beginFrame(length, Http2FrameTypes.DATA, flags, streamId).writeBytes(body, position, length);
             position += length;
         }

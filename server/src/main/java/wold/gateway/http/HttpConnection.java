@@ -23,10 +23,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final int INITIAL_OUTPUT_BYTES = 4096;
 
+    /** Streamed bodies advance only while the unsent output is below this size. */
+    private static final int MAX_STREAMED_OUTPUT_BYTES = 192 << 10;
+
     private final HttpServer server;
     private final Channel channel;
     private @Nullable Protocol protocol;
     private boolean flushScheduled;
+    private boolean flushesAfterWrite;
     private boolean outputEnded;
     private boolean isRestrictedToOnePage;
     private long unsentBytes;
@@ -126,6 +130,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         return true;
     }
 
+    /** Returns the bytes of streamed bodies that the current flush may generate. Another flush follows the next completed write. */
+    int acquireStreamingQuota() {
+        flushesAfterWrite = true;
+        return (int) Math.max(0, MAX_STREAMED_OUTPUT_BYTES - unsentBytes);
+    }
+
     ByteBuf allocateOutput() {
         return channel.alloc().ioBuffer(INITIAL_OUTPUT_BYTES);
     }
@@ -143,6 +153,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             unsentBytes -= byteCount;
             addTransferBytes(-byteCount);
             progressNanos = server.getNanos();
+            if (flushesAfterWrite) {
+                flushesAfterWrite = false;
+                // A later iteration continues, so that a fast client cannot occupy the loop.
+                channel.eventLoop().execute(this::scheduleFlush);
+            }
         });
     }
 

@@ -101,12 +101,13 @@ final class ResponseHeaders {
 
     /** The headers depend only on {@code response} and {@link #getSecond}. The last one is a blank request id. */
     private void listHeaders(Response response, BiConsumer<Name, String> sink) {
+        StreamedBody streamed = response.streamedBody();
         crc.reset();
         crc.update(response.body());
         sink.accept(CONTENT_TYPE, response.contentType());
-        sink.accept(CONTENT_LENGTH, Integer.toString(response.body().length));
+        sink.accept(CONTENT_LENGTH, Long.toString(streamed == null ? response.body().length : streamed.length()));
         sink.accept(DATE, date);
-        sink.accept(CRC_32, Long.toString(crc.getValue()));
+        sink.accept(CRC_32, Long.toString(streamed == null ? crc.getValue() : streamed.checksum()));
         if (response.retryAfterMillis() >= 0) {
             sink.accept(RETRY_AFTER, Integer.toString(response.retryAfterMillis()));
         }

@@ -1,50 +1,45 @@
 package wold.gateway.json;
 
 import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
 import wold.runtime.ByteWriter;
 
-/** Counts the bytes of a document, and keeps them only if they fit in {@code maxBytes}. */
+/** Collects a {@link JsonDocument}. */
 final class DocumentBuffer extends OutputStream {
-    private final int maxBytes;
-    private final ByteWriter content;
-    private int length;
+    /** The item that crosses this length of the text stays encoded, and so do all later ones. */
+    private static final int MAX_EXPANDED_BYTES = 512 << 10;
 
-    DocumentBuffer(int initialBytes, int maxBytes) {
-        this.maxBytes = maxBytes;
-        content = new ByteWriter(initialBytes);
-    }
+    private final ByteWriter text = new ByteWriter(0);
+    private final List<JsonDocument.EncodedPart> encodedParts = new ArrayList<>();
 
     @Override
     public void write(int value) {
-        if (++length <= maxBytes) {
-            content.writeByte(value);
-        }
-    }
-
-    @Override
-    public void write(byte[] source) {
-        write(source, 0, source.length);
+        text.writeByte(value);
     }
 
     @Override
     public void write(byte[] source, int offset, int count) {
-        length += count;
-        if (length <= maxBytes) {
-            content.writeRaw(source, offset, count);
+        text.writeRaw(source, offset, count);
+    }
+
+    void writeContainer(byte[] container, boolean hasTags) {
+        int offset = text.getLength();
+        if (!encodedParts.isEmpty() || !new ItemJson(container, hasTags).writeUntil(text, MAX_EXPANDED_BYTES)) {
+            text.truncate(offset);
+            encodedParts.add(new JsonDocument.EncodedPart(offset, container, hasTags));
         }
     }
 
-    int getLength() {
-        return length;
+    int getCapacity() {
+        return text.getArray().length;
     }
 
-    /** Returns the document, or a prefix of it if {@link #getLength} exceeds {@code maxBytes}. */
-    ByteWriter getContent() {
-        return content;
-    }
-
-    void clearContent() {
-        length = 0;
-        content.truncate(0);
+    /** Returns the document and clears the buffer. */
+    JsonDocument takeDocument() {
+        var document = new JsonDocument(text.toByteArray(), List.copyOf(encodedParts));
+        text.truncate(0);
+        encodedParts.clear();
+        return document;
     }
 }

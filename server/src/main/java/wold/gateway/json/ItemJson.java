@@ -5,12 +5,17 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 import wold.item.Value;
 import wold.item.ValueType;
 import wold.runtime.AsciiScans;
+import wold.runtime.ByteWriter;
 
-/** Converts encoded values to DynamoDB's JSON form. Their names and strings are UTF-8 already, and are not decoded. */
+/**
+ * Converts one encoded container to DynamoDB's JSON form, in resumable steps. Its names and strings are UTF-8 already, and
+ * are not decoded.
+ */
 final class ItemJson {
     /** By the ordinal of a value's type. */
     private static final byte[][] TYPE_PREFIXES = Arrays.stream(ValueType.values())
@@ -25,81 +30,128 @@ final class ItemJson {
     private static final byte[] TRUE = encodeAscii("true");
     private static final byte[] FALSE = encodeAscii("false");
 
-    private ItemJson() {}
+    /** The payload bytes of a string or binary in one step. A multiple of three needs no Base64 padding. */
+    private static final int SLICE_BYTES = 3 << 10;
 
-    /** Writes a map as an object. With {@code isTagged}, each member's value is an object that names its type. */
-    static void writeMap(DocumentBuffer output, Value map, boolean isTagged) {
-        output.write('{');
-        for (Value name = map.getFirstChild(); name != null; ) {
-            Value value = name.getMemberValue();
-            writeString(output, name);
-            output.write(':');
-            writeValue(output, value, isTagged);
-            name = map.getNextChild(value);
-            if (name != null) {
-                output.write(',');
-            }
+    private final byte[] source;
+    private final boolean hasTags;
+    private int position;
+
+    /** The innermost value whose payload is incomplete. */
+    private @Nullable OpenValue current;
+
+    private static final class OpenValue {
+        final @Nullable OpenValue parent;
+        final ValueType type;
+        final int end;
+        final boolean isTagged;
+        int childCount;
+
+        OpenValue(@Nullable OpenValue parent, Value value, boolean isTagged) {
+            this.parent = parent;
+            type = value.getType();
+            end = value.getEnd();
+            this.isTagged = isTagged;
         }
-        output.write('}');
     }
 
-    private static void writeArray(DocumentBuffer output, Value container, boolean isTagged) {
-        output.write('[');
-        for (Value element = container.getFirstChild(); element != null; ) {
-            writeValue(output, element, isTagged);
-            element = container.getNextChild(element);
-            if (element != null) {
-                output.write(',');
-            }
-        }
-        output.write(']');
+    /** With {@code hasTags}, each value in {@code container} is an object that names its type. */
+    ItemJson(byte[] container, boolean hasTags) {
+        source = container;
+        this.hasTags = hasTags;
     }
 
-    private static void writeValue(DocumentBuffer output, Value value, boolean isTagged) {
+    /** Appends until {@code output} has {@code targetLength} bytes or up to a step more. Returns whether the JSON is complete. */
+    boolean writeUntil(ByteWriter output, int targetLength) {
+        while (output.getLength() < targetLength) {
+            if (current == null) {
+                beginValue(output, false);
+            } else if (position == current.end) {
+                endValue(output, current);
+            } else if (current.type.isDocument() || current.type.isSet()) {
+                beginChild(output, current);
+            } else {
+                writeSlice(output, current);
+            }
+            if (current == null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void beginChild(ByteWriter output, OpenValue container) {
+        int index = container.childCount++;
+        boolean isMemberValue = container.type == ValueType.M && index % 2 == 1;
+        if (index > 0) {
+            output.writeByte(isMemberValue ? ':' : ',');
+        }
+        beginValue(output, hasTags && (isMemberValue || container.type == ValueType.L));
+    }
+
+    private void beginValue(ByteWriter output, boolean isTagged) {
+        Value value = Value.wrap(source, position);
         if (isTagged) {
-            output.write(TYPE_PREFIXES[value.getType().ordinal()]);
+            writeText(output, TYPE_PREFIXES[value.getType().ordinal()]);
         }
+        current = new OpenValue(current, value, isTagged);
         switch (value.getType()) {
-            case S -> writeString(output, value);
-            case N -> writeQuoted(output, encodeAscii(value.getNumberText()));
-            case B -> writeQuoted(output, encodeBase64(value));
-            case BOOL -> output.write(value.getBoolean() ? TRUE : FALSE);
-            case NULL -> output.write(TRUE);
-            case SS, NS, BS -> writeArray(output, value, false);
-            case L -> writeArray(output, value, true);
-            case M -> writeMap(output, value, true);
+            case S, B -> output.writeByte('"');
+            case N -> output.writeByte('"').writeAscii(value.getNumberText());
+            case BOOL -> writeText(output, value.getBoolean() ? TRUE : FALSE);
+            case NULL -> writeText(output, TRUE);
+            case SS, NS, BS, L -> output.writeByte('[');
+            case M -> output.writeByte('{');
         }
-        if (isTagged) {
-            output.write('}');
+        position = switch (value.getType()) {
+            case N, BOOL, NULL -> value.getEnd();
+            case S, B, SS, NS, BS, L, M -> value.getPayloadOffset();
+        };
+    }
+
+    private void endValue(ByteWriter output, OpenValue value) {
+        switch (value.type) {
+            case S, B, N -> output.writeByte('"');
+            case BOOL, NULL -> {}
+            case SS, NS, BS, L -> output.writeByte(']');
+            case M -> output.writeByte('}');
+        }
+        if (value.isTagged) {
+            output.writeByte('}');
+        }
+        current = value.parent;
+    }
+
+    private void writeSlice(ByteWriter output, OpenValue value) {
+        int start = position;
+        position = Math.min(value.end, start + SLICE_BYTES);
+        if (value.type == ValueType.S) {
+            writeCharacters(output, start, position);
+        } else {
+            writeText(
+                    output,
+                    Base64.getEncoder()
+                            .encode(ByteBuffer.wrap(source, start, position - start))
+                            .array());
         }
     }
 
-    private static void writeString(DocumentBuffer output, Value string) {
-        byte[] source = string.getArray();
-        int runStart = string.getPayloadOffset();
-        int end = string.getEnd();
-        output.write('"');
-        for (int offset = AsciiScans.findSpecialByte(source, runStart, end); offset < end; offset++) {
+    private void writeCharacters(ByteWriter output, int start, int end) {
+        int runStart = start;
+        for (int offset = AsciiScans.findSpecialByte(source, start, end); offset < end; offset++) {
             if (source[offset] >= 0 && QUOTED_CHARACTERS[source[offset]].length > 1) {
-                output.write(source, runStart, offset - runStart);
-                output.write(QUOTED_CHARACTERS[source[offset]]);
+                if (offset > runStart) {
+                    output.writeRaw(source, runStart, offset - runStart);
+                }
+                writeText(output, QUOTED_CHARACTERS[source[offset]]);
                 runStart = offset + 1;
             }
         }
-        output.write(source, runStart, end - runStart);
-        output.write('"');
+        output.writeRaw(source, runStart, end - runStart);
     }
 
-    private static void writeQuoted(DocumentBuffer output, byte[] text) {
-        output.write('"');
-        output.write(text);
-        output.write('"');
-    }
-
-    private static byte[] encodeBase64(Value binary) {
-        return Base64.getEncoder()
-                .encode(ByteBuffer.wrap(binary.getArray(), binary.getPayloadOffset(), binary.getPayloadLength()))
-                .array();
+    private static void writeText(ByteWriter output, byte[] text) {
+        output.writeRaw(text, 0, text.length);
     }
 
     private static byte[] encodeAscii(String text) {

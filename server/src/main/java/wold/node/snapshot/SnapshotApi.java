@@ -12,6 +12,7 @@ import tools.jackson.databind.json.JsonMapper;
 import wold.gateway.GatewayExtensions.AdminOperation;
 import wold.gateway.api.ApiError;
 import wold.gateway.api.Failures;
+import wold.gateway.api.JsonResponses;
 import wold.gateway.api.RequestDigests;
 import wold.gateway.http.Response;
 import wold.gateway.json.Json;
@@ -150,12 +151,13 @@ public final class SnapshotApi {
     private Response createResponse(SnapshotResult result) {
         return switch (result) {
             case SnapshotResult.Created created ->
-                Response.createJson(
+                JsonResponses.createResponse(
                         200,
                         Json.writeObject(json -> json.writeNumberProperty("Epoch", created.epoch())
                                 .writeNumberProperty("ShardCount", client.getShardCount())));
             case SnapshotResult.Released _ -> Response.EMPTY_JSON;
-            case SnapshotResult.Page page -> Response.createJson(200, Json.writeObject(json -> writePage(json, page)));
+            case SnapshotResult.Page page ->
+                JsonResponses.createResponse(200, Json.writeObject(json -> writePage(json, page)));
             case Failure.UNAVAILABLE ->
                 ApiError.UNAVAILABLE.toResponse(
                         "A shard did not answer, or this site's replica has not reached the snapshot");

@@ -3,12 +3,17 @@ package wold.gateway.json;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
+import wold.item.Items;
 
 final class ItemJsonTest {
     private static final JsonMapper MAPPER = JsonMapper.shared();
@@ -54,11 +59,14 @@ final class ItemJsonTest {
         reader.open(text, text.length);
         byte[] item = reader.readAttributes();
 
-        byte[] document = Json.writeObject(json -> {
+        JsonDocument chunks = Json.writeObject(json -> {
             json.writeArrayPropertyStart("Items");
             IntStream.range(0, itemCount).forEach(_ -> Json.writeItem(json, item));
             Json.writeItemMember(json.writeEndArray(), "Item", item);
         });
+        var output = new ByteArrayOutputStream();
+        chunks.forEach(output::writeBytes);
+        byte[] document = output.toByteArray();
 
         var expected = MAPPER.readTree(text);
         assertThat(MAPPER.readTree(document).get("Items").values())
@@ -66,5 +74,21 @@ final class ItemJsonTest {
                 .containsOnly(expected);
         assertThat(MAPPER.readTree(document).get("Item")).isEqualTo(expected);
         assertThat(MAPPER.readTree(Json.formatItem(item))).isEqualTo(expected);
+    }
+
+    @Test
+    void writesStringsAndBinariesThatSpanChunks() {
+        byte[] binary = new byte[100_001];
+        new Random(1).nextBytes(binary);
+        String text = TEXT.repeat(1000);
+        byte[] item = Items.encode(Map.of("b", binary, "s", text));
+        var output = new ByteArrayOutputStream();
+
+        Json.writeObject(json -> Json.writeItemMember(json, "Item", item)).forEach(output::writeBytes);
+
+        var document = MAPPER.readTree(output.toByteArray());
+        assertThat(document.at("/Item/b/B").asString())
+                .isEqualTo(Base64.getEncoder().encodeToString(binary));
+        assertThat(document.at("/Item/s/S").asString()).isEqualTo(text);
     }
 }
