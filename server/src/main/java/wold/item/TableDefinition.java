@@ -1,5 +1,6 @@
 package wold.item;
 
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id never reused, so a table created under an earlier table's name starts empty
  * @param deleting whether deletion has started; such a table accepts no request
+ * @param restored whether it was a staging table, which a restore loaded and then published under {@code name}
  */
 public record TableDefinition(
         int id,
@@ -17,7 +19,51 @@ public record TableDefinition(
         boolean deletionProtected,
         @Nullable String timeToLiveAttribute,
         boolean deleting,
-        ConflictMode conflictMode) {
+        ConflictMode conflictMode,
+        boolean restored) {
+    private static final Pattern STAGING_NAME = Pattern.compile(".+\\.restoring-[0-9a-f]{16}");
+
+    public TableDefinition(
+            int id,
+            String name,
+            KeyAttribute partitionKey,
+            @Nullable KeyAttribute sortKey,
+            long creationMillis,
+            boolean deletionProtected,
+            @Nullable String timeToLiveAttribute,
+            boolean deleting,
+            ConflictMode conflictMode) {
+        this(
+                id,
+                name,
+                partitionKey,
+                sortKey,
+                creationMillis,
+                deletionProtected,
+                timeToLiveAttribute,
+                deleting,
+                conflictMode,
+                false);
+    }
+
+    /** Returns whether {@code name} has the form that is reserved for a table that a restore is loading. */
+    public static boolean isStagingName(String name) {
+        return STAGING_NAME.matcher(name).matches();
+    }
+
+    public TableDefinition withPublishedName(String newName) {
+        return new TableDefinition(
+                id,
+                newName,
+                partitionKey,
+                sortKey,
+                creationMillis,
+                deletionProtected,
+                timeToLiveAttribute,
+                deleting,
+                conflictMode,
+                true);
+    }
 
     public TableDefinition withState(int newId, boolean isDeleting) {
         return new TableDefinition(
@@ -29,14 +75,24 @@ public record TableDefinition(
                 deletionProtected,
                 timeToLiveAttribute,
                 isDeleting,
-                conflictMode);
+                conflictMode,
+                restored);
     }
 
     /** Replaces the settings that a table's owner can change. */
     public TableDefinition withSettings(
             boolean isProtected, @Nullable String newTimeToLiveAttribute, ConflictMode mode) {
         return new TableDefinition(
-                id, name, partitionKey, sortKey, creationMillis, isProtected, newTimeToLiveAttribute, deleting, mode);
+                id,
+                name,
+                partitionKey,
+                sortKey,
+                creationMillis,
+                isProtected,
+                newTimeToLiveAttribute,
+                deleting,
+                mode,
+                restored);
     }
 
     public TableDefinition withConflictMode(ConflictMode mode) {

@@ -93,6 +93,16 @@ final class InMemoryCatalog implements Catalog {
     }
 
     @Override
+    public void publishTables(
+            Map<String, UnaryOperator<TableDefinition>> changeByStagingName, Consumer<MapStatus> callback) {
+        changeByStagingName.forEach((name, change) -> {
+            TableDefinition table = change.apply(storedTables.remove(name));
+            storedTables.put(table.name(), table);
+        });
+        finish(MapStatus.OK, callback);
+    }
+
+    @Override
     public void addAccessKey(AccessKey accessKey, Consumer<MapStatus> callback) {
         storedKeys.put(accessKey.id(), accessKey);
         finish(MapStatus.OK, callback);

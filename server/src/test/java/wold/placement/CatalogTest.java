@@ -6,7 +6,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import wold.item.ConflictMode;
 import wold.item.TableDefinition;
@@ -40,6 +43,29 @@ class CatalogTest {
         assertThat(statuses).filteredOn(MapStatus.OK::equals).hasSize(7);
         assertThat(statuses).filteredOn(MapStatus.ALREADY_EXISTS::equals).hasSize(5);
         assertThat(catalog.getTables()).extracting(TableDefinition::id).containsOnly(2, 3, 4, 5, 6, 7, 8);
+    }
+
+    @Test
+    void publishesAllStagingTablesOrNone() {
+        List.of("first.staging", "second.staging", "second").forEach(this::createTable);
+        int firstId = catalog.getTable("first.staging").id();
+        Map<String, UnaryOperator<TableDefinition>> changes = new TreeMap<>();
+        changes.put("first.staging", table -> table.withPublishedName("first"));
+        changes.put("second.staging", table -> table.withPublishedName("second"));
+        assertThat(cluster.awaitStatus(callback -> catalog.publishTables(changes, callback)))
+                .isEqualTo(MapStatus.ALREADY_EXISTS);
+        assertThat(catalog.getTable("first")).isNull();
+
+        deleteTable("second");
+        assertThat(cluster.awaitStatus(callback -> catalog.publishTables(changes, callback)))
+                .isEqualTo(MapStatus.OK);
+        assertThat(cluster.awaitStatus(callback -> catalog.publishTables(changes, callback)))
+                .isEqualTo(MapStatus.NOT_FOUND);
+        cluster.startNode(Topologies.createMember("c", 1));
+        Map<String, TableDefinition> tables = cluster.getHost(6).getMap().tables();
+        assertThat(tables).containsOnlyKeys("first", "second");
+        assertThat(tables.get("first").id()).isEqualTo(firstId);
+        assertThat(tables.values()).allMatch(TableDefinition::restored);
     }
 
     @Test

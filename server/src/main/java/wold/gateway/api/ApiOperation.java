@@ -62,6 +62,7 @@ record ApiOperation(String name, Access access, Function<Call, Runnable> prepare
                 new ApiOperation("UpdateTable", Access.ADMINISTER, TableRequests::prepareUpdate),
                 new ApiOperation("DeleteTable", Access.ADMINISTER, TableRequests::prepareDelete),
                 new ApiOperation("UpdateTimeToLive", Access.ADMINISTER, TimeToLiveRequests::prepareUpdate),
+                new ApiOperation("PublishTables", Access.ADMINISTER, PublishTablesRequest::new),
                 new ApiOperation("CreateAccessKey", Access.ADMINISTER, AccessKeyRequests::prepareCreate),
                 new ApiOperation("ListAccessKeys", Access.LIST_KEYS, AccessKeyRequests::prepareList),
                 new ApiOperation("DeleteAccessKey", Access.ADMINISTER, AccessKeyRequests::prepareDelete));

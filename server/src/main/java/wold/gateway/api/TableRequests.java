@@ -180,6 +180,12 @@ final class TableRequests {
                 json.writeNumberProperty("ItemCount", size.itemCount())
                         .writeNumberProperty("TableSizeBytes", size.byteCount());
             }
+            if (table.restored()) {
+                json.writeObjectPropertyStart("RestoreSummary")
+                        .writeNumberProperty("RestoreDateTime", creationSeconds)
+                        .writeBooleanProperty("RestoreInProgress", false)
+                        .writeEndObject();
+            }
             writeBilling(json, creationSeconds);
             json.writeEndObject();
         });

@@ -1,6 +1,7 @@
 package wold.placement.catalog;
 
 import java.util.Collection;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,12 @@ public interface Catalog {
 
     /** Deletes the table. Its name stays taken, with {@code deleting} set, until every shard rejects its id. */
     void deleteTable(String name, Consumer<MapStatus> callback);
+
+    /**
+     * Replaces each staging table with the result of its change, which renames it, in one atomic step. Changes nothing if a
+     * staging table is missing or a new name is taken.
+     */
+    void publishTables(Map<String, UnaryOperator<TableDefinition>> changeByStagingName, Consumer<MapStatus> callback);
 
     void addAccessKey(AccessKey accessKey, Consumer<MapStatus> callback);
 

@@ -1,6 +1,7 @@
 package wold.placement.catalog;
 
 import java.util.Collection;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +91,28 @@ public final class MapCatalog implements Catalog {
                 callback.accept(status);
             }
         });
+    }
+
+    @Override
+    public void publishTables(
+            Map<String, UnaryOperator<TableDefinition>> changeByStagingName, Consumer<MapStatus> callback) {
+        metadata.updateMap(map -> renameTables(map, changeByStagingName), callback);
+    }
+
+    private static Outcome renameTables(ClusterMap map, Map<String, UnaryOperator<TableDefinition>> changeByName) {
+        ClusterMap changed = map;
+        for (var entry : changeByName.entrySet()) {
+            TableDefinition table = map.tables().get(entry.getKey());
+            if (table == null || table.deleting()) {
+                return new Outcome(map, MapStatus.NOT_FOUND);
+            }
+            TableDefinition renamed = entry.getValue().apply(table);
+            if (changed.tables().containsKey(renamed.name())) {
+                return new Outcome(map, MapStatus.ALREADY_EXISTS);
+            }
+            changed = changed.withoutTable(table.name()).withTable(renamed);
+        }
+        return Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, changed);
     }
 
     @Override

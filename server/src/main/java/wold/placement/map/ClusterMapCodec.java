@@ -31,6 +31,7 @@ public final class ClusterMapCodec {
     // The flags of a table.
     private static final int DELETING_FLAG = 1;
     private static final int PIPELINED_FLAG = 2;
+    private static final int RESTORED_FLAG = 4;
 
     // The flags of an access key. Format 1 has a boolean here, which equals DATA_RIGHTS_FLAG.
     private static final int DATA_RIGHTS_FLAG = 1;
@@ -193,6 +194,7 @@ public final class ClusterMapCodec {
             writeString(writer, table.timeToLiveAttribute());
         }
         writer.writeByte((table.deleting() ? DELETING_FLAG : 0)
+                | (table.restored() ? RESTORED_FLAG : 0)
                 | (table.conflictMode() == ConflictMode.PIPELINED ? PIPELINED_FLAG : 0));
     }
 
@@ -214,7 +216,8 @@ public final class ClusterMapCodec {
                 deletionProtected,
                 timeToLiveAttribute,
                 (flags & DELETING_FLAG) != 0,
-                (flags & PIPELINED_FLAG) != 0 ? ConflictMode.PIPELINED : ConflictMode.EXCLUSIVE);
+                (flags & PIPELINED_FLAG) != 0 ? ConflictMode.PIPELINED : ConflictMode.EXCLUSIVE,
+                (flags & RESTORED_FLAG) != 0);
     }
 
     private static void writeKeyAttribute(ByteWriter writer, KeyAttribute attribute) {
