@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslContext;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.api.Api;
+import wold.gateway.http.ArrivalContext;
 import wold.gateway.http.HttpMemory;
 import wold.gateway.http.HttpServer;
 import wold.load.AdmissionPolicy;
@@ -22,6 +23,7 @@ public final class Gateway {
     /** {@code region} is the one that signatures must name in their scope. */
     public Gateway(
             LoopContext context,
+            ArrivalContext arrivals,
             Database database,
             Catalog catalog,
             AdmissionPolicy policy,
@@ -37,12 +39,22 @@ public final class Gateway {
         admission = new GatewayAdmission(policy, settings);
         dispatcher = new RequestDispatcher(context, catalog, api, region, policy, admission, extensions.pages());
         server = new HttpServer(
-                context.clock(), context.random().nextLong(), settings.http(), nodeMemory, policy, dispatcher);
+                context.clock(),
+                arrivals,
+                context.random().nextLong(),
+                settings.http(),
+                nodeMemory,
+                policy,
+                dispatcher);
     }
 
-    /** Returns the handler for accepted sockets. It serves HTTP/1.1 and HTTP/2, over TLS if there is a context. */
-    public ChannelInitializer<Channel> createChannelInitializer(@Nullable SslContext sslContext) {
-        return server.createChannelInitializer(sslContext);
+    /**
+     * Returns the handler for an accepted socket. It serves HTTP/1.1 and HTTP/2, over TLS if there is a context.
+     *
+     * @param acceptMillis a cluster time before which the socket has received nothing
+     */
+    public ChannelInitializer<Channel> createChannelInitializer(@Nullable SslContext sslContext, long acceptMillis) {
+        return server.createChannelInitializer(sslContext, acceptMillis);
     }
 
     /** Enforces timeouts. Call it every few milliseconds. */

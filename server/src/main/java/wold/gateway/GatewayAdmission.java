@@ -23,7 +23,7 @@ final class GatewayAdmission {
     private static final Response DRAINING =
             ApiError.UNAVAILABLE.toResponse(Failures.NOT_STARTED + "the node is shutting down");
     private static final Response CATCHING_UP =
-            ApiError.UNAVAILABLE.toResponse(Failures.NOT_STARTED + "the node is catching up after a start or a pause");
+            ApiError.UNAVAILABLE.toResponse(Failures.NOT_STARTED + "the node is catching up after a start");
 
     private final AdmissionPolicy policy;
     private final int maxInFlightCount;

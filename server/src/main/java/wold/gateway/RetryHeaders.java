@@ -1,6 +1,8 @@
 package wold.gateway;
 
 import io.netty.util.AsciiString;
+import java.util.HexFormat;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.header.HeaderName;
 import wold.gateway.http.Exchange;
@@ -21,8 +23,18 @@ final class RetryHeaders {
         return getAttemptNumber(exchange) > 1;
     }
 
-    static boolean isFirstAttempt(Exchange exchange) {
-        return getAttemptNumber(exchange) == 1;
+    /**
+     * Returns 31 bits of a first attempt's verified signature, and 0 for other requests. An HTTP library or a proxy repeats the
+     * signature, whereas a call at another second or to another host name has its own.
+     */
+    static int getFirstAttemptNonce(Exchange exchange) {
+        if (getAttemptNumber(exchange) != 1) {
+            return 0;
+        }
+        AsciiString authorization = Objects.requireNonNull(exchange.getHeader(HeaderName.AUTHORIZATION));
+        return HexFormat.fromHexDigits(
+                        authorization, authorization.length() - 2 * Integer.BYTES, authorization.length())
+                | 1;
     }
 
     /** Returns 1 for a first attempt, and at most 0 if the request has no number. */

@@ -56,7 +56,7 @@ final class GatewayBenchmark {
         GatewaySettings settings =
                 outcome.equals("refuse") ? new GatewaySettings(0, HttpSettings.DEFAULT) : GatewaySettings.DEFAULT;
         gateway = fixture.createGateway(Runnable::run, GatewayExtensions.NONE, settings);
-        channel = new EmbeddedChannel(gateway.createChannelInitializer(null));
+        channel = new EmbeddedChannel(gateway.createChannelInitializer(null, 0));
         result = outcome.equals("conflict")
                 ? new Result.Cancelled(List.of(Reason.NONE, Reason.NONE, Reason.CONFLICT, Reason.NONE), 20)
                 : new Result.Committed();

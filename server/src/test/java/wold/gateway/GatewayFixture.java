@@ -13,6 +13,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import wold.gateway.api.Api;
 import wold.gateway.api.ApiRequest;
+import wold.gateway.http.ArrivalContext;
 import wold.gateway.http.HttpMemory;
 import wold.gateway.http.Response;
 import wold.item.ConflictMode;
@@ -23,7 +24,9 @@ import wold.load.AdmissionPolicy;
 import wold.load.NodeLevels;
 import wold.placement.map.AccessKey;
 import wold.runtime.Clock;
+import wold.runtime.ClusterClock;
 import wold.runtime.LoopContext;
+import wold.runtime.ManualClock;
 
 /** The purchase's tables, a manual clock and the API over in-memory state. JSON in tests uses single quotes. */
 final class GatewayFixture implements Clock {
@@ -38,6 +41,8 @@ final class GatewayFixture implements Clock {
     String invocationId;
     int maxResponseBytes = Integer.MAX_VALUE;
     long httpBytes = DEFAULT_HTTP_BYTES;
+    /** By default cluster time is constant, so that no connection becomes stale when a test advances {@link #nanos}. */
+    ArrivalContext arrivals = new ArrivalContext(new ClusterClock(new ManualClock()), 4_000, _ -> 0);
 
     final NodeLevels levels = new NodeLevels(createContext(Runnable::run), 1, _ -> 1);
     private final Api api;
@@ -106,6 +111,7 @@ final class GatewayFixture implements Clock {
     Gateway createGateway(Executor executor, GatewayExtensions extensions, GatewaySettings settings) {
         return new Gateway(
                 createContext(executor),
+                arrivals,
                 database,
                 catalog,
                 new AdmissionPolicy(createContext(executor), levels),
@@ -121,6 +127,7 @@ final class GatewayFixture implements Clock {
 
     Reply call(String operation, byte[] body) {
         List<Response> responses = new ArrayList<>();
+        long arrivalMillis = arrivals.clusterClock().getMillis();
         api.execute("DynamoDB_20120810." + operation, accessKey, new ApiRequest() {
             private boolean released;
 
@@ -140,13 +147,18 @@ final class GatewayFixture implements Clock {
             }
 
             @Override
+            public long getArrivalMillis() {
+                return arrivalMillis;
+            }
+
+            @Override
             public CharSequence getInvocationId() {
                 return invocationId;
             }
 
             @Override
-            public boolean isFirstAttempt() {
-                return false;
+            public int getFirstAttemptNonce() {
+                return 0;
             }
 
             @Override

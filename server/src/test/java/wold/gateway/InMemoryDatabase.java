@@ -25,6 +25,7 @@ import wold.transaction.protocol.WriteId;
 
 /** A sorted map without a ledger. A test can script results, and hold answers back. */
 class InMemoryDatabase implements Database {
+    long boundArrivalMillis;
     /** Each one answers a request in place of the map. */
     final ArrayDeque<Result> scriptedResults = new ArrayDeque<>();
 
@@ -34,6 +35,12 @@ class InMemoryDatabase implements Database {
     boolean holding;
 
     private final NavigableMap<byte[], byte[]> items = new TreeMap<>(Arrays::compareUnsigned);
+
+    @Override
+    public Database bindArrival(long arrivalMillis) {
+        boundArrivalMillis = arrivalMillis;
+        return this;
+    }
 
     @Override
     public void writeTransaction(Digest token, Digest payload, List<Operation> writes, Consumer<Result> callback) {

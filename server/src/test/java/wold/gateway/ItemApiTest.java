@@ -259,6 +259,27 @@ class ItemApiTest {
     }
 
     @Test
+    void returnsNoRefusedWriteAsUnprocessedIfAnotherRequestCanHaveItsInvocationId() {
+        String delete = "{'DeleteRequest':{'Key':" + KEY + "}}";
+        String batch = "{'RequestItems':{'accounts':[" + delete + ",{'PutRequest':{'Item':{'member_id':{'S':'b'}}}}]}}";
+        var unprocessed = parseJson("{'UnprocessedItems':{'accounts':[" + delete + "]}}");
+        for (var refused :
+                List.of(new Result.Refused(Refusal.WRITE_QUEUE), new Result.Refused(Result.Cause.NO_MAJORITY))) {
+            fixture.invocationId = null;
+            fixture.database.scriptedResults.add(refused);
+            assertThat(fixture.call("BatchWriteItem", batch).getJson()).isEqualTo(unprocessed);
+            fixture.invocationId = "call-1";
+            fixture.database.scriptedResults.add(refused);
+            assertThat(fixture.call("BatchWriteItem", batch).response().status())
+                    .isEqualTo(500);
+        }
+        fixture.database.scriptedResults.add(CONFLICT);
+        assertThat(fixture.call("BatchWriteItem", batch).getJson())
+                .as("a recorded conflict")
+                .isEqualTo(unprocessed);
+    }
+
+    @Test
     void returnsUnreadKeysWithTheirProjection() {
         fixture.database.scriptedResults.add(
                 new Result.Items(Arrays.asList(null, null), BitSet.valueOf(new long[] {2})));

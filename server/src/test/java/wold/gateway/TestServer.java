@@ -46,7 +46,7 @@ final class TestServer implements AutoCloseable {
         address = (InetSocketAddress) new ServerBootstrap()
                 .group(loop)
                 .channel(NioServerSocketChannel.class)
-                .childHandler(gateway.createChannelInitializer(null))
+                .childHandler(gateway.createChannelInitializer(null, 0))
                 .bind(InetAddress.getLoopbackAddress(), 0)
                 .syncUninterruptibly()
                 .channel()

@@ -45,6 +45,11 @@ final class FakeDatabase implements Database {
     }
 
     @Override
+    public Database bindArrival(long arrivalMillis) {
+        return this;
+    }
+
+    @Override
     public void writeItem(WriteId writeId, Operation operation, Consumer<Result> callback) {
         Digest requestId = writeId == null ? null : writeId.digest();
         answerLater(callback, () -> {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import wold.expression.ExpressionCompiler;
 import wold.expression.ReturnValues;
@@ -11,6 +12,8 @@ import wold.expression.WriteAction;
 import wold.item.Digest;
 import wold.item.Items;
 import wold.item.KeySchema;
+import wold.load.Refusal;
+import wold.simulation.SimulatedNetwork.MessageFilter;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
@@ -37,7 +40,8 @@ class LargeOutcomeTest {
         for (int count = 0; count < 6; count++) {
             assertThat(sendWrite(createIncrement(ReturnValues.ALL_OLD), false)).isInstanceOf(Result.Written.class);
         }
-        assertThat(sendWrite(createIncrement(ReturnValues.ALL_OLD), false)).isEqualTo(THROTTLED);
+        assertThat(sendWrite(createIncrement(ReturnValues.ALL_OLD), false))
+                .isEqualTo(new Result.Refused(Refusal.OUTCOME_STORAGE));
         WriteAction check = WriteAction.createConditionCheck(KEY)
                 .setCondition("attribute_not_exists(t)")
                 .setReturnOldOnConditionFailure(true);
@@ -49,6 +53,32 @@ class LargeOutcomeTest {
         assertThat(Items.getLong(written.oldItem(), "n")).isEqualTo(27);
     }
 
+    @Test
+    void reportsWriteWhoseSecondTransmissionAppliesAfterTheFirstWasThrottled() {
+        sendWrite(
+                WriteAction.createPut(Items.encode(Map.of("pk", "large", "sk", "0", "t", "x".repeat(100_000)))), false);
+        for (int count = 0; count < 6; count++) {
+            sendWrite(createIncrement(ReturnValues.ALL_OLD), false);
+        }
+        WriteAction debit = createIncrement(ReturnValues.NONE)
+                .setCondition("attribute_exists(credit)")
+                .setReturnOldOnConditionFailure(true);
+        assertThat(sendWrite(debit, false)).isNotInstanceOf(Result.Written.class);
+
+        // The credit applies after the first transmission, whose refusal reaches the gateway after its resend.
+        simulation.cluster.network.addFilter((_, _, type, _) ->
+                type == Scenario.REPLY || type == Scenario.NOTICE ? 600 * Scheduler.MILLISECOND : MessageFilter.PASS);
+        WriteAction credit = createIncrement(ReturnValues.NONE).setUpdate("ADD credit :one");
+        startWrite(credit, false, 1_200 * Scheduler.MILLISECOND, _ -> {});
+        Result result = sendWrite(debit, false);
+
+        var written = (Result.Written) sendWrite(createIncrement(ReturnValues.UPDATED_OLD), false);
+        assertThat(Items.getLong(written.oldItem(), "n"))
+                .as("the debit has applied")
+                .isEqualTo(7);
+        assertThat(result).isInstanceOf(Result.Written.class);
+    }
+
     private static WriteAction createIncrement(ReturnValues returnValues) {
         return WriteAction.createUpdate(KEY)
                 .setUpdate("ADD n :one")
@@ -58,23 +88,27 @@ class LargeOutcomeTest {
 
     /** Waits first, so that every earlier outcome is applied and counted. */
     private Result sendWrite(WriteAction action, boolean isTransaction) {
+        return simulation.cluster.awaitResult(
+                () -> "no answer for requestCount=" + requestCount,
+                callback -> startWrite(action, isTransaction, Scheduler.SECOND, callback));
+    }
+
+    private void startWrite(WriteAction action, boolean isTransaction, long delayNanos, Consumer<Result> callback) {
         var operation = new Operation(action.encodeKey(schema), new ExpressionCompiler().compileWrite(schema, action));
         Digest id = RecordingClient.computeDigest("request-" + ++requestCount);
-        return simulation.cluster.awaitResult(
-                () -> "no answer for id=" + id,
-                callback -> simulation.cluster.connectClient(
-                        Scheduler.SECOND,
-                        SimulatedCluster.ANY_MACHINE,
-                        loop -> loop.<Result>startCall(
-                                answer -> {
-                                    if (isTransaction) {
-                                        loop.getDatabase().writeTransaction(id, id, List.of(operation), answer);
-                                    } else {
-                                        loop.getDatabase().writeItem(new WriteId(id, 0), operation, answer);
-                                    }
-                                },
-                                new Result.Unknown(),
-                                callback)));
+        simulation.cluster.connectClient(
+                delayNanos,
+                Scenario.selectSite(Scenario.SITE_C),
+                loop -> loop.<Result>startCall(
+                        answer -> {
+                            if (isTransaction) {
+                                loop.getDatabase().writeTransaction(id, id, List.of(operation), answer);
+                            } else {
+                                loop.getDatabase().writeItem(new WriteId(id, 0), operation, answer);
+                            }
+                        },
+                        new Result.Unknown(),
+                        callback));
     }
 
     private static SimulationSettings createSettings() {

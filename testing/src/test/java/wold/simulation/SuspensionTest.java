@@ -11,7 +11,10 @@ import static wold.simulation.Scheduler.SECOND;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wold.item.Digest;
+import wold.runtime.ByteWriter;
 import wold.simulation.RecordingClient.Write;
+import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Result;
 
 /** A site and its clocks stop while it holds a request, which commits elsewhere and expires from the ledger. */
@@ -54,11 +57,25 @@ class SuspensionTest {
     @Test
     void refusesRequestThatGatewayReadsAfterLearningClusterTime() {
         Write write = scenario.createTransaction(key);
+        SimulatedLoop gateway =
+                scenario.cluster.listSite(SITE_C).getFirst().getProcess().loops.getFirst();
+        long arrivalMillis =
+                gateway.getNodeLoop().getTransactions().getClusterClock().getMillis();
         suspendSite(SITE_C);
         long resumeNanos = scheduler.getNanos() + SUSPENSION_NANOS;
         scenario.commitWrite(SITE_B, write);
         scheduler.runFor(resumeNanos + SECOND - scheduler.getNanos());
-        assertThat(scenario.sendOnce(SITE_C, write)).isEqualTo(new Result.Refused(Result.Cause.STALE));
+        Digest token = RecordingClient.computeDigest(write.request().token());
+        Digest payload = Operation.computeDigest(write.operations(), new ByteWriter(256));
+        Result result = scenario.cluster.awaitResult(
+                () -> "no answer for " + write.request(),
+                callback -> gateway.<Result>startCall(
+                        answer -> gateway.getDatabase()
+                                .bindArrival(arrivalMillis)
+                                .writeTransaction(token, payload, write.operations(), answer),
+                        new Result.Unknown(),
+                        callback));
+        assertThat(result).isEqualTo(new Result.Refused(Result.Cause.STALE));
         scheduler.runFor(2 * SECOND);
         Write next = scenario.createTransaction(key);
         assertThat(scenario.sendOnce(SITE_C, next)).isEqualTo(new Result.Committed());

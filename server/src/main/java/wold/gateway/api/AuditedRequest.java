@@ -73,13 +73,18 @@ final class AuditedRequest implements ApiRequest {
     }
 
     @Override
+    public long getArrivalMillis() {
+        return request.getArrivalMillis();
+    }
+
+    @Override
     public @Nullable CharSequence getInvocationId() {
         return request.getInvocationId();
     }
 
     @Override
-    public boolean isFirstAttempt() {
-        return request.isFirstAttempt();
+    public int getFirstAttemptNonce() {
+        return request.getFirstAttemptNonce();
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import wold.gateway.http.Response;
 import wold.gateway.json.Json;
 import wold.gateway.json.JsonReader;
 import wold.item.ValidationException;
@@ -21,6 +22,8 @@ final class BatchWriteRequest implements Runnable {
     private static final int MAX_WRITE_COUNT = 25;
     private static final Set<Parameter> PUT = EnumSet.of(Parameter.ITEM);
     private static final Set<Parameter> DELETE = EnumSet.of(Parameter.KEY);
+    private static final Response PARTLY_REFUSED = ApiError.INTERNAL.toResponse(
+            "Some writes of this batch were refused, and others may have applied. Send it again with the same invocation id");
 
     private final Call call;
     private final List<Entry> entries = new ArrayList<>();
@@ -29,6 +32,8 @@ final class BatchWriteRequest implements Runnable {
     private final ConsumedCapacity capacity;
     private int resultCount;
     private int refusalCount;
+    /** Whether a write was refused without an outcome in the ledger. */
+    private boolean hasUnrecordedRefusal;
 
     /** A result that the list of unprocessed items cannot express. */
     private @Nullable Result failure;
@@ -84,8 +89,7 @@ final class BatchWriteRequest implements Runnable {
     public void run() {
         for (Entry entry : entries) {
             Operation operation = entry.write().operation();
-            call.getContext()
-                    .database()
+            call.getDatabase()
                     .writeItem(call.createRequestId(operation.key()), operation, result -> handleResult(entry, result));
         }
     }
@@ -97,6 +101,7 @@ final class BatchWriteRequest implements Runnable {
                     .computeIfAbsent(entry.tableName(), _ -> new ArrayList<>())
                     .add(entry);
             refusalCount += refused ? 1 : 0;
+            hasUnrecordedRefusal |= refused && !Call.isTableDeleted(result);
         } else if (result instanceof Result.Written written) {
             capacity.addUnits(entry.write().schema(), written.writeUnits());
         } else if (!(failure instanceof Result.Unknown)) {
@@ -109,6 +114,10 @@ final class BatchWriteRequest implements Runnable {
             call.sendResponse(Failures.describeResult(failure));
         } else if (refusalCount == entries.size()) {
             call.handleFailure(result);
+        } else if (hasUnrecordedRefusal && call.hasInvocationId()) {
+            // Another request of this call, even a copy of its first attempt, may apply the refused write. After an
+            // error the SDK resends the same id, whereas its caller would send an unprocessed item with a new one.
+            call.sendResponse(PARTLY_REFUSED);
         } else {
             call.respondWithObject(json -> {
                 writeUnprocessed(json);

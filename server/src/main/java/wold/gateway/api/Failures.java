@@ -25,7 +25,7 @@ public final class Failures {
             ApiError.UNAVAILABLE.toResponse(NOT_STARTED + "this node cannot reach a majority of the sites");
     private static final List<Response> REFUSALS =
             Arrays.stream(Refusal.values()).map(Failures::createResponse).toList();
-    private static final Response STALE =
+    public static final Response STALE =
             ApiError.UNAVAILABLE.toResponse(NOT_STARTED + "it may have waited too long in a paused or starting node");
     private static final Response IN_PROGRESS = ApiError.TRANSACTION_IN_PROGRESS.toResponse(
             "The transaction with the given request token is already in progress. Send the same token again");

@@ -163,14 +163,14 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
             if (clientToken == null) {
                 sendRejection(rejection);
             } else {
-                call.getContext().database().writeTransaction(clientToken, payload, List.of(), this);
+                call.getDatabase().writeTransaction(clientToken, payload, List.of(), this);
             }
             return;
         }
         call.releaseInput(this::rebindTables);
         RandomGenerator random = call.getContext().loop().random();
         Digest token = clientToken == null ? new Digest(random.nextLong(), random.nextLong()) : clientToken;
-        call.getContext().database().writeTransaction(token, payload, operations, this);
+        call.getDatabase().writeTransaction(token, payload, operations, this);
     }
 
     private List<ItemReference> listItems() {

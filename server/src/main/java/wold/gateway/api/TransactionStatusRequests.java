@@ -13,12 +13,12 @@ final class TransactionStatusRequests {
 
     static Runnable prepareDescribe(Call call) {
         Digest token = readToken(call);
-        return () -> call.getContext().database().describeTransaction(token, result -> handleResult(call, result));
+        return () -> call.getDatabase().describeTransaction(token, result -> handleResult(call, result));
     }
 
     static Runnable prepareCancel(Call call) {
         Digest token = readToken(call);
-        return () -> call.getContext().database().cancelTransaction(token, result -> handleResult(call, result));
+        return () -> call.getDatabase().cancelTransaction(token, result -> handleResult(call, result));
     }
 
     private static Digest readToken(Call call) {

@@ -50,7 +50,7 @@ final class WriteItemRequest implements Runnable {
     @Override
     public void run() {
         Operation operation = body.write().operation();
-        call.getContext().database().writeItem(call.createRequestId(operation.key()), operation, this::handleResult);
+        call.getDatabase().writeItem(call.createRequestId(operation.key()), operation, this::handleResult);
     }
 
     private void handleResult(Result result) {

@@ -28,10 +28,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private final HttpServer server;
     private final Channel channel;
+    private final ConnectionStamp stamp;
     private @Nullable Protocol protocol;
     private boolean flushScheduled;
     private boolean flushesAfterWrite;
     private boolean outputEnded;
+    private boolean isShutdownAnnounced;
     private boolean isRestrictedToOnePage;
     private long unsentBytes;
     private long stateBytes;
@@ -43,9 +45,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** When the connection opened, a write completed, or output started to wait. */
     private long progressNanos;
 
-    HttpConnection(HttpServer server, Channel channel) {
+    HttpConnection(HttpServer server, Channel channel, ConnectionStamp stamp) {
         this.server = server;
         this.channel = channel;
+        this.stamp = stamp;
         progressNanos = server.getNanos();
     }
 
@@ -78,8 +81,41 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     void announceShutdown() {
-        if (protocol != null) {
+        if (protocol != null && !isShutdownAnnounced) {
+            isShutdownAnnounced = true;
             protocol.announceShutdown();
+        }
+    }
+
+    long getArrivalMillis() {
+        return stamp.getMillis();
+    }
+
+    /** Returns whether the connection is stale, and then asks the client to leave it. */
+    boolean shutDownIfStale() {
+        boolean isStale = stamp.isStale();
+        if (isStale) {
+            announceShutdown();
+        }
+        return isStale;
+    }
+
+    /** Measures the socket's backlog for the stamp. Closes a stale connection once all its requests are answered. */
+    void advanceStamp(long nowNanos) {
+        if (!channel.isOpen()) {
+            return;
+        }
+        int unreadBytes = stamp.measureUnreadBytes(channel, nowNanos);
+        if (shutDownIfStale() && unreadBytes == 0 && unsentBytes == 0 && !flushScheduled) {
+            closeIfIdle();
+        }
+    }
+
+    private void closeIfIdle() {
+        if (protocol == null) {
+            close();
+        } else {
+            protocol.closeIfIdle();
         }
     }
 
@@ -187,11 +223,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             protocol.expireRequests(transferCutoffNanos);
         }
         if (progressNanos < idleCutoffNanos) {
-            if (protocol == null) {
-                close();
-            } else {
-                protocol.closeIfIdle();
-            }
+            closeIfIdle();
         }
     }
 

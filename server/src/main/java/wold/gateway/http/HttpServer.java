@@ -20,12 +20,14 @@ public final class HttpServer {
     /** An eviction continues down to this percentage of the limit, so that the connections are sorted rarely. */
     private static final int EVICTION_TARGET_PERCENT = 75;
 
+    private static final long STAMP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int SHARED_BODY_BYTES = 16 << 10;
     private static final int SWEEPS_PER_TRANSFER_TIMEOUT = 20;
     private static final int MAX_FREE_HEADER_LISTS = 256;
     private static final int MAX_FREE_HEADER_LIST_BYTES = 6 << 10;
 
     private final Clock clock;
+    private final ArrivalContext arrivals;
     private final HttpSettings settings;
     private final HttpMemory memory;
     private final AdmissionPolicy policy;
@@ -45,10 +47,12 @@ public final class HttpServer {
     private long tickCount;
     private long tickIntervalMillis;
     private long nextSweepNanos;
+    private long nextStampNanos;
     private boolean isShutdownAnnounced;
 
     public HttpServer(
             Clock clock,
+            ArrivalContext arrivals,
             long firstRequestId,
             HttpSettings settings,
             HttpMemory nodeMemory,
@@ -56,6 +60,7 @@ public final class HttpServer {
             RequestHandler handler) {
         memory = nodeMemory.createView();
         this.clock = clock;
+        this.arrivals = arrivals;
         this.settings = settings;
         this.policy = policy;
         this.handler = handler;
@@ -66,11 +71,13 @@ public final class HttpServer {
         http2Heads = new HeadCache(responseHeaders, responseHeaders::encodeHttp2Head);
     }
 
-    public ChannelInitializer<Channel> createChannelInitializer(@Nullable SslContext sslContext) {
+    /** {@code acceptMillis} is a cluster time before which the channel has received nothing. */
+    public ChannelInitializer<Channel> createChannelInitializer(@Nullable SslContext sslContext, long acceptMillis) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
-                var connection = new HttpConnection(HttpServer.this, channel);
+                var stamp = new ConnectionStamp(arrivals, acceptMillis, clock.getNanos());
+                var connection = new HttpConnection(HttpServer.this, channel, stamp);
                 boolean hasRoom = policy.checkConnection(connections.size(), settings.maxConnections()) == null
                         && connection.tryReserveState(HttpConnection.STATE_BYTES);
                 if (!hasRoom && !connectionAdmission.tryReserveConnection(connection)) {
@@ -85,12 +92,13 @@ public final class HttpServer {
                     if (sslContext != null) {
                         channel.pipeline().addFirst(sslContext.newHandler(channel.alloc()));
                     }
+                    channel.pipeline().addFirst(stamp);
                 });
             }
         };
     }
 
-    /** Advances the {@code Date} header and enforces the timeouts. */
+    /** Advances the {@code Date} header and the arrival stamps, and enforces the timeouts. */
     public void tick() {
         tickCount++;
         long previousTickMillis = timers.getNowMillis();
@@ -99,6 +107,10 @@ public final class HttpServer {
         evictConnectionsIfFull();
         responseHeaders.setTime(clock.getWallMillis());
         long nowNanos = clock.getNanos();
+        if (nowNanos >= nextStampNanos) {
+            nextStampNanos = nowNanos + STAMP_INTERVAL_NANOS;
+            List.copyOf(connections).forEach(connection -> connection.advanceStamp(nowNanos));
+        }
         if (nowNanos >= nextSweepNanos) {
             long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(settings.transferTimeoutMillis());
             nextSweepNanos = nowNanos + timeoutNanos / SWEEPS_PER_TRANSFER_TIMEOUT;

@@ -12,7 +12,6 @@ import wold.node.Node;
 import wold.node.NodeStatus;
 import wold.node.warmup.WarmUp;
 import wold.raft.ReplicaStatus;
-import wold.runtime.ArrivalClock;
 import wold.runtime.PeerStatus;
 
 /** Keeps leaders and clients away from a started node for as long as other nodes would serve them better. */
@@ -30,7 +29,6 @@ final class Startup {
 
     private final Node node;
     private final List<ServerLoop> loops;
-    private final ArrivalClock[] arrivalClocks;
     private volatile boolean isAdmittingClients;
     private volatile boolean isWarmingUp;
     private volatile boolean isInLastWarmUpPhase;
@@ -38,20 +36,7 @@ final class Startup {
     Startup(Node node, List<ServerLoop> loops) {
         this.node = node;
         this.loops = loops;
-        arrivalClocks = loops.stream()
-                .map(loop -> loop.components.getTransactions().getArrivalClock())
-                .toArray(ArrivalClock[]::new);
-        loops.forEach(loop -> loop.gateway.setCatchUpCheck(this::isCatchingUp));
-    }
-
-    /** While leaders refuse any loop's writes as stale after a pause, a successful read must not attract clients. */
-    private boolean isCatchingUp() {
-        for (ArrivalClock clock : arrivalClocks) {
-            if (clock.isDraining()) {
-                return true;
-            }
-        }
-        return !isAdmittingClients;
+        loops.forEach(loop -> loop.gateway.setCatchUpCheck(() -> !isAdmittingClients));
     }
 
     boolean isAdmittingClients() {

@@ -76,7 +76,12 @@ final class ShadowClient {
                 && policy.checkRank(cluster.random.nextBoolean(), AdmissionPolicy.MIN_IN_FLIGHT_COUNT) != null;
         if (!node.isPaused && !isRefused) {
             node.getApi(loopIndex)
-                    .execute(new AsciiString(request.target()), ShadowCluster.ACCESS_KEY, new Call(request));
+                    .execute(
+                            new AsciiString(request.target()),
+                            ShadowCluster.ACCESS_KEY,
+                            new Call(
+                                    request,
+                                    node.node.getTransport().getClusterClock().getMillis()));
         }
         policy.clearRank();
     }
@@ -89,8 +94,10 @@ final class ShadowClient {
 
     private final class Call implements ApiRequest {
         private final Request request;
+        private final long arrivalMillis;
 
-        Call(Request request) {
+        Call(Request request, long arrivalMillis) {
+            this.arrivalMillis = arrivalMillis;
             this.request = request;
         }
 
@@ -105,6 +112,11 @@ final class ShadowClient {
         }
 
         @Override
+        public long getArrivalMillis() {
+            return arrivalMillis;
+        }
+
+        @Override
         public @Nullable CharSequence getInvocationId() {
             return new AsciiString(new UUID(cluster.random.nextLong(), cluster.random.nextLong()).toString());
         }
@@ -115,8 +127,8 @@ final class ShadowClient {
         }
 
         @Override
-        public boolean isFirstAttempt() {
-            return true;
+        public int getFirstAttemptNonce() {
+            return cluster.random.nextInt() | 1;
         }
 
         @Override

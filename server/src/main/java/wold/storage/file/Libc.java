@@ -2,10 +2,12 @@ package wold.storage.file;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SymbolLookup;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.charset.Charset;
@@ -55,9 +57,14 @@ public final class Libc {
     }
 
     static MethodHandle linkFunction(String name, MemoryLayout result, MemoryLayout... parameters) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(
-                linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, parameters));
+        return linkFunction(name, FunctionDescriptor.of(result, parameters));
+    }
+
+    public static MethodHandle linkFunction(String name, FunctionDescriptor descriptor, Linker.Option... options) {
+        // The empty name selects the process's global symbols, so a call binds to the same function as the JVM's own
+        // calls.
+        MemorySegment function = SymbolLookup.libraryLookup("", Arena.global()).findOrThrow(name);
+        return Linker.nativeLinker().downcallHandle(function, descriptor, options);
     }
 
     static Object invokeFunction(MethodHandle function, Object... arguments) {

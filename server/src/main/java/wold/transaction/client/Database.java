@@ -15,6 +15,12 @@ import wold.transaction.protocol.WriteId;
  */
 public interface Database {
     /**
+     * Returns a view whose requests count as having arrived at {@code arrivalMillis} of cluster time, instead of at their
+     * call. A leader starts no write that arrived too long ago.
+     */
+    Database bindArrival(long arrivalMillis);
+
+    /**
      * Commits operations on distinct keys atomically, at most once for {@code token}. Answers Committed, Cancelled,
      * Revoked, Mismatch or InProgress. Without operations it only looks the token up, and can answer Absent.
      *

@@ -39,7 +39,7 @@ public final class RequestRouter {
         Request request;
 
         final long deadlineMillis;
-        final long clusterMillis = services.arrivalClock.getMillis();
+        final long clusterMillis;
         /** Null once the request is answered. */
         @Nullable
         BiConsumer<Result, @Nullable Position> callback;
@@ -66,12 +66,14 @@ public final class RequestRouter {
                 int shard,
                 Request request,
                 long deadlineMillis,
+                long clusterMillis,
                 BiConsumer<Result, @Nullable Position> callback) {
             super((int) id);
             this.id = id;
             this.shard = shard;
             this.request = request;
             this.deadlineMillis = deadlineMillis;
+            this.clusterMillis = clusterMillis;
             this.callback = callback;
         }
 
@@ -117,6 +119,11 @@ public final class RequestRouter {
 
     /** Like {@link #sendRequest}; the reply to a first pass also has the position at which it was evaluated. */
     public void startRequest(int shard, Request request, BiConsumer<Result, @Nullable Position> callback) {
+        startRequest(shard, request, services.getClusterMillis(), callback);
+    }
+
+    /** {@code arrivalMillis} is the cluster time from which a leader counts the request's age. */
+    void startRequest(int shard, Request request, long arrivalMillis, BiConsumer<Result, @Nullable Position> callback) {
         Result refusal = findRefusal(shard, request);
         if (refusal != null) {
             services.context.executor().execute(() -> callback.accept(refusal, null));
@@ -127,6 +134,7 @@ public final class RequestRouter {
                 shard,
                 request,
                 services.timers.getNowMillis() + services.settings.requestTimeoutMillis(),
+                arrivalMillis,
                 callback);
         requestsById.addEntry(pending);
         transmitRequest(pending);

@@ -2,6 +2,7 @@ package wold.transaction.client;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.item.KeyLayout;
@@ -18,16 +19,27 @@ public final class RoutedDatabase implements Database {
 
     private final LoopServices services;
     private final RequestRouter requests;
+    private final LongSupplier arrivalMillis;
 
     public RoutedDatabase(LoopServices services, RequestRouter requests) {
+        this(services, requests, services::getClusterMillis);
+    }
+
+    private RoutedDatabase(LoopServices services, RequestRouter requests, LongSupplier arrivalMillis) {
         this.services = services;
         this.requests = requests;
+        this.arrivalMillis = arrivalMillis;
+    }
+
+    @Override
+    public Database bindArrival(long boundMillis) {
+        return new RoutedDatabase(services, requests, () -> boundMillis);
     }
 
     @Override
     public void writeTransaction(Digest token, Digest payload, List<Operation> operations, Consumer<Result> callback) {
 
-        requests.sendRequest(
+        sendRequest(
                 getTokenShard(token),
                 new Request.Submit(token, payload, operations, requests.getRoundTripMillis()),
                 callback);
@@ -35,7 +47,7 @@ public final class RoutedDatabase implements Database {
 
     @Override
     public void writeItem(@Nullable WriteId requestId, Operation operation, Consumer<Result> callback) {
-        requests.sendRequest(
+        sendRequest(
                 getKeyShard(operation.key()),
                 new Request.Write(requestId, operation, requests.getRoundTripMillis()),
                 callback);
@@ -46,8 +58,7 @@ public final class RoutedDatabase implements Database {
         int shard = getKeyShard(keys.getFirst());
         var selection = new Request.Keys(keys, allowSubset);
         boolean isOneShard = keys.size() == 1 || keys.stream().allMatch(key -> getKeyShard(key) == shard);
-        requests.sendRequest(
-                shard, isOneShard ? new Request.Read(selection) : new Request.ReadShards(selection), callback);
+        sendRequest(shard, isOneShard ? new Request.Read(selection) : new Request.ReadShards(selection), callback);
     }
 
     @Override
@@ -55,7 +66,7 @@ public final class RoutedDatabase implements Database {
         var shards = new RangeShards(range, services.router.getShardCount());
         boolean isOneShard = !shards.continuesAfter(shards.getFirstShard());
         var selection = new Request.Range(range, descending, maxRows, PAGE_BYTES, isOneShard);
-        requests.sendRequest(
+        sendRequest(
                 shards.getFirstShard(),
                 isOneShard ? new Request.Read(selection) : new Request.ReadShards(selection),
                 callback);
@@ -63,17 +74,21 @@ public final class RoutedDatabase implements Database {
 
     @Override
     public void describeTransaction(Digest token, Consumer<Result> callback) {
-        requests.sendRequest(getTokenShard(token), new Request.Describe(token), callback);
+        sendRequest(getTokenShard(token), new Request.Describe(token), callback);
     }
 
     @Override
     public void cancelTransaction(Digest token, Consumer<Result> callback) {
-        requests.sendRequest(getTokenShard(token), new Request.Revoke(token), callback);
+        sendRequest(getTokenShard(token), new Request.Revoke(token), callback);
     }
 
     @Override
     public void dropTable(int tableId, int shard, Consumer<Result> callback) {
-        requests.sendRequest(shard, new Request.DropTable(tableId), callback);
+        sendRequest(shard, new Request.DropTable(tableId), callback);
+    }
+
+    private void sendRequest(int shard, Request request, Consumer<Result> callback) {
+        requests.startRequest(shard, request, arrivalMillis.getAsLong(), (result, _) -> callback.accept(result));
     }
 
     private int getKeyShard(byte[] key) {

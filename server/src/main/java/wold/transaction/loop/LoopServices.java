@@ -5,7 +5,6 @@ import wold.ledger.LedgerPagePool;
 import wold.load.AdmissionPolicy;
 import wold.load.LoadControl;
 import wold.routing.Router;
-import wold.runtime.ArrivalClock;
 import wold.runtime.ByteWriter;
 import wold.runtime.ClusterClock;
 import wold.runtime.LoopContext;
@@ -27,7 +26,6 @@ public final class LoopServices {
 
     public final TimerWheel timers;
     public final ClusterClock clusterClock;
-    public final ArrivalClock arrivalClock;
     public final LedgerPagePool ledgerPages;
     /** For the ages of marks. The ledger needs the exact clock. */
     public final BatchClock markClock;
@@ -73,8 +71,6 @@ public final class LoopServices {
         this.router = router;
         this.settings = settings;
         this.clusterClock = clusterClock;
-        arrivalClock =
-                new ArrivalClock(clusterClock, settings.getMaxRequestAgeMillis(), settings.requestTimeoutMillis());
         timers = new TimerWheel(context.clock());
         markClock = new BatchClock(context.clock());
         contention = new ContentionTracker(timers, markClock, context.random(), settings.clientTimeoutMillis());
@@ -86,10 +82,15 @@ public final class LoopServices {
         resends = new ResendPolicy(router, timers, () -> this.settings);
     }
 
+    /** Returns the cluster time of the last tick. */
+    public long getClusterMillis() {
+        return timers.getNowMillis() + clusterClock.getOffsetMillis();
+    }
+
     /** Returns whether the ledger may have expired an entry that it held when the request reached its gateway. */
     public boolean isStale(Caller caller) {
         // A ledger expires entries only after a round of replication, so the time of the last tick is recent enough.
-        long clusterMillis = timers.getNowMillis() + clusterClock.getOffsetMillis();
+        long clusterMillis = getClusterMillis();
         return clusterMillis - caller.clusterMillis() > settings.getMaxRequestAgeMillis();
     }
 

@@ -24,8 +24,8 @@ import wold.transaction.replica.TailTokens;
 /** Writes one item in one log entry, without a mark. */
 public final class PlainWriter {
 
-    /** It is not recorded, so that a retry with the same request id can succeed. */
-    private static final Result THROTTLED = new Result.Cancelled(List.of(Reason.THROTTLED), -1);
+    /** No cancellation, because it is not recorded: another transmission with the same request id can apply. */
+    private static final Result THROTTLED = new Result.Refused(Refusal.OUTCOME_STORAGE);
 
     private final LoopServices services;
     private final TailItems items;

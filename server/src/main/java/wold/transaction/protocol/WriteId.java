@@ -8,7 +8,7 @@ import wold.item.Digest;
  * as few as 48 bits.
  *
  * @param digest differs between the items of one call, and from every token
- * @param firstAttemptNonce random and nonzero if the client declares a first attempt, otherwise 0. A gateway's own resends keep it.
+ * @param firstAttemptNonce nonzero if the client declares a first attempt, otherwise 0. Every copy of that attempt has the same one.
  */
 public record WriteId(Digest digest, int firstAttemptNonce) {
     /** Returns the key whose entry has the nonce of the first attempt that the retry at {@code ledgerKey} overtook. */

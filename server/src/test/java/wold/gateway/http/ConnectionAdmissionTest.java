@@ -11,16 +11,18 @@ import org.junit.jupiter.api.Test;
 import wold.load.AdmissionPolicy;
 import wold.load.PolicyFixture;
 import wold.load.Refusal;
+import wold.runtime.ClusterClock;
 import wold.runtime.ManualClock;
 
 class ConnectionAdmissionTest {
     private final ManualClock clock = new ManualClock();
     private final AdmissionPolicy policy = PolicyFixture.createPolicy();
+    private final ArrivalContext arrivals = new ArrivalContext(new ClusterClock(clock), 4_000, _ -> 0);
     private final HttpServer server =
-            new HttpServer(clock, 0, HttpSettings.DEFAULT, new HttpMemory(1 << 20, 1), policy, null);
+            new HttpServer(clock, arrivals, 0, HttpSettings.DEFAULT, new HttpMemory(1 << 20, 1), policy, null);
     private final ConnectionAdmission admission = new ConnectionAdmission(clock, HttpSettings.DEFAULT, policy);
     private final List<HttpConnection> connections = Stream.generate(
-                    () -> new HttpConnection(server, new EmbeddedChannel()))
+                    () -> new HttpConnection(server, new EmbeddedChannel(), new ConnectionStamp(arrivals, 0, 0)))
             .limit(100)
             .toList();
 

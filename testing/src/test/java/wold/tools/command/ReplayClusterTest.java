@@ -39,7 +39,7 @@ class ReplayClusterTest {
             + "'ExpressionAttributeValues':{':n':{'N':'%d'}},'ReturnValues':'UPDATED_NEW'}";
 
     private static LocalCluster cluster;
-    private final long signingMillis = System.currentTimeMillis();
+    private long signingMillis = System.currentTimeMillis();
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) {
@@ -67,14 +67,20 @@ class ReplayClusterTest {
         assertThat(add.apply(1, first)).isEqualTo(1);
         assertThat(add.apply(1, retry)).as("its retry").isEqualTo(1);
         for (int callCount = 2; callCount <= 4; callCount++) {
+            assertThat(add.apply(1, first)).as("a copy of a first attempt").isEqualTo(callCount - 1);
+            signingMillis += 1_000;
             assertThat(add.apply(1, first))
-                    .as("another call with the same signature")
+                    .as("another call, with another signature")
                     .isEqualTo(callCount);
         }
         assertThat(add.apply(1, retry)).as("a retry of one of them").isBetween(1, 4);
         assertThat(add.apply(10, retry)).as("a retry with another payload").isEqualTo(14);
         assertThat(add.apply(10, first)).as("its delayed first attempt").isEqualTo(14);
         assertThat(add.apply(10, retry)).as("its second retry").isEqualTo(14);
+        assertThat(add.apply(10, first))
+                .as("a copy of its delayed first attempt")
+                .isEqualTo(14);
+        signingMillis += 1_000;
         assertThat(add.apply(10, first))
                 .as("another call after an overtaken one")
                 .isEqualTo(24);

@@ -1,0 +1,201 @@
+package wold.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wold.gateway.http.ArrivalContext;
+import wold.gateway.signature.RequestSigner;
+import wold.gateway.signature.SignatureHeaders;
+import wold.node.process.ClientListener;
+import wold.node.process.SocketQueues;
+import wold.runtime.ClusterClock;
+
+/** Requests wait in the kernel's queues of real sockets, while a manual clock advances. */
+@Timeout(60)
+class ArrivalStampTest {
+    private final GatewayFixture fixture = new GatewayFixture();
+    private final ClusterClock clusterClock = new ClusterClock(fixture);
+    private final EventLoop loop = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()).next();
+    private final List<Socket> sockets = new ArrayList<>();
+    private final List<Channel> acceptedChannels = new ArrayList<>();
+    private final Gateway gateway;
+    private final ClientListener listener;
+
+    ArrivalStampTest() {
+        fixture.arrivals = new ArrivalContext(clusterClock, 4_000, SocketQueues::countUnreadBytes);
+        gateway = fixture.createGateway(
+                loop, new GatewayExtensions(Map.of(), Map.of(), Map.of()), GatewaySettings.DEFAULT);
+        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        listener = new ClientListener(loop, address, clusterClock, (channel, acceptMillis) -> {
+            acceptedChannels.add(channel);
+            channel.pipeline().addLast(gateway.createChannelInitializer(null, acceptMillis));
+            var _ = loop.register(channel);
+        });
+        var _ = loop.scheduleWithFixedDelay(gateway::flush, 0, 1, TimeUnit.MILLISECONDS);
+    }
+
+    @AfterEach
+    void closeSockets() throws IOException {
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 1_900, 2_500, 10_000})
+    void refusesRequestThatWaitedInAcceptQueue(int tickMillis) throws IOException {
+        runOnLoop(() -> listener.getChannel().config().setAutoRead(false));
+        Socket socket = openSocket();
+        sendWrite(socket);
+        runTicks(10_000 / tickMillis + 1, tickMillis);
+        runOnLoop(() -> listener.getChannel().config().setAutoRead(true));
+        assertRefusedAndClosed(socket);
+        assertServesNewConnection();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 1_900, 2_500, 10_000})
+    void refusesRequestThatWaitedInSocket(int tickMillis) throws IOException {
+        Socket socket = assertServesNewConnection();
+        holdWriteInSocket(socket);
+        runTicks(10_000 / tickMillis + 1, tickMillis);
+        runOnLoop(() -> acceptedChannels.getLast().config().setAutoRead(true));
+        assertRefusedAndClosed(socket);
+        assertServesNewConnection();
+    }
+
+    @Test
+    void passesArrivalOfShortlyDelayedRequestToDatabase() throws IOException {
+        Socket socket = assertServesNewConnection();
+        runTicks(40, 250);
+        long arrivalMillis = clusterClock.getMillis();
+        holdWriteInSocket(socket);
+        runTicks(12, 250);
+        runOnLoop(() -> acceptedChannels.getLast().config().setAutoRead(true));
+        assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
+        assertThat(fixture.database.boundArrivalMillis).isEqualTo(arrivalMillis);
+
+        sendWrite(socket);
+        assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
+        assertThat(fixture.database.boundArrivalMillis)
+                .as("the last measurement of the backlog that has been read")
+                .isEqualTo(arrivalMillis + 3_000);
+    }
+
+    /** The node has had no peer message before its suspension, whose duration the monotonic clock omits. */
+    @ParameterizedTest
+    @ValueSource(ints = {640_000, 1_000})
+    void closesConnectionAfterSuspension(int stepMillis) throws IOException {
+        Socket socket = assertServesNewConnection();
+        for (int omittedMillis = 0; omittedMillis < 640_000; omittedMillis += stepMillis) {
+            clusterClock.advanceTo(clusterClock.getMillis() + stepMillis, true);
+            runTicks(1, 100);
+        }
+        runTicks(1, 250);
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        assertServesNewConnection();
+    }
+
+    @Test
+    void keepsIdleConnectionWhilePeerClockRunsFast() throws IOException {
+        Socket socket = assertServesNewConnection();
+        for (int tickCount = 0; tickCount < 400; tickCount++) {
+            clusterClock.advanceTo(clusterClock.getMillis() + 50, true);
+            runTicks(1, 250);
+        }
+        sendWrite(socket);
+        assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
+    }
+
+    private void assertRefusedAndClosed(Socket socket) throws IOException {
+        assertThat(readResponse(socket)).startsWith("HTTP/1.1 503").contains("was not started", "connection: close");
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+
+    private Socket assertServesNewConnection() throws IOException {
+        runTicks(1, 5);
+        Socket socket = openSocket();
+        sendWrite(socket);
+        assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
+        return socket;
+    }
+
+    private void holdWriteInSocket(Socket socket) throws IOException {
+        runOnLoop(() -> acceptedChannels.getLast().config().setAutoRead(false));
+        sendWrite(socket);
+        runOnLoop(() -> {
+            while (SocketQueues.countUnreadBytes(acceptedChannels.getLast()) == 0) {
+                Thread.onSpinWait();
+            }
+        });
+    }
+
+    private void runTicks(int tickCount, int tickMillis) {
+        runOnLoop(() -> {
+            for (int index = 0; index < tickCount; index++) {
+                fixture.nanos += TimeUnit.MILLISECONDS.toNanos(tickMillis);
+                listener.measureAcceptQueue();
+                gateway.tick();
+            }
+        });
+    }
+
+    private void runOnLoop(Runnable task) {
+        loop.submit(task).syncUninterruptibly();
+    }
+
+    private Socket openSocket() throws IOException {
+        var socket = new Socket();
+        sockets.add(socket);
+        socket.setSoTimeout(20_000);
+        socket.connect(listener.getChannel().localAddress());
+        return socket;
+    }
+
+    private void sendWrite(Socket socket) throws IOException {
+        byte[] body = GatewayFixture.encodeJson("{'TableName':'accounts','Item':{'member_id':{'S':'m'}}}");
+        String target = SignatureHeaders.TARGET_PREFIX + "PutItem";
+        RequestSigner.Signature signature = new RequestSigner(
+                        GatewayFixture.ROOT_KEY.id(), GatewayFixture.ROOT_KEY.secret(), GatewayFixture.REGION)
+                .sign(TestServer.HOST, target, body, 0, body.length, fixture.getWallMillis());
+        String request = String.join(
+                "\r\n",
+                "POST / HTTP/1.1",
+                "host: " + TestServer.HOST,
+                "content-type: " + SignatureHeaders.JSON_CONTENT_TYPE,
+                "content-length: " + body.length,
+                "x-amz-target: " + target,
+                "x-amz-date: " + signature.timestamp(),
+                "authorization: " + signature.authorization(),
+                "",
+                new String(body, UTF_8));
+        socket.getOutputStream().write(request.getBytes(UTF_8));
+    }
+
+    /** Reads through the end of the body, which is a flat JSON object. */
+    private static String readResponse(Socket socket) throws IOException {
+        var response = new StringBuilder();
+        for (int character; (character = socket.getInputStream().read()) >= 0 && character != '}'; ) {
+            response.append((char) character);
+        }
+        return response.toString();
+    }
+}
