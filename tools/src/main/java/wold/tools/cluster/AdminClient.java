@@ -80,6 +80,8 @@ public final class AdminClient implements AutoCloseable {
 
     private final ClusterFile file;
     private final HttpClient http;
+    /** The index in {@link #selectNodes} at which a call starts, so that a silent node delays only one call. */
+    private volatile int firstNodeIndex;
 
     public AdminClient(ClusterFile file) {
         this.file = file;
@@ -100,10 +102,14 @@ public final class AdminClient implements AutoCloseable {
     /** Sends an idempotent operation to one node after another, alternating sites, until one gives a final answer. */
     public JsonNode callCluster(String operation, Map<String, ?> request) {
         List<String> failures = new ArrayList<>();
-        for (ClusterFile.Node node : selectNodes()) {
+        List<ClusterFile.Node> nodes = selectNodes();
+        int startIndex = firstNodeIndex;
+        for (int index = startIndex; index < startIndex + nodes.size(); index++) {
+            ClusterFile.Node node = nodes.get(index % nodes.size());
             try {
                 return callNode(node, operation, request, OPERATION_TIMEOUT);
             } catch (IOException exception) {
+                firstNodeIndex = (index + 1) % nodes.size();
                 failures.add(node.name() + ": " + describeFailure(exception));
             }
         }
