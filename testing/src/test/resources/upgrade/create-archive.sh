@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Creates the archive that UpgradeTest opens: a cluster that was killed under load, shortly after a checkpoint.
-# Usage: create-archive.sh WOLD_SCRIPT_OF_THE_RELEASE ARCHIVE. format-1.tar.gz comes from commit 7f39cdd.
+# Usage: create-archive.sh WOLD_SCRIPT_OF_THE_RELEASE ARCHIVE. format-1.tar.gz comes from commit 7f39cdd, and
+# format-2.tar.gz from 7756e9b.
 set -euo pipefail
 wold=$1 archive=$(readlink -f "$2") directory=$(mktemp -d)/cluster
 readonly base_port=18640 worker_count=12
@@ -61,7 +62,7 @@ for ((index = 0; index < worker_count; index++)); do
   run_worker member-$index &
 done
 for node in a0 b0 c0; do
-  until [[ $(find "$directory/$node" -path '*/store/*.sst' -newer "$directory/load-started") ]]; do sleep 0.2; done
+  until [[ $(find "$directory/$node" \( -path '*/store/*.sst' -o -name 'manifest-*' \) -newer "$directory/load-started") ]]; do sleep 0.2; done
 done
 send_request DeleteItem '{"TableName":"accounts","Key":{"id":{"S":"deleted"}}}'
 "$wold" cluster stop --dir "$directory"

@@ -19,9 +19,10 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.SdkBytes;
@@ -38,7 +39,7 @@ import wold.tools.cluster.LocalCluster;
 import wold.tools.cluster.LocalClusterOptions;
 
 /**
- * Starts this build on the configuration and the data of a 0.1.0 cluster that was killed under load. The script
+ * Starts this build on the configuration and the data of an earlier release's cluster that was killed under load. The script
  * {@code upgrade/create-archive.sh} describes that data.
  */
 @Timeout(120)
@@ -52,11 +53,12 @@ class UpgradeTest {
     @TempDir
     Path directory;
 
-    @Test
-    void keepsItemsTokensAndPendingTransactionsOfFormat1() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void keepsItemsTokensAndPendingTransactions(int dataFormat) throws Exception {
         try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             lock.lock();
-            extractArchive();
+            extractArchive(dataFormat);
             checkUpgradedCluster();
         }
     }
@@ -197,9 +199,13 @@ class UpgradeTest {
         return Files.readAllLines(directory.resolve(name));
     }
 
-    private void extractArchive() throws IOException, InterruptedException {
+    private void extractArchive(int dataFormat) throws IOException, InterruptedException {
         Process tar = new ProcessBuilder(
-                        "tar", "-xzf", "src/test/resources/upgrade/format-1.tar.gz", "-C", directory.toString())
+                        "tar",
+                        "-xzf",
+                        "src/test/resources/upgrade/format-" + dataFormat + ".tar.gz",
+                        "-C",
+                        directory.toString())
                 .start();
         assertThat(tar.waitFor()).isZero();
         // This deletes the markers of an earlier run.
