@@ -95,6 +95,27 @@ public final class KeySchema {
         return writer.endContainer().toByteArray();
     }
 
+    /** Returns a map of the highest key attributes that an item in the partition of {@code item} can have. */
+    public byte[] createLastKeyOfPartition(byte[] item) {
+        if (sortKey == null) {
+            return extractKeyAttributes(item);
+        }
+        ItemWriter writer = new ItemWriter(2 * MAX_SORT_KEY_BYTES).beginContainer(ValueType.M);
+        writer.writeValue(partitionKey.name())
+                .writeValue(getItemKeyValue(Value.wrap(item), partitionKey))
+                .writeValue(sortKey.name());
+        if (sortKey.type() == ValueType.N) {
+            writer.writeNumber("9." + "9".repeat(37) + "E+125");
+        } else if (sortKey.type() == ValueType.S) {
+            writer.writeString(Character.toString(Character.MAX_CODE_POINT).repeat(MAX_SORT_KEY_BYTES / 4));
+        } else {
+            byte[] bytes = new byte[MAX_SORT_KEY_BYTES];
+            Arrays.fill(bytes, (byte) 0xFF);
+            writer.writeBinary(bytes, 0, bytes.length);
+        }
+        return writer.endContainer().toByteArray();
+    }
+
     /** Returns the keys of all items whose partition key is {@code partitionValue}. */
     public KeyRange createPartitionRange(Value partitionValue) {
         return createPrefixRange(partitionValue, null);

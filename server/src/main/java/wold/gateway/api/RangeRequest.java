@@ -166,7 +166,10 @@ final class RangeRequest {
             Json.writeItemMember(
                     json,
                     "LastEvaluatedKey",
-                    schema.extractKeyAttributes(rows.get(scannedCount - 1).value()));
+                    page.endsPartition() && scannedCount == rows.size()
+                            ? schema.createLastKeyOfPartition(rows.getLast().value())
+                            : schema.extractKeyAttributes(
+                                    rows.get(scannedCount - 1).value()));
         }
         if (parameters.capacityDetail.isRequested()) {
             int scannedBytes = rows.stream()

@@ -68,6 +68,9 @@ public final class CollectedReads {
     private final ArrayDeque<PostponedPrepare> postponedPrepares = new ArrayDeque<>();
     private final List<CollectedRead> reads = new ArrayList<>();
 
+    /** The pages that are waiting for the votes of their marks' attempts. */
+    private final List<Request.Range> waitingRanges = new ArrayList<>();
+
     public CollectedReads(LoopServices services) {
         this.services = services;
     }
@@ -102,14 +105,32 @@ public final class CollectedReads {
         }
     }
 
+    /** Omits the tentative reports of new votes in {@code range} until the returned action runs. */
+    public Runnable omitReports(Request.Range range) {
+        waitingRanges.add(range);
+        return () -> waitingRanges.remove(range);
+    }
+
     /** Returns whether a new vote should be reported only when it is durable. Its writer never waits for the read. */
     public boolean omitsReport(Vote vote) {
         for (CollectedRead read : reads) {
-            for (int index = 0; read.omitsReports && index < vote.itemCount; index++) {
-                ItemChange change = vote.getChanges().get(index);
-                if (change.isWrite() && read.selection.coversKey(change.key())) {
-                    return true;
-                }
+            if (read.omitsReports && writesSelection(vote, read.selection)) {
+                return true;
+            }
+        }
+        for (Request.Range range : waitingRanges) {
+            if (writesSelection(vote, range)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean writesSelection(Vote vote, Request.Selection selection) {
+        for (int index = 0; index < vote.itemCount; index++) {
+            ItemChange change = vote.getChanges().get(index);
+            if (change.isWrite() && selection.coversKey(change.key())) {
+                return true;
             }
         }
         return false;
@@ -167,6 +188,6 @@ public final class CollectedReads {
     /** Returns whether none is left. */
     public boolean removeExpired(long nowMillis) {
         reads.removeIf(read -> read.deadlineMillis < nowMillis);
-        return reads.isEmpty();
+        return reads.isEmpty() && waitingRanges.isEmpty();
     }
 }

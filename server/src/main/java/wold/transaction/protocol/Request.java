@@ -68,7 +68,7 @@ public sealed interface Request {
         }
     }
 
-    /** A page; with {@code waitForMarks} it waits for marked items before it ends in front of one. */
+    /** A page; with {@code waitForMarks} it waits for the outcomes of marked items, instead of ending in front of one. */
     record Range(KeyRange range, boolean descending, int maxRows, int maxBytes, boolean waitForMarks)
             implements Selection {
         @Override

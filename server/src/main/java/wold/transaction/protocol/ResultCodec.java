@@ -67,7 +67,9 @@ final class ResultCodec {
             }
             case Result.Page page ->
                 FieldCodec.writeList(
-                        writeType(writer, Type.PAGE).writeBoolean(page.exhausted()),
+                        writeType(writer, Type.PAGE)
+                                .writeBoolean(page.exhausted())
+                                .writeBoolean(page.endsPartition()),
                         page.rows(),
                         (target, row) -> target.writeBytes(row.key()).writeBytes(row.value()));
             case Result.Refused(Result.Cause cause, Refusal refusal) -> {
@@ -108,9 +110,11 @@ final class ResultCodec {
             case ITEMS -> readItems(reader);
             case PAGE -> {
                 boolean exhausted = reader.readBoolean();
+                boolean endsPartition = reader.readBoolean();
                 yield new Result.Page(
                         FieldCodec.readList(reader, source -> new Row(source.readBytes(), source.readBytes())),
-                        exhausted);
+                        exhausted,
+                        endsPartition);
             }
             case REFUSED -> {
                 Result.Cause cause = reader.readEnum(CAUSES);

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ final class MarkOutcomes {
     private final Map<Position, Request.Validate> validationsByAttempt = new LinkedHashMap<>();
 
     private int outstandingCount;
+
+    /** Identifies a step, so that its timer and requests do not retain its callback. */
+    private int stepIndex;
     /** Null unless a step is running. */
     private @Nullable Runnable onStepFinished;
 
@@ -75,6 +79,17 @@ final class MarkOutcomes {
                 finishAttempt();
             });
         });
+    }
+
+    /** Returns whether {@link #awaitVotes} has succeeded for the attempt of {@code pending}. */
+    boolean hasVotes(ItemVersions.PendingWrite pending) {
+        return heldVoteIdsByAttempt.containsKey(pending.attempt())
+                || validationsByAttempt.containsKey(pending.attempt());
+    }
+
+    /** Limits {@link #awaitOutcomes} to {@code attempts}. */
+    void retainAttempts(Set<Position> attempts) {
+        votesByAttempt.keySet().retainAll(attempts);
     }
 
     boolean hasAllVotes() {
@@ -140,9 +155,10 @@ final class MarkOutcomes {
         }
         onStepFinished = callback;
         outstandingCount = attempts.size();
+        int step = stepIndex;
         attempts.forEach(startAttempt);
         services.timers.scheduleTask(services.settings.markWaitMillis(), () -> {
-            if (callback.equals(onStepFinished)) {
+            if (step == stepIndex) {
                 finishStep();
             }
         });
@@ -150,9 +166,9 @@ final class MarkOutcomes {
 
     /** Ignores a reply that arrives after the end of the current step. */
     private void sendRequest(int shard, Request request, BiConsumer<Result, @Nullable Position> onReply) {
-        Runnable step = Objects.requireNonNull(onStepFinished);
+        int step = stepIndex;
         requests.startRequest(shard, request, (result, position) -> {
-            if (step.equals(onStepFinished)) {
+            if (step == stepIndex) {
                 onReply.accept(result, position);
             }
         });
@@ -167,6 +183,7 @@ final class MarkOutcomes {
     private void finishStep() {
         Runnable callback = Objects.requireNonNull(onStepFinished);
         onStepFinished = null;
+        stepIndex++;
         callback.run();
     }
 }

@@ -1,13 +1,10 @@
 package wold.transaction.read;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wold.load.Refusal;
 import wold.runtime.ByteBudget;
@@ -23,7 +20,7 @@ import wold.transaction.participant.Mark;
 import wold.transaction.participant.TailItems;
 import wold.transaction.participant.Vote;
 import wold.transaction.protocol.Caller;
-import wold.transaction.protocol.ItemChange;
+import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.ItemVersions;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Outcome;
@@ -31,12 +28,14 @@ import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
+import wold.transaction.read.PageContents.PendingRow;
+import wold.transaction.read.PageContents.RowWrite;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.support.RequestMemory;
 
 /**
- * Evaluates reads of one shard against the tail, at a moment when no covered item has a write mark: the commit behind
- * a mark may already have been reported. A first pass over keys returns the marks instead. Readers never block writers.
+ * Evaluates reads of one shard against the tail. The commit behind a write mark may already have been reported, so a read
+ * of keys waits for the mark, its first pass returns it, and a page learns its outcome. Readers never block writers.
  */
 public final class ShardReader {
     private static final int APPLY_POLL_MILLIS = 50;
@@ -109,10 +108,12 @@ public final class ShardReader {
     /** Most pages end in their first shard, and then need no rounds. */
     private void scanShards(ShardLeader leader, Caller caller, Request.Range range) {
         KeyRange firstKeys = new RangeShards(range.range(), services.router.getShardCount()).getPart(leader.shard);
-        var firstPart = new Request.Range(firstKeys, false, range.maxRows(), range.maxBytes(), false);
+        var firstPart = new Request.Range(firstKeys, false, range.maxRows(), range.maxBytes(), true);
         Read read = createRead(leader, caller, firstPart, result -> {
             Result.Page page = (Result.Page) result;
-            if (MultiShardScan.isSufficient(range, page)) {
+            if (page.exhausted() && isGrowing(leader, page.rows(), firstKeys)) {
+                leader.replyAfterConfirmation(caller, new Result.Page(page.rows(), false, true));
+            } else if (MultiShardScan.isSufficient(range, page)) {
                 leader.replyAfterConfirmation(caller, new Result.Page(page.rows(), false));
             } else {
                 new MultiShardScan(
@@ -125,6 +126,13 @@ public final class ShardReader {
             }
         });
         evaluateRead(read, firstPart);
+    }
+
+    /** Returns whether {@code keys} are being written from the last of {@code rows} on. A scan would follow such rows forever. */
+    private boolean isGrowing(ShardLeader leader, List<Row> rows, KeyRange keys) {
+        return !rows.isEmpty()
+                && !items.listDifferences(leader, new KeyRange(rows.getLast().key(), keys.end()))
+                        .isEmpty();
     }
 
     private Read createRead(ShardLeader leader, Caller caller, Request.Selection selection, Consumer<Result> onResult) {
@@ -246,7 +254,12 @@ public final class ShardReader {
 
     /** Charges the read until {@code mark} is resolved. */
     private void awaitMark(Read read, Mark mark, Runnable retry) {
-        int byteCount = getWaitingBytes(read.selection);
+        awaitCharged(read, 0, mark::addReader, retry);
+    }
+
+    /** Charges the read and {@code heldBytes} until the event for which {@code addListener} registers. */
+    private void awaitCharged(Read read, int heldBytes, Consumer<Runnable> addListener, Runnable retry) {
+        int byteCount = heldBytes + getWaitingBytes(read.selection);
         ByteBudget budget = services.memory.getReadBudget(byteCount);
         Refusal refusal = services.policy.checkMarkWait(budget);
         if (refusal != null) {
@@ -254,7 +267,7 @@ public final class ShardReader {
             return;
         }
         budget.addBytes(byteCount);
-        mark.addReader(() -> {
+        addListener.accept(() -> {
             budget.addBytes(-byteCount);
             retry.run();
         });
@@ -284,7 +297,7 @@ public final class ShardReader {
 
     private void evaluateRead(Read read, Request.Range range) {
         if (!hasExpired(read)) {
-            submitScan(smallScans, read, range, Math.min(range.maxBytes(), SMALL_SCAN_BYTES));
+            submitScan(read, range, Math.min(range.maxBytes(), SMALL_SCAN_BYTES), null);
         }
     }
 
@@ -346,9 +359,8 @@ public final class ShardReader {
         for (int index = 0; index < values.size(); index++) {
             ItemVersions.PendingWrite pending = null;
             if (items.findWriteMark(read.leader, keys.get(index)) instanceof Vote vote) {
-                byte[] value = items.getPendingValue(read.leader, keys.get(index));
                 returnedMarks.add(vote);
-                pending = new ItemVersions.PendingWrite(vote.getAttempt(), vote.getId(), value);
+                pending = createPendingWrite(read.leader, keys.get(index), vote);
             }
             versions.add(new ItemVersions(values.get(index), pending));
         }
@@ -385,17 +397,31 @@ public final class ShardReader {
     }
 
     /** Reads at most {@code scanBytes} from the store, and runs {@code onScanEnd} when that has ended or is skipped. */
-    private void evaluateRange(Read read, Request.Range selection, int scanBytes, Runnable onScanEnd) {
+    /** {@code marks} has the votes that coordinators held before this moment, which is that of the page. */
+    private void evaluateRange(
+            Read read, Request.Range selection, int scanBytes, MarkOutcomes marks, Runnable onScanEnd) {
         ShardLeader leader = read.leader;
         if (leader.isTableDropped(selection.range().start())) {
             refuseRead(read, Result.Cause.TABLE_DELETED);
             onScanEnd.run();
             return;
         }
-        List<TailItems.Difference> differences = items.listDifferences(leader, selection.range());
+        List<RowWrite> writes = new ArrayList<>();
+        List<PendingRow> pendingRows = new ArrayList<>();
+        for (TailItems.Difference difference : items.listDifferences(leader, selection.range())) {
+            if (difference.unappliedWrite() != null) {
+                writes.add(new RowWrite(
+                        difference.key(), difference.unappliedWrite().value()));
+            }
+            if (difference.writeMark() instanceof Vote disclosed && disclosed.isDisclosed()) {
+                pendingRows.add(
+                        new PendingRow(difference.key(), createPendingWrite(leader, difference.key(), disclosed)));
+            }
+        }
         read.onEvaluation.run();
         // Each difference can delete one stored row.
-        int maxRows = (int) Math.min(Integer.MAX_VALUE, (long) selection.maxRows() + differences.size());
+        int maxRows =
+                (int) Math.min(Integer.MAX_VALUE, (long) selection.maxRows() + writes.size() + pendingRows.size());
         leader.store.scan(selection.range(), selection.descending(), maxRows, scanBytes, rows -> {
             onScanEnd.run();
             if (!leader.isServing()) {
@@ -406,82 +432,114 @@ public final class ShardReader {
             if (leader.isTableDropped(selection.range().start())) {
                 evaluateRead(read, selection);
             } else if (belowLimits && byteCount >= scanBytes) {
-                submitScan(largeScans, read, selection, selection.maxBytes());
+                submitScan(read, selection, selection.maxBytes(), null);
             } else {
-                completePage(read, selection, rows, belowLimits, differences);
+                resolveMarks(
+                        read,
+                        selection,
+                        scanBytes,
+                        new PageContents(selection, rows, belowLimits, writes, pendingRows),
+                        marks);
             }
         });
     }
 
-    private void submitScan(ScanQueue queue, Read read, Request.Range selection, int scanBytes) {
-        queue.submitScan(read.caller, freeSlot -> {
+    /** With {@code inspectedKeys}, the scan first waits for the votes of the attempts that mark them. */
+    private void submitScan(Read read, Request.Range selection, int scanBytes, @Nullable KeyRange inspectedKeys) {
+        boolean isLarge = scanBytes > SMALL_SCAN_BYTES;
+        (isLarge ? largeScans : smallScans).submitScan(read.caller, freeSlot -> {
             if (hasExpired(read)
-                    || (scanBytes > SMALL_SCAN_BYTES
+                    || (isLarge
                             && delayWithoutMemory(
-                                    read, scanBytes, () -> submitScan(queue, read, selection, scanBytes)))) {
+                                    read, scanBytes, () -> submitScan(read, selection, scanBytes, inspectedKeys)))) {
+                freeSlot.run();
+            } else if (inspectedKeys == null) {
+                evaluateRange(read, selection, scanBytes, new MarkOutcomes(services, requests), freeSlot);
+            } else {
+                inspectMarks(read, selection, scanBytes, inspectedKeys, freeSlot);
+            }
+        });
+    }
+
+    /** Keeps the scan's slot, because a vote that is cast meanwhile stays undisclosed only until it is durable. */
+    private void inspectMarks(
+            Read read, Request.Range selection, int scanBytes, KeyRange inspectedKeys, Runnable freeSlot) {
+        var marks = new MarkOutcomes(services, requests);
+        for (TailItems.Difference difference : items.listDifferences(read.leader, inspectedKeys)) {
+            if (difference.writeMark() instanceof Vote vote) {
+                marks.addMark(new ItemVersions.PendingWrite(vote.getAttempt(), vote.getId(), null));
+            }
+        }
+        Runnable resumeReports = getCollectedReads(read.leader).omitReports(selection);
+        marks.awaitVotes(() -> {
+            resumeReports.run();
+            if (hasExpired(read)) {
                 freeSlot.run();
             } else {
-                evaluateRange(read, selection, scanBytes, freeSlot);
+                evaluateRange(read, selection, scanBytes, marks, freeSlot);
             }
         });
     }
 
-    private void completePage(
-            Read read,
-            Request.Range selection,
-            List<Row> storedRows,
-            boolean storeExhausted,
-            List<TailItems.Difference> differences) {
-        Comparator<byte[]> ascending = Arrays::compareUnsigned;
-        Comparator<byte[]> order = selection.descending() ? ascending.reversed() : ascending;
-        List<TailItems.Difference> covered = differences.stream()
-                .filter(difference -> storeExhausted
-                        || order.compare(difference.key(), storedRows.getLast().key()) <= 0)
-                .toList();
-        List<Row> rows = applyWrites(storedRows, covered, order);
-        List<Row> page = selection.limitRows(rows);
-        boolean exhausted = storeExhausted && page.size() == rows.size();
-        TailItems.Difference firstMarked = covered.stream()
-                .filter(difference -> difference.writeMark() != null)
-                .min(Comparator.comparing(TailItems.Difference::key, order))
-                .orElse(null);
-        if (firstMarked != null && firstMarked.writeMark() != null) {
-            List<Row> unmarked = page.stream()
-                    .takeWhile(row -> order.compare(row.key(), firstMarked.key()) < 0)
-                    .toList();
-            boolean mayEndEarly = unmarked.size() == selection.maxRows()
-                    || (unmarked.size() == page.size() && page.size() < rows.size())
-                    || !selection.waitForMarks()
-                    || hasWaited(read);
-            if (unmarked.isEmpty() || !mayEndEarly) {
-                awaitMark(read, firstMarked.writeMark(), () -> evaluateRead(read, selection));
-            } else {
-                completeRead(read, new Result.Page(unmarked, false), () -> evaluateRead(read, selection));
-            }
-        } else if (page.isEmpty() && !exhausted) {
-            // Unapplied deletes cover every row that was read.
-            services.timers.scheduleTask(APPLY_POLL_MILLIS, () -> evaluateRead(read, selection));
+    private void resolveMarks(
+            Read read, Request.Range selection, int scanBytes, PageContents contents, MarkOutcomes marks) {
+        List<PendingRow> pendingRows = contents.listPendingRows();
+        Result.Page prefix = contents.createPrefixPage();
+        if (pendingRows.isEmpty()) {
+            completePage(read, selection, prefix);
+        } else if (pendingRows.stream().allMatch(row -> marks.hasVotes(row.write()))) {
+            marks.retainAttempts(
+                    pendingRows.stream().map(row -> row.write().attempt()).collect(Collectors.toSet()));
+            awaitCharged(read, contents.getByteCount(), marks::awaitOutcomes, () -> {
+                var rowsByResolution =
+                        pendingRows.stream().collect(Collectors.groupingBy(row -> marks.getResolution(row.write())));
+                completePage(
+                        read,
+                        selection,
+                        rowsByResolution.containsKey(Resolution.PENDING)
+                                ? prefix
+                                : contents.createPage(rowsByResolution.getOrDefault(Resolution.INSTALLED, List.of())));
+            });
         } else {
-            completeRead(read, new Result.Page(page, exhausted), () -> evaluateRead(read, selection));
+            Mark oldMark = findOldMark(read.leader, pendingRows);
+            if (!prefix.rows().isEmpty() && (!selection.waitForMarks() || hasWaited(read) || oldMark != null)) {
+                completePage(read, selection, prefix);
+            } else if (oldMark == null) {
+                submitScan(read, selection, scanBytes, contents.getCoveredKeys());
+            } else if (items.findWriteMark(read.leader, pendingRows.getFirst().key()) instanceof Mark first) {
+                awaitMark(read, first, () -> evaluateRead(read, selection));
+            } else {
+                evaluateRead(read, selection);
+            }
         }
     }
 
-    private static List<Row> applyWrites(
-            List<Row> rows, List<TailItems.Difference> differences, Comparator<byte[]> order) {
-        if (differences.stream().allMatch(difference -> difference.unappliedWrite() == null)) {
-            return rows;
-        }
-        NavigableMap<byte[], Row> rowsByKey = new TreeMap<>(order);
-        rows.forEach(row -> rowsByKey.put(row.key(), row));
-        for (TailItems.Difference difference : differences) {
-            ItemChange write = difference.unappliedWrite();
-            if (write != null && write.value() != null) {
-                rowsByKey.put(write.key(), new Row(write.key(), write.value()));
-            } else if (write != null) {
-                rowsByKey.remove(write.key());
+    /** Returns a mark whose coordinator is unlikely to answer soon, and for which a read must not keep a scan's slot. */
+    private @Nullable Mark findOldMark(ShardLeader leader, List<PendingRow> pendingRows) {
+        long nowNanos = services.context.clock().getNanos();
+        for (PendingRow row : pendingRows) {
+            Mark mark = items.findWriteMark(leader, row.key());
+            if (mark != null && (nowNanos - mark.createdNanos) / 1_000_000 > 2L * services.settings.markWaitMillis()) {
+                return mark;
             }
         }
-        return List.copyOf(rowsByKey.values());
+        return null;
+    }
+
+    private void completePage(Read read, Request.Range selection, Result.Page page) {
+        if (!read.leader.isServing()) {
+            return;
+        }
+        if (page.rows().isEmpty() && !page.exhausted()) {
+            // Deletes cover every row that was read, or the first row's outcome is unknown.
+            services.timers.scheduleTask(APPLY_POLL_MILLIS, () -> evaluateRead(read, selection));
+        } else {
+            completeRead(read, page, () -> evaluateRead(read, selection));
+        }
+    }
+
+    private ItemVersions.PendingWrite createPendingWrite(ShardLeader leader, byte[] key, Vote vote) {
+        return new ItemVersions.PendingWrite(vote.getAttempt(), vote.getId(), items.getPendingValue(leader, key));
     }
 
     private boolean hasExpired(Read read) {

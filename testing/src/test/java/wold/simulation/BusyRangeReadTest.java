@@ -1,0 +1,106 @@
+package wold.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scenario.SITE_A;
+import static wold.simulation.Scheduler.MILLISECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wold.history.Mutation;
+import wold.item.KeyLayout;
+import wold.runtime.KeyRange;
+import wold.simulation.RecordingClient.Write;
+import wold.transaction.protocol.Result;
+
+/** Pages of a partition that always has pending rows. Times are virtual. */
+class BusyRangeReadTest {
+    private static final int ROW_COUNT = 1_000;
+    private static final long WRITE_INTERVAL_NANOS = 3 * MILLISECOND;
+
+    private final Scenario scenario = new Scenario();
+    private final Scheduler scheduler = scenario.scheduler;
+    private final List<String> keys = createPartitionKeys();
+    private final KeyRange partition = scenario.client.model.createPartitionRange(keys.getFirst());
+
+    @AfterEach
+    void auditCluster() {
+        scheduler.runFor(ROW_COUNT * WRITE_INTERVAL_NANOS);
+        scenario.finishScenario();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsNewestRowsDuringAppends(boolean hasPlainWrites) {
+        startWrites(IntStream.range(0, ROW_COUNT)
+                .mapToObj(index -> hasPlainWrites && index % 2 == 0
+                        ? scenario.createPlainWrite(keys.get(index))
+                        : scenario.createTransaction(keys.get(index), scenario.createKey(index % 3)))
+                .toList());
+        assertFullPages(true);
+    }
+
+    @Test
+    void readsOldestRowsDuringDeletes() {
+        List<Write> deletes = new ArrayList<>();
+        for (int index = 0; index < ROW_COUNT; index += 100) {
+            List<String> batch = keys.subList(index, index + 100);
+            Write insert = scenario.createTransaction(batch.toArray(String[]::new));
+            scenario.commitWrite(SITE_A, insert);
+            scenario.readItems(SITE_A, batch, false);
+            batch.forEach(key -> deletes.add(scenario.createTransaction(
+                    List.of(Mutation.createDelete(key, insert.request().id())))));
+        }
+        startWrites(deletes);
+        assertFullPages(false);
+    }
+
+    @Test
+    void reachesTheEndOfThePartitionDuringAppends() {
+        startWrites(keys.stream().map(scenario::createTransaction).toList());
+
+        assertThat(readPage(partition, false, ROW_COUNT).exhausted()).isTrue();
+        KeyRange table = ItemModel.createTableRange(KeyLayout.getTableId(partition.start()));
+        Result.Page page = readPage(new KeyRange(partition.start(), table.end()), false, ROW_COUNT);
+        assertThat(page.exhausted() || page.endsPartition()).isTrue();
+    }
+
+    private List<String> createPartitionKeys() {
+        var table = scenario.simulation.createTable("events");
+        return IntStream.range(0, ROW_COUNT)
+                .mapToObj(index -> scenario.client.model.addKey(table, "member", ROW_COUNT + index))
+                .toList();
+    }
+
+    private void startWrites(List<Write> writes) {
+        for (int index = 0; index < writes.size(); index++) {
+            Write write = writes.get(index);
+            int site = index % 3;
+            scheduler.scheduleTask(index * WRITE_INTERVAL_NANOS, () -> scenario.startWrite(site, write, _ -> {}));
+        }
+        scheduler.runFor(300 * MILLISECOND);
+    }
+
+    private void assertFullPages(boolean descending) {
+        for (int count = 0; count < 10; count++) {
+            assertThat(readPage(partition, descending, 10).rows()).hasSize(10);
+        }
+    }
+
+    private Result.Page readPage(KeyRange range, boolean descending, int maxRows) {
+        long startNanos = scheduler.getNanos();
+        Result result = scenario.cluster.awaitResult(
+                () -> "no page",
+                callback -> scenario.cluster.connectClient(
+                        0,
+                        Scenario.selectSite(SITE_A),
+                        loop -> scenario.client.readRange(loop, range, descending, maxRows, callback)));
+        assertThat(result).isInstanceOf(Result.Page.class);
+        assertThat(scheduler.getNanos() - startNanos).isLessThan(400 * MILLISECOND);
+        return (Result.Page) result;
+    }
+}
