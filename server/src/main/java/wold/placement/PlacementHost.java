@@ -9,6 +9,7 @@ import wold.expression.ExpressionCompiler;
 import wold.placement.catalog.Catalog;
 import wold.placement.catalog.ItemExpiry;
 import wold.placement.catalog.MapCatalog;
+import wold.placement.catalog.SiteClocks;
 import wold.placement.catalog.TableDropper;
 import wold.placement.controller.Controller;
 import wold.placement.controller.LeaderShedder;
@@ -64,6 +65,7 @@ public final class PlacementHost implements MessageHandler, Membership {
     private final MetadataClient metadata;
     private final TableDropper dropper;
     private final Catalog catalog;
+    private final SiteClocks siteClocks;
     private final ItemExpiry expiry;
     private final HeartbeatCollector collector;
     private final HealthMonitor health;
@@ -88,8 +90,10 @@ public final class PlacementHost implements MessageHandler, Membership {
         metadata = new MetadataClient(context, database, compiler);
         dropper = new TableDropper(context, database, metadata);
         catalog = new MapCatalog(cache, metadata, dropper);
+        siteClocks = new SiteClocks(context);
         expiry = new ItemExpiry(
                 context,
+                siteClocks,
                 database,
                 compiler,
                 shard -> collaborators.getLeaderStatus().apply(shard) != null);
@@ -109,7 +113,10 @@ public final class PlacementHost implements MessageHandler, Membership {
             join = new JoinProtocol(context, metadata, seedIds);
             reporter.startHeartbeats(collector, health);
             context.schedulePeriodic(settings.controlIntervalNanos(), this::runController);
-            context.schedulePeriodic(2 * settings.heartbeatIntervalNanos(), this::sendReplacementTimers);
+            context.schedulePeriodic(2 * settings.heartbeatIntervalNanos(), () -> {
+                sendReplacementTimers();
+                cache.retrySave();
+            });
         }
     }
 
@@ -154,17 +161,25 @@ public final class PlacementHost implements MessageHandler, Membership {
         collaborators.router().tick();
         health.tick(isQueueing, isRefusing, admittedPercent);
         context.timers().tick();
+        siteClocks.tick();
         expiry.tick();
     }
 
     @Override
     public void handleMessage(int senderId, int address, int type, ByteReader body) {
-        if (gossip == null
-                || join == null
-                || body.readLong() != context.getMap().clusterId()) {
+        if (body.readLong() != context.getMap().clusterId()) {
             return;
         }
-        switch (ControlMessage.readFrom(type, body)) {
+        ControlMessage message = ControlMessage.readFrom(type, body);
+        if (gossip == null || join == null) {
+            if (message instanceof ControlMessage.WallTime time) {
+                siteClocks.handleWallTime(senderId, time);
+            }
+            return;
+        }
+        switch (message) {
+            case ControlMessage.WallTimeRequest request -> siteClocks.handleRequest(senderId, request);
+            case ControlMessage.WallTime time -> siteClocks.handleWallTime(senderId, time);
             case ControlMessage.MapVersion version -> gossip.handleVersion(senderId, version);
             case ControlMessage.EncodedMap map -> gossip.handleMap(map);
             case ControlMessage.Join request -> join.handleJoin(request.member());

@@ -63,6 +63,8 @@ final class ControlPlaneCluster implements Clock {
     /** In replicas, each of which stores one byte. */
     final Map<Integer, Long> diskCapacityByNodeId = new HashMap<>();
 
+    final Map<Integer, Long> wallOffsetMillisByNodeId = new HashMap<>();
+
     long messageCount;
     final Set<Integer> metadataSenderIds = new HashSet<>();
 
@@ -160,7 +162,18 @@ final class ControlPlaneCluster implements Clock {
 
         FakeNode(Member self, List<Seed> seeds) {
             this.self = self;
-            Clock clock = ControlPlaneCluster.this;
+            Clock clock = new Clock() {
+                @Override
+                public long getNanos() {
+                    return ControlPlaneCluster.this.getNanos();
+                }
+
+                @Override
+                public long getWallMillis() {
+                    return ControlPlaneCluster.this.getWallMillis()
+                            + wallOffsetMillisByNodeId.getOrDefault(self.id(), 0L);
+                }
+            };
             var loop = new LoopContext(
                     self.id(),
                     0,

@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import wold.runtime.Disk;
+import wold.runtime.StorageException;
 
 /** Files that are written from offset 0, in memory. */
 final class FakeDisk implements Disk {
     final SortedMap<String, byte[]> contentByName = new TreeMap<>();
+    boolean isFailing;
 
     @Override
     public List<String> listFiles() {
@@ -32,6 +34,9 @@ final class FakeDisk implements Disk {
 
             @Override
             public void write(ByteBuffer source, long offset) {
+                if (isFailing) {
+                    throw StorageException.createDamage("injected write failure");
+                }
                 byte[] content = Arrays.copyOf(contentByName.get(name), (int) Math.max(getSize(), source.remaining()));
                 source.get(content, 0, source.remaining());
                 contentByName.put(name, content);

@@ -8,11 +8,14 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wold.item.Items;
 import wold.item.KeySchema;
 import wold.placement.catalog.Catalog;
 
 class ItemExpiryTest {
+    private static final long YEAR_SECONDS = 365 * 86_400;
     private static final long START_SECONDS = ControlPlaneCluster.START_WALL_MILLIS / 1000;
 
     private final ControlPlaneCluster cluster = new ControlPlaneCluster(1, 4);
@@ -41,6 +44,25 @@ class ItemExpiryTest {
         cluster.runFor(15_000);
         assertThat(listIds()).containsExactlyInAnyOrder("future", "ancient", "text");
         assertThat(cluster.getHost(1).getExpiredItemCount()).isEqualTo(2_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {7_200, -2 * YEAR_SECONDS})
+    void followsTheOtherSitesWhenTheLeadersWallClockIsWrong(long offsetSeconds) {
+        cluster.wallOffsetMillisByNodeId.put(1, 1_000 * offsetSeconds);
+        putItem("expired", START_SECONDS);
+        putItem("future", START_SECONDS + 3_600);
+        putItem("ancient", START_SECONDS - 6 * YEAR_SECONDS);
+        cluster.runFor(25_000);
+        assertThat(listIds()).containsExactlyInAnyOrder("future", "ancient");
+    }
+
+    @Test
+    void expiresItemsWhileOneSiteIsDown() {
+        cluster.stopNode(2);
+        putItem("expired", START_SECONDS + 10);
+        cluster.runFor(25_000);
+        assertThat(listIds()).isEmpty();
     }
 
     @Test

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,7 @@ public final class ItemExpiry {
     private record ScanId(int tableId, int shard) {}
 
     private final ControlContext context;
+    private final SiteClocks siteClocks;
     private final Database database;
     private final ExpressionCompiler compiler;
     private final IntPredicate isLeader;
@@ -60,8 +62,14 @@ public final class ItemExpiry {
     private long nextPageNanos;
     private long deletedCount;
 
-    public ItemExpiry(ControlContext context, Database database, ExpressionCompiler compiler, IntPredicate isLeader) {
+    public ItemExpiry(
+            ControlContext context,
+            SiteClocks siteClocks,
+            Database database,
+            ExpressionCompiler compiler,
+            IntPredicate isLeader) {
         this.context = context;
+        this.siteClocks = siteClocks;
         this.database = database;
         this.compiler = compiler;
         this.isLeader = isLeader;
@@ -145,9 +153,7 @@ public final class ItemExpiry {
     }
 
     private List<Operation> createDeletes(Scan scan, List<Row> rows) {
-        long nowSeconds = context.loop().clock().getWallMillis() / 1000;
-        BigDecimal latest = BigDecimal.valueOf(nowSeconds);
-        BigDecimal earliest = BigDecimal.valueOf(nowSeconds - MAX_AGE_SECONDS);
+        long[] wallSecondsBySite = siteClocks.listWallSeconds();
         KeySchema schema = new KeySchema(scan.table());
         List<Operation> deletes = new ArrayList<>();
         for (Row row : rows) {
@@ -155,8 +161,7 @@ public final class ItemExpiry {
             if (time == null || time.getType() != ValueType.N) {
                 continue;
             }
-            BigDecimal seconds = time.getDecimal();
-            if (seconds.compareTo(latest) < 0 && seconds.compareTo(earliest) >= 0) {
+            if (isExpired(time.getDecimal(), wallSecondsBySite)) {
                 WriteAction action = WriteAction.createDelete(schema.extractKeyAttributes(row.value()))
                         .setCondition("#expiry = :scanned")
                         .setNames(Items.encode(Map.of("#expiry", scan.attribute())))
@@ -165,6 +170,15 @@ public final class ItemExpiry {
             }
         }
         return deletes;
+    }
+
+    /** Two sites must agree, so that one wrong wall clock deletes nothing. */
+    private static boolean isExpired(BigDecimal expirySeconds, long[] wallSecondsBySite) {
+        return Arrays.stream(wallSecondsBySite)
+                        .filter(nowSeconds -> expirySeconds.compareTo(BigDecimal.valueOf(nowSeconds)) < 0
+                                && expirySeconds.compareTo(BigDecimal.valueOf(nowSeconds - MAX_AGE_SECONDS)) >= 0)
+                        .count()
+                >= 2;
     }
 
     private void finishPage(Scan scan, Result.Page page) {

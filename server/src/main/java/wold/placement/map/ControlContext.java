@@ -31,9 +31,12 @@ public record ControlContext(
 
     /** Sends to the node's control loop, the one that would own the metadata group. */
     public void sendMessage(int nodeId, ControlMessage message) {
-        ClusterMap map = getMap();
-        message.writeTo(outbox.beginMessage(nodeId, map.topology().getShardCount(), message.getType())
-                .writeLong(map.clusterId()));
+        sendToAddress(nodeId, getTopology().getShardCount(), message);
+    }
+
+    /** Sends to the node's loop that would own shard {@code address}. */
+    public void sendToAddress(int nodeId, int address, ControlMessage message) {
+        message.writeTo(outbox.beginMessage(nodeId, address, message.getType()).writeLong(getMap().clusterId()));
         outbox.endMessage();
     }
 

@@ -12,6 +12,7 @@ public final class MapCache {
     private final MapFiles files;
     private final Network network;
     private volatile ClusterMap map;
+    private volatile boolean isFoundingMapConfirmed;
     private MapSections sections;
     private ClusterMapCodec.MemberList memberList;
 
@@ -39,6 +40,20 @@ public final class MapCache {
 
     public ClusterMap getFoundingMap() {
         return foundingMap;
+    }
+
+    /** Returns false while the node has only the founding map, which an empty disk yields in a cluster of any age. */
+    public boolean isConfirmed() {
+        return map.version() > 0 || isFoundingMapConfirmed;
+    }
+
+    /** Records that the metadata group or another node has no newer map than the founding map. */
+    void confirmFoundingMap() {
+        isFoundingMapConfirmed = true;
+    }
+
+    public void retrySave() {
+        files.retrySave();
     }
 
     /** Omits the sections that have one of {@code knownHashes}. */

@@ -27,6 +27,8 @@ public final class MapFiles {
     private final Disk disk;
     private final Executor executor;
     private final AtomicReference<byte @Nullable []> unsavedMap = new AtomicReference<>();
+    private final AtomicReference<byte @Nullable []> failedMap = new AtomicReference<>();
+    private boolean isFailing;
     private int nextFileIndex;
 
     /** {@code executor} runs one task at a time, beside the loops. */
@@ -55,6 +57,13 @@ public final class MapFiles {
     /** Starts to store a map. It replaces one that still waits. */
     void saveMap(byte[] encoded) {
         if (unsavedMap.getAndSet(encoded) == null) {
+            executor.execute(this::writeFile);
+        }
+    }
+
+    /** Writes the map again if its last write failed. */
+    void retrySave() {
+        if (failedMap.get() != null && unsavedMap.get() == null) {
             executor.execute(this::writeFile);
         }
     }
@@ -91,7 +100,9 @@ public final class MapFiles {
     }
 
     private void writeFile() {
-        byte[] encoded = unsavedMap.getAndSet(null);
+        byte[] retriedMap = failedMap.getAndSet(null);
+        byte[] newMap = unsavedMap.getAndSet(null);
+        byte[] encoded = newMap == null ? retriedMap : newMap;
         if (encoded == null) {
             return;
         }
@@ -102,8 +113,13 @@ public final class MapFiles {
             file.write(ByteBuffer.wrap(content.toByteArray()), 0);
             file.sync();
             nextFileIndex = 1 - nextFileIndex;
+            isFailing = false;
         } catch (StorageException e) {
-            LOGGER.warn("cannot save the cluster map to file={}: {}", name, e.getMessage());
+            if (!isFailing) {
+                LOGGER.warn("cannot save the cluster map to file={}: {}", name, e.getMessage());
+            }
+            isFailing = true;
+            failedMap.set(encoded);
         }
     }
 }

@@ -73,6 +73,8 @@ public final class MapGossip {
             // Several neighbors announce the same version, and one copy of the map is enough.
             requestedVersion = announcement.version();
             announceTo(senderId);
+        } else if (announcement.version() == 0) {
+            context.cache().confirmFoundingMap();
         }
     }
 

@@ -105,6 +105,8 @@ public final class MetadataClient {
                 byte[] item = items.items().getFirst();
                 if (item != null) {
                     offerStoredMap(item);
+                } else {
+                    context.cache().confirmFoundingMap();
                 }
             }
             for (Consumer<MapStatus> reader : readers) {

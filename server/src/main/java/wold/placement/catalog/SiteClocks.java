@@ -1,0 +1,77 @@
+package wold.placement.catalog;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import wold.placement.map.ControlContext;
+import wold.placement.map.ControlMessage.WallTime;
+import wold.placement.map.ControlMessage.WallTimeRequest;
+import wold.routing.NodeEntry;
+import wold.routing.Topology;
+
+/** One loop's readings of a wall clock in each site. It polls the other sites only while a table has item expiry. */
+public final class SiteClocks {
+    private static final long POLL_INTERVAL_NANOS = SECONDS.toNanos(1);
+    private static final long MAX_READING_AGE_NANOS = SECONDS.toNanos(5);
+    private static final int POLLED_NODES_PER_SITE = 2;
+
+    private record Reading(long wallMillis, long requestNanos) {}
+
+    private final ControlContext context;
+    private final Map<String, Reading> readingBySite = new TreeMap<>();
+    private long nextPollNanos;
+
+    public SiteClocks(ControlContext context) {
+        this.context = context;
+        nextPollNanos = context.getNanos();
+    }
+
+    public void tick() {
+        long nowNanos = context.getNanos();
+        if (nowNanos - nextPollNanos < 0) {
+            return;
+        }
+        nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
+        if (context.self().gatewayOnly()
+                || context.getMap().tables().values().stream().allMatch(table -> table.timeToLiveAttribute() == null)) {
+            return;
+        }
+        Topology topology = context.getTopology();
+        for (String site : topology.getSites()) {
+            if (!site.equals(context.self().site())) {
+                for (int nodeId : topology.selectCounterparts(context.self(), site, POLLED_NODES_PER_SITE)) {
+                    context.sendMessage(
+                            nodeId, new WallTimeRequest(context.loop().loopIndex(), nowNanos));
+                }
+            }
+        }
+    }
+
+    public void handleRequest(int senderId, WallTimeRequest request) {
+        context.sendToAddress(
+                senderId,
+                request.loopIndex(),
+                new WallTime(context.loop().clock().getWallMillis(), request.requestNanos()));
+    }
+
+    public void handleWallTime(int senderId, WallTime time) {
+        NodeEntry sender = context.getTopology().getNode(senderId);
+        if (sender != null && !sender.getSite().equals(context.self().site())) {
+            readingBySite.put(sender.getSite(), new Reading(time.wallMillis(), time.requestNanos()));
+        }
+    }
+
+    /** Returns epoch seconds from this node and from each other site that has answered recently, without extrapolation. */
+    long[] listWallSeconds() {
+        long nowNanos = context.getNanos();
+        return LongStream.concat(
+                        LongStream.of(context.loop().clock().getWallMillis()),
+                        readingBySite.values().stream()
+                                .filter(reading -> Math.abs(nowNanos - reading.requestNanos()) <= MAX_READING_AGE_NANOS)
+                                .mapToLong(Reading::wallMillis))
+                .map(millis -> millis / 1000)
+                .toArray();
+    }
+}
