@@ -40,7 +40,7 @@ public final class MapCatalog implements Catalog {
 
     @Override
     public @Nullable AccessKey getAccessKey(String id) {
-        return cache.getMap().accessKeys().get(id);
+        return cache.isConfirmed() ? cache.getMap().accessKeys().get(id) : null;
     }
 
     @Override
