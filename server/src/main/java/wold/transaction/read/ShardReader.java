@@ -396,8 +396,8 @@ public final class ShardReader {
         return values;
     }
 
-    /** Reads at most {@code scanBytes} from the store, and runs {@code onScanEnd} when that has ended or is skipped. */
-    /** {@code marks} has the votes that coordinators held before this moment, which is that of the page. */
+    /** Reads at most {@code scanBytes} from the store, and runs {@code onScanEnd} when that has ended or is skipped.
+     * {@code marks} has the votes that coordinators held before this moment, which is that of the page. */
     private void evaluateRange(
             Read read, Request.Range selection, int scanBytes, MarkOutcomes marks, Runnable onScanEnd) {
         ShardLeader leader = read.leader;
@@ -501,13 +501,14 @@ public final class ShardReader {
                                 : contents.createPage(rowsByResolution.getOrDefault(Resolution.INSTALLED, List.of())));
             });
         } else {
+            Mark firstMark = items.findWriteMark(read.leader, pendingRows.getFirst().key());
             Mark oldMark = findOldMark(read.leader, pendingRows);
             if (!prefix.rows().isEmpty() && (!selection.waitForMarks() || hasWaited(read) || oldMark != null)) {
                 completePage(read, selection, prefix);
             } else if (oldMark == null) {
                 submitScan(read, selection, scanBytes, contents.getCoveredKeys());
-            } else if (items.findWriteMark(read.leader, pendingRows.getFirst().key()) instanceof Mark first) {
-                awaitMark(read, first, () -> evaluateRead(read, selection));
+            } else if (firstMark != null) {
+                awaitMark(read, firstMark, () -> evaluateRead(read, selection));
             } else {
                 evaluateRead(read, selection);
             }
