@@ -501,7 +501,8 @@ public final class ShardReader {
                                 : contents.createPage(rowsByResolution.getOrDefault(Resolution.INSTALLED, List.of())));
             });
         } else {
-            Mark firstMark = items.findWriteMark(read.leader, pendingRows.getFirst().key());
+            Mark firstMark =
+                    items.findWriteMark(read.leader, pendingRows.getFirst().key());
             Mark oldMark = findOldMark(read.leader, pendingRows);
             if (!prefix.rows().isEmpty() && (!selection.waitForMarks() || hasWaited(read) || oldMark != null)) {
                 completePage(read, selection, prefix);
