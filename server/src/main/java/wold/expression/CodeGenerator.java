@@ -36,10 +36,13 @@ final class CodeGenerator {
         }
     }
 
+    /** A path without an action, as in a projection, is written as a removal. */
     void writeUpdate(PathTree tree) {
         Call action = tree.getAction();
         if (action != null) {
             writeNode(action);
+        } else if (tree.isLeaf()) {
+            writeOpcode(Opcode.REMOVE);
         } else if (tree.getElements().isEmpty()) {
             writeOpcode(Opcode.UPDATE_MEMBERS).writeVarint(tree.getMembers().size());
             tree.getMembers().forEach((name, child) -> writeChild(getNameIndex(name), child));

@@ -16,10 +16,10 @@ import wold.item.Value;
 public final class ExpressionCompiler {
     public static final int MAX_EXPRESSION_BYTES = 4096;
 
-    private static final int MAX_SUBSTITUTION_BYTES = 2 * 1024 * 1024;
+    public static final int MAX_SUBSTITUTION_BYTES = 2 * 1024 * 1024;
 
-    /** The weight of a template is the length of its source plus a constant. It retains up to 100 bytes per unit. */
-    static final int MAX_CACHE_WEIGHT = 256 * 1024;
+    /** The weight of a template is the length of its source plus a constant. It retains up to 32 bytes per unit. */
+    static final int MAX_CACHE_WEIGHT = 64 * 1024;
 
     private static final int ENTRY_WEIGHT = 32;
     private static final byte[] NO_ATTRIBUTES = {};
@@ -70,7 +70,7 @@ public final class ExpressionCompiler {
         return new ReadPlan(
                 keyCondition == null ? null : keyCondition.createRange(schema, values),
                 read.filter() == null ? null : template.createProgram(0, 1, values, NO_ATTRIBUTES),
-                template.getPaths(),
+                template.getProjectionProgram(),
                 Template.Source.getLength(read.filter()) + Template.Source.getLength(read.projection()));
     }
 
@@ -85,13 +85,14 @@ public final class ExpressionCompiler {
                 null,
                 read.keyCondition(),
                 read.projection(),
-                wrapNames(read.names()));
+                wrapNames(read.names()),
+                read.dialect());
         return getTemplate(source, read.names(), read.values());
     }
 
     private static void checkAction(WriteAction action) {
         if (action.kind == Kind.PUT && Items.exceedsSizeLimit(action.attributes)) {
-            throw new ValidationException("Item size has exceeded the maximum allowed size");
+            throw new ValidationException(Items.ITEM_TOO_LARGE);
         }
         if (action.kind == Kind.CONDITION_CHECK && action.condition == null) {
             throw new ValidationException("A ConditionCheck requires a ConditionExpression");
@@ -108,7 +109,13 @@ public final class ExpressionCompiler {
 
     private static Template.Source createSource(WriteAction action) {
         return new Template.Source(
-                ExpressionKind.CONDITION, action.condition, action.update, null, null, wrapNames(action.names));
+                ExpressionKind.CONDITION,
+                action.condition,
+                action.update,
+                null,
+                null,
+                wrapNames(action.names),
+                action.dialect);
     }
 
     private static @Nullable Value wrapNames(byte @Nullable [] names) {

@@ -1,8 +1,5 @@
 package wold.expression;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static wold.expression.ExpressionCompiler.MAX_EXPRESSION_BYTES;
-
 import wold.item.ValidationException;
 
 /** Splits an expression into words, placeholders and symbols, one token ahead of the parser. */
@@ -18,11 +15,6 @@ final class Lexer {
     Lexer(ExpressionKind kind, String text) {
         this.kind = kind;
         this.text = text;
-        int byteCount = text.length() > MAX_EXPRESSION_BYTES ? text.length() : text.getBytes(UTF_8).length;
-        if (byteCount > MAX_EXPRESSION_BYTES) {
-            throw kind.createError(
-                    "Expression size has exceeded the maximum allowed size; expression size: " + byteCount);
-        }
         advanceToken();
         if (isAtEnd()) {
             throw kind.createError("The expression can not be empty;");

@@ -1,5 +1,7 @@
 package wold.expression;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static wold.expression.ExpressionCompiler.MAX_EXPRESSION_BYTES;
 import static wold.expression.Opcode.ADD;
 import static wold.expression.Opcode.AND;
 import static wold.expression.Opcode.ATTRIBUTE_EXISTS;
@@ -35,6 +37,7 @@ final class Parser {
     private static final Set<Opcode> KEYWORDS = EnumSet.of(AND, OR, NOT, BETWEEN, IN, Opcode.SET, ADD, Opcode.DELETE);
 
     private final ExpressionKind kind;
+    private final Dialect dialect;
     private final Lexer lexer;
     private final Placeholders placeholders;
     private final CallValidator validator;
@@ -47,7 +50,13 @@ final class Parser {
 
     private int lastCloseIndex = -1;
 
-    Parser(ExpressionKind kind, String text, Placeholders placeholders) {
+    Parser(ExpressionKind kind, String text, Placeholders placeholders, Dialect dialect) {
+        int byteCount = text.length() > MAX_EXPRESSION_BYTES ? text.length() : text.getBytes(UTF_8).length;
+        if (byteCount > MAX_EXPRESSION_BYTES && dialect != Dialect.TRANSLATED) {
+            throw kind.createError(
+                    "Expression size has exceeded the maximum allowed size; expression size: " + byteCount);
+        }
+        this.dialect = dialect;
         this.kind = kind;
         this.lexer = new Lexer(kind, text);
         this.placeholders = placeholders;
@@ -278,7 +287,7 @@ final class Parser {
 
     private boolean acceptOperator(Opcode operator) {
         boolean accepted = lexer.acceptToken(operator.getSymbol());
-        if (accepted && ++operatorCount > MAX_OPERATORS) {
+        if (accepted && ++operatorCount > MAX_OPERATORS && dialect != Dialect.TRANSLATED) {
             throw kind.createError("The expression contains too many operators; operator count: " + operatorCount);
         }
         return accepted;

@@ -13,7 +13,7 @@ import wold.item.ValueType;
 
 /**
  * The paths of a projection, or the targets of an update, as a trie in the order of the encoding. One pass over an item
- * therefore serves all of them.
+ * therefore serves all of them. It takes about 100 times the bytes of its expression, so no request or cache retains it.
  */
 final class PathTree {
     private final NavigableMap<Value, PathTree> members = new TreeMap<>(Value::comparePayload);
@@ -52,6 +52,10 @@ final class PathTree {
 
     NavigableMap<Integer, PathTree> getElements() {
         return elements;
+    }
+
+    boolean isLeaf() {
+        return leaf;
     }
 
     /** Returns the action of a leaf of an update. */

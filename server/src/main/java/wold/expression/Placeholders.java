@@ -22,6 +22,9 @@ final class Placeholders {
     private static final int MAX_NAME_BYTES = 65_535;
     private static final int MAX_LISTED_PLACEHOLDERS = 20;
 
+    /** More than the expressions of one request can use. */
+    private static final int MAX_PLACEHOLDER_COUNT = 16_384;
+
     private final Map<String, Value> nameByPlaceholder = new LinkedHashMap<>();
     private final Set<String> usedNames = new HashSet<>();
 
@@ -86,6 +89,12 @@ final class Placeholders {
         }
         if (map != null && Items.isEmpty(map)) {
             throw new ValidationException(parameterName + " must not be empty");
+        }
+        if (map != null
+                && map.length > MAX_PLACEHOLDER_COUNT
+                && Value.wrap(map).countElements() > MAX_PLACEHOLDER_COUNT) {
+            throw new ValidationException("Value provided in " + parameterName + " unused in expressions: it has over "
+                    + MAX_PLACEHOLDER_COUNT + " keys");
         }
     }
 

@@ -8,4 +8,14 @@ public record ReadExpressions(
         @Nullable String filter,
         @Nullable String projection,
         byte @Nullable [] names,
-        byte @Nullable [] values) {}
+        byte @Nullable [] values,
+        Dialect dialect) {
+    public ReadExpressions(
+            @Nullable String keyCondition,
+            @Nullable String filter,
+            @Nullable String projection,
+            byte @Nullable [] names,
+            byte @Nullable [] values) {
+        this(keyCondition, filter, projection, names, values, Dialect.STANDARD);
+    }
+}

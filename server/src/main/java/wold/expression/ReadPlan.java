@@ -3,6 +3,7 @@ package wold.expression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.KeyRange;
 
@@ -10,7 +11,7 @@ import wold.runtime.KeyRange;
 public final class ReadPlan {
     private final @Nullable KeyRange keyRange;
     private final byte @Nullable [] filterProgram;
-    private final @Nullable PathTree projection;
+    private final byte @Nullable [] projectionProgram;
     /** The length of the filter and projection expressions, which is a cost in steps for every item. */
     private final int expressionLength;
 
@@ -20,11 +21,11 @@ public final class ReadPlan {
     ReadPlan(
             @Nullable KeyRange keyRange,
             byte @Nullable [] filterProgram,
-            @Nullable PathTree projection,
+            byte @Nullable [] projectionProgram,
             int expressionLength) {
         this.keyRange = keyRange;
         this.filterProgram = filterProgram;
-        this.projection = projection;
+        this.projectionProgram = projectionProgram;
         this.expressionLength = expressionLength;
     }
 
@@ -59,6 +60,16 @@ public final class ReadPlan {
 
     /** Returns the projected attributes of {@code item}, of which there may be none. */
     public byte[] projectItem(byte[] item) {
-        return projection == null ? item : projection.projectItem(item);
+        return createProjector().apply(item);
+    }
+
+    /** Returns {@link #projectItem} for many items. It is large, so the caller must not retain it. */
+    public UnaryOperator<byte[]> createProjector() {
+        if (projectionProgram == null) {
+            return UnaryOperator.identity();
+        }
+        ProgramReader reader = new ProgramReader(new WorkMeter());
+        reader.open(projectionProgram, null);
+        return PathTree.readTargets(reader)::projectItem;
     }
 }

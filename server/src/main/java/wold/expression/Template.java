@@ -18,7 +18,8 @@ final class Template {
             @Nullable String update,
             @Nullable String keyCondition,
             @Nullable String projection,
-            @Nullable Value names) {
+            @Nullable Value names,
+            Dialect dialect) {
 
         boolean hasExpression() {
             return condition != null || update != null || keyCondition != null || projection != null;
@@ -38,7 +39,7 @@ final class Template {
     }
 
     private final @Nullable KeyCondition keyCondition;
-    private final @Nullable PathTree paths;
+    private final byte @Nullable [] projectionProgram;
     private final Value[] nonKeyAttributes;
     private final ValueBinder binder;
     private final byte[] preamble;
@@ -51,9 +52,10 @@ final class Template {
         keyCondition = source.keyCondition() == null
                 ? null
                 : new KeyCondition(
-                        new Parser(ExpressionKind.KEY_CONDITION, source.keyCondition(), placeholders).parseCondition());
+                        new Parser(ExpressionKind.KEY_CONDITION, source.keyCondition(), placeholders, source.dialect())
+                                .parseCondition());
         if (source.condition() != null) {
-            Parser parser = new Parser(source.conditionKind(), source.condition(), placeholders);
+            Parser parser = new Parser(source.conditionKind(), source.condition(), placeholders, source.dialect());
             generator.writeNode(parser.parseCondition());
             if (keyCondition != null) {
                 attributes = parser.getPaths().stream()
@@ -62,14 +64,12 @@ final class Template {
             }
         }
         if (source.update() != null) {
-            paths = new Parser(ExpressionKind.UPDATE, source.update(), placeholders).parseUpdate();
+            PathTree paths =
+                    new Parser(ExpressionKind.UPDATE, source.update(), placeholders, source.dialect()).parseUpdate();
             generator.writeUpdate(paths);
             attributes = List.copyOf(paths.getMembers().keySet());
-        } else {
-            paths = source.projection() == null
-                    ? null
-                    : new Parser(ExpressionKind.PROJECTION, source.projection(), placeholders).parseProjection();
         }
+        projectionProgram = source.projection() == null ? null : compileProjection(source.projection(), placeholders);
         nonKeyAttributes = attributes.toArray(Value[]::new);
         binder = placeholders.createBinder();
         preamble = generator.createPreamble(binder.getValueCount());
@@ -81,10 +81,9 @@ final class Template {
         return keyCondition;
     }
 
-    /** Returns the projection of a read, or the targets of an update. */
-    @Nullable
-    PathTree getPaths() {
-        return paths;
+    /** Returns a program without values, whose update targets are the projected paths. */
+    byte @Nullable [] getProjectionProgram() {
+        return projectionProgram;
     }
 
     /** Returns the attributes that must not be keys: the targets of an update, or those in the filter of a query. */
@@ -102,6 +101,11 @@ final class Template {
 
     /** Returns a program in the format that {@link ProgramReader} describes. */
     byte[] createProgram(int flags, int actionCount, Value[] values, byte[] attributes) {
+        return assembleProgram(flags, actionCount, preamble, values, attributes, code);
+    }
+
+    private static byte[] assembleProgram(
+            int flags, int actionCount, byte[] preamble, Value[] values, byte[] attributes, byte[] code) {
         int length = WritePrograms.HEADER_BYTES + preamble.length + attributes.length + code.length;
         for (Value value : values) {
             length += value.getEncodedLength();
@@ -114,5 +118,12 @@ final class Template {
         return program.writeRaw(attributes, 0, attributes.length)
                 .writeRaw(code, 0, code.length)
                 .getArray();
+    }
+
+    private static byte[] compileProjection(String projection, Placeholders placeholders) {
+        CodeGenerator generator = new CodeGenerator();
+        generator.writeUpdate(
+                new Parser(ExpressionKind.PROJECTION, projection, placeholders, Dialect.STANDARD).parseProjection());
+        return assembleProgram(0, 1, generator.createPreamble(0), new Value[0], new byte[0], generator.getCode());
     }
 }

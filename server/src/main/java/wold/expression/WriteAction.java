@@ -29,6 +29,7 @@ public final class WriteAction {
     ReturnValues returnValues = ReturnValues.NONE;
     boolean returnOldOnConditionFailure;
     int actionCount = 1;
+    Dialect dialect = Dialect.STANDARD;
 
     private WriteAction(Kind kind, byte[] attributes) {
         this.kind = kind;
@@ -97,6 +98,11 @@ public final class WriteAction {
 
     public WriteAction setReturnOldOnConditionFailure(boolean enabled) {
         returnOldOnConditionFailure = enabled;
+        return this;
+    }
+
+    public WriteAction setDialect(Dialect newDialect) {
+        dialect = newDialect;
         return this;
     }
 }

@@ -1,10 +1,7 @@
 package wold.item;
 
-import java.util.Arrays;
-
 /** Puts the members of a map, or the elements of a set, in canonical order. */
 final class ContainerSorter {
-    private static final int MAX_INSERTION_SORT_ENTRIES = 16;
 
     private ContainerSorter() {}
 
@@ -47,27 +44,29 @@ final class ContainerSorter {
 
     /** A sort compares every pair that ends up adjacent, so the comparison finds every duplicate. */
     private static int[] sortOffsets(ValueType type, byte[] entries, int[] offsets) {
-        if (offsets.length > MAX_INSERTION_SORT_ENTRIES) {
-            return Arrays.stream(offsets)
-                    .boxed()
-                    .sorted((left, right) -> compareEntries(type, entries, left, right))
-                    .mapToInt(Integer::intValue)
-                    .toArray();
-        }
-        for (int index = 1; index < offsets.length; index++) {
-            int offset = offsets[index];
-            int target = index;
-            for (; target > 0 && compareEntries(type, entries, offsets[target - 1], offset) > 0; target--) {
-                offsets[target] = offsets[target - 1];
+        // The JDK sorts with a comparator only objects, which would take several times the memory.
+        int[] source = offsets;
+        int[] target = new int[offsets.length];
+        for (int runLength = 1; runLength < offsets.length; runLength *= 2) {
+            for (int start = 0; start < offsets.length; start += 2 * runLength) {
+                int middle = Math.min(start + runLength, offsets.length);
+                int end = Math.min(middle + runLength, offsets.length);
+                for (int index = start, left = start, right = middle; index < end; index++) {
+                    boolean takesLeft = right == end
+                            || (left < middle && compareEntries(type, entries, source[left], source[right]) < 0);
+                    target[index] = takesLeft ? source[left++] : source[right++];
+                }
             }
-            offsets[target] = offset;
+            int[] merged = target;
+            target = source;
+            source = merged;
         }
-        return offsets;
+        return source;
     }
 
     private static int compareEntries(ValueType type, byte[] entries, int leftOffset, int rightOffset) {
         int order = Encoding.comparePayloads(entries, leftOffset, entries, rightOffset);
-        if (order == 0 && leftOffset != rightOffset) {
+        if (order == 0) {
             throw ValidationException.createForParameter(
                     type == ValueType.M
                             ? "Duplicate member name: "

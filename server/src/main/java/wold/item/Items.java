@@ -15,6 +15,8 @@ import wold.runtime.Invariants;
 public final class Items {
     public static final int MAX_ITEM_BYTES = 400 * 1024;
 
+    public static final String ITEM_TOO_LARGE = "Item size has exceeded the maximum allowed size";
+
     /** A top-level attribute is on level 1. */
     public static final int MAX_NESTING_LEVELS = 32;
 
@@ -48,7 +50,8 @@ public final class Items {
         return item.length > MAX_ITEM_BYTES / MAX_SIZE_RATIO && getSize(item) > MAX_ITEM_BYTES;
     }
 
-    private static int getValueSize(byte[] array, int offset) {
+    /** Returns the part of {@link #getSize} for the value at {@code offset}. */
+    public static int getValueSize(byte[] array, int offset) {
         ValueType type = Encoding.getType(array, offset);
         int position = Encoding.getPayloadOffset(array, offset);
         int end = Encoding.getEnd(array, offset);

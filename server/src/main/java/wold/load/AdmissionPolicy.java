@@ -172,7 +172,13 @@ public final class AdmissionPolicy {
         return refuseIf(ageMillis >= clientTimeoutMillis, Refusal.WRITE_QUEUE);
     }
 
-    /** Checks the queue's oldest write. The cost includes the bytes, so its bound also limits the queue's memory. */
+    /** Large writes may fill only a quarter of {@code queuedWrites}, so that they cannot starve small ones. */
+    public @Nullable Refusal checkQueueMemory(ByteBudget queuedWrites, boolean isLarge) {
+        return refuseIf(
+                queuedWrites.getUsedBytes() >= queuedWrites.getMaxBytes() / (isLarge ? 4 : 1), Refusal.WRITE_QUEUE);
+    }
+
+    /** Checks the queue's oldest write. */
     @Nullable
     Refusal checkQueuedWrite(long waitNanos, long queuedCostNanos, long maxWaitNanos) {
         return refuseIf(waitNanos > maxWaitNanos || queuedCostNanos > 2 * maxWaitNanos, Refusal.WRITE_QUEUE);

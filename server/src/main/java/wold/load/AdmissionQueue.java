@@ -76,6 +76,11 @@ public final class AdmissionQueue {
         return WRITE_COST_NANOS + ITEM_COST_NANOS * itemCount + BYTE_COST_NANOS * byteCount;
     }
 
+    /** Returns an upper bound of the heap size of a write that has this estimated cost. */
+    public static long estimateRetainedBytes(long costNanos) {
+        return costNanos / BYTE_COST_NANOS;
+    }
+
     /** Charges {@code costNanos} to the iteration's budget if the write may start. */
     public Decision admitWrite(long costNanos) {
         Decision decision = retryDecision;

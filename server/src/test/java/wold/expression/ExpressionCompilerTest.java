@@ -136,6 +136,14 @@ class ExpressionCompilerTest {
     }
 
     @Test
+    void reservesVoidButNotAbandoned() {
+        assertThatThrownBy(() -> compileAction(createUpdate("REMOVE void")))
+                .hasMessageContaining("reserved keyword: void");
+        assertThat(compileAction(createUpdate("REMOVE abandoned")))
+                .isEqualTo(compileAction(createUpdate("REMOVE #a").setNames(Items.encode(Map.of("#a", "abandoned")))));
+    }
+
+    @Test
     void keysTheCacheByNamesAndBoundsIt() {
         ExpressionCompiler compiler = new ExpressionCompiler();
         for (int index = 0; index < 10_000; index++) {

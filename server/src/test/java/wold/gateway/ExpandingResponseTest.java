@@ -2,7 +2,6 @@ package wold.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static wold.gateway.GatewayFixture.encodeJson;
 
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -85,8 +84,8 @@ class ExpandingResponseTest {
     @MethodSource("listRequests")
     void returnsEveryItemBeforeTheNextPipelinedResponse(String operation, int itemCount, String body)
             throws IOException {
-        sendRequest(operation, body);
-        sendRequest("ListTables", "{}");
+        Http1Requests.sendRequest(server, socket, operation, body);
+        Http1Requests.sendRequest(server, socket, "ListTables", "{}");
 
         assertThat(countNumbers(readResponse())).isEqualTo((long) itemCount * ELEMENT_COUNT);
         assertThat(readResponse()).contains("TableNames");
@@ -94,7 +93,7 @@ class ExpandingResponseTest {
 
     @Test
     void staysWithinBudgetWhileClientDoesNotRead() throws IOException {
-        sendRequest("Scan", SCAN);
+        Http1Requests.sendRequest(server, socket, "Scan", SCAN);
         server.waitUntil(() -> server.gateway.getStatistics().successTotal() == 1);
         for (int iteration = 0; iteration < 200; iteration++) {
             server.runOnLoop(server.gateway::flush);
@@ -106,7 +105,7 @@ class ExpandingResponseTest {
 
     @Test
     void releasesResponseOfDisconnectedClient() throws IOException {
-        sendRequest("Scan", SCAN);
+        Http1Requests.sendRequest(server, socket, "Scan", SCAN);
         assertThat(readHead()).startsWith("HTTP/1.1 200");
         socket.close();
 
@@ -123,14 +122,6 @@ class ExpandingResponseTest {
         return GatewayFixture.parseJson(response).findValuesAsString("N").stream()
                 .filter(("1" + "0".repeat(125))::equals)
                 .count();
-    }
-
-    private void sendRequest(String operation, String singleQuotedBody) throws IOException {
-        byte[] body = encodeJson(singleQuotedBody);
-        var head = new StringBuilder("POST / HTTP/1.1\r\nHost: " + TestServer.HOST + "\r\n");
-        server.sign(operation, body).forEach((name, value) -> head.append(name + ": " + value + "\r\n"));
-        socket.getOutputStream().write((head + "Content-Length: " + body.length + "\r\n\r\n").getBytes(ISO_8859_1));
-        socket.getOutputStream().write(body);
     }
 
     private String readHead() throws IOException {

@@ -5,6 +5,7 @@ import static wold.gateway.GatewayFixture.parseJson;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -184,6 +185,35 @@ class LegacyParametersTest {
         Reply reply = callOnAccount(operation, members);
         assertThat(reply.getErrorType()).isEqualTo("ValidationException");
         assertThat(reply.getText()).contains(expectedText);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "NULL, 0",
+        "NOT_NULL, 0",
+        "EQ, 1",
+        "BEGINS_WITH, 1",
+        "CONTAINS, 1",
+        "NOT_CONTAINS, 1",
+        "BETWEEN, 2",
+        "IN, 100"
+    })
+    void accepts150ComparisonsOfAnyOperator(String operator, int operandCount) {
+        String operands = String.join(",", Collections.nCopies(operandCount, "{'S':'x'}"));
+        String conditions = IntStream.range(0, 150)
+                .mapToObj(index -> formatCondition("absent" + index, operator, operands))
+                .collect(Collectors.joining(","));
+        boolean isTrue = operator.equals("NULL");
+
+        assertThat(fixture.call("Scan", "{'TableName':'accounts','ScanFilter':{" + conditions + "}}")
+                        .getText())
+                .contains("\"Count\":" + (isTrue ? 1 : 0));
+        assertThat(callOnAccount("UpdateItem", "'Expected':{" + conditions + "}")
+                        .getErrorType())
+                .isEqualTo(isTrue ? "" : "ConditionalCheckFailedException");
+        assertThat(callOnAccount("UpdateItem", "'Expected':{'z':{'Exists':false}," + conditions + "}")
+                        .getText())
+                .contains("Expected has too many elements: over 150");
     }
 
     private Reply callOnAccount(String operation, String members) {

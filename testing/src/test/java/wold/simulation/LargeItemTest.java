@@ -24,6 +24,7 @@ import wold.item.Items;
 import wold.item.KeyLayout;
 import wold.item.KeySchema;
 import wold.item.TableDefinition;
+import wold.load.AdmissionQueue;
 import wold.load.Refusal;
 import wold.runtime.KeyRange;
 import wold.transaction.client.Database;
@@ -184,6 +185,25 @@ class LargeItemTest {
         assertThat(burst.resultTypes()).containsOnly(Result.Written.class, Result.Refused.class);
         assertThat(Items.getLong(((Result.Items) readItems(ids, false)).items().getFirst(), "n"))
                 .isEqualTo(Collections.frequency(burst.resultTypes(), Result.Written.class));
+    }
+
+    @Test
+    void chargesAndBoundsLargeWritesInTheAdmissionQueue() {
+        Operation put = createPut(listIds(1, 1).getFirst());
+
+        List<AdmissionQueue> queues = scenario.cluster.listLoops().stream()
+                .map(loop -> loop.getNodeLoop().getLoadControl().getQueue())
+                .toList();
+        
+        Burst burst = runBurst(100, (database, answer) -> {
+            // So many unfinished writes close the window, and every new write waits.
+            queues.forEach(queue -> queue.addUnfinished(1000));
+            database.writeItem(null, put, answer);
+        });
+        queues.forEach(queue -> queue.addUnfinished(-100 * 1000));
+
+        assertThat(burst.peakBytes()).isBetween(MAX_REQUEST_BYTES / 8, MAX_REQUEST_BYTES / 8 + 2 * ITEM_BYTES);
+        assertThat(burst.resultTypes()).contains(Result.Refused.class).doesNotContain(Result.Written.class);
     }
 
     /** A load ends at 4 MB, so one that included the dropped items would never reach the last item. */

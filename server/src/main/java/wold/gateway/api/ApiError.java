@@ -72,7 +72,9 @@ public enum ApiError {
 
     /** {@code members} writes the members that follow the type and the message. */
     public Response toResponse(String message, int retryAfterMillis, Consumer<JsonGenerator> members) {
-        String shortened = message.length() > MAX_MESSAGE_CHARS ? message.substring(0, MAX_MESSAGE_CHARS) : message;
+        String shortened = message.length() > MAX_MESSAGE_CHARS
+                ? message.substring(0, message.offsetByCodePoints(MAX_MESSAGE_CHARS + 1, -1))
+                : message;
         JsonDocument body = Json.writeObject(json -> {
             json.writeStringProperty("__type", type);
             json.writeStringProperty(messageMember, shortened);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import tools.jackson.core.JsonGenerator;
 import wold.expression.ReadPlan;
 import wold.gateway.json.Json;
@@ -96,11 +97,12 @@ final class BatchGetRequest implements Runnable {
         json.writeObjectPropertyStart("Responses");
         for (Map.Entry<String, TableRead> entry : readsByTable.entrySet()) {
             TableRead read = entry.getValue();
+            UnaryOperator<byte[]> projector = read.plan().createProjector();
             json.writeArrayPropertyStart(entry.getKey());
             for (int index = read.firstIndex(); index < read.getEndIndex(); index++) {
                 byte[] storedItem = found.items().get(index);
                 if (storedItem != null) {
-                    Json.writeItem(json, read.plan().projectItem(storedItem));
+                    Json.writeItem(json, projector.apply(storedItem));
                 }
             }
             json.writeEndArray();
@@ -121,17 +123,15 @@ final class BatchGetRequest implements Runnable {
     }
 
     private static void writeProjection(JsonGenerator json, Parameters parameters) {
-        if (parameters.legacy != null) {
-            json.writeArrayPropertyStart(Parameter.ATTRIBUTES_TO_GET.getMemberName());
-            parameters.legacy.getAttributesToGet().forEach(json::writeString);
-            json.writeEndArray();
+        if (parameters.attributesToGet != null) {
+            Json.writeStrings(json.writeName(Parameter.ATTRIBUTES_TO_GET.getMemberName()), parameters.attributesToGet);
             return;
         }
         if (parameters.projection != null) {
             json.writeStringProperty(Parameter.PROJECTION.getMemberName(), parameters.projection);
         }
         if (parameters.names != null) {
-            Json.writeStringMap(json.writeName(Parameter.NAMES.getMemberName()), parameters.names);
+            Json.writeStrings(json.writeName(Parameter.NAMES.getMemberName()), parameters.names);
         }
     }
 

@@ -39,6 +39,7 @@ record ItemWrite(KeySchema schema, WriteAction action, Operation operation) {
                 .setUpdate(parameters.update)
                 .setNames(parameters.names)
                 .setValues(parameters.values)
+                .setDialect(parameters.dialect)
                 .setActionCount(actionCount)
                 .setReturnValues(parameters.returnValues)
                 .setReturnOldOnConditionFailure(parameters.returnOldOnFailure);

@@ -12,8 +12,10 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import wold.expression.Dialect;
 import wold.expression.ExpressionCompiler;
 import wold.gateway.json.JsonReader;
+import wold.item.ItemWriter;
 import wold.item.Items;
 import wold.item.ValidationException;
 import wold.item.Value;
@@ -27,6 +29,9 @@ final class LegacyParameters {
     /** Parsing stops at this count, because many more would exceed the size limit of an expression. */
     private static final int MAX_ATTRIBUTE_COUNT = 1000;
 
+    /** Bounds the size and the nesting of a translated condition. */
+    private static final int MAX_COMPARISON_COUNT = 150;
+
     // Attributes are sorted by name, so the program and its digest do not depend on the order of JSON members.
     private final Map<Parameter, Map<String, LegacyCondition>> conditionsByParameter = new EnumMap<>(Parameter.class);
     private Map<String, LegacyUpdate> updates = Map.of();
@@ -35,6 +40,9 @@ final class LegacyParameters {
 
     private final Map<String, String> nameByPlaceholder = new HashMap<>();
     private final Map<String, Object> valueByPlaceholder = new HashMap<>();
+
+    /** A lower bound of the size of the names and values. */
+    private int substitutionBytes;
 
     private enum ConditionalOperator {
         OR,
@@ -57,10 +65,6 @@ final class LegacyParameters {
         }
     }
 
-    List<String> getAttributesToGet() {
-        return attributesToGet;
-    }
-
     /** Sets the expressions and placeholders of {@code target}, whose request has the {@code present} members. */
     void translateInto(Parameters target, List<Parameter> present) {
         rejectExpressions(present);
@@ -81,8 +85,16 @@ final class LegacyParameters {
                 present.contains(Parameter.QUERY_FILTER) ? Parameter.QUERY_FILTER : Parameter.SCAN_FILTER);
         target.update = translateUpdates();
         target.projection = translateProjection();
+        target.attributesToGet = attributesToGet.isEmpty() ? null : encodeStrings(attributesToGet);
+        target.dialect = Dialect.TRANSLATED;
         target.names = nameByPlaceholder.isEmpty() ? null : Items.encode(nameByPlaceholder);
         target.values = valueByPlaceholder.isEmpty() ? null : Items.encode(valueByPlaceholder);
+    }
+
+    private static byte[] encodeStrings(List<String> strings) {
+        ItemWriter writer = new ItemWriter().beginContainer(ValueType.L);
+        strings.forEach(writer::writeString);
+        return writer.endContainer().toByteArray();
     }
 
     private static void rejectExpressions(List<Parameter> present) {
@@ -118,7 +130,7 @@ final class LegacyParameters {
                 .forEach((name, condition) -> expression.add(condition.formatExpression(
                         addName(name),
                         condition.operands().stream().map(this::addValue).toList())));
-        return finishExpression(parameter, expression);
+        return expression.length() == 0 ? null : expression.toString();
     }
 
     private @Nullable String translateUpdates() {
@@ -171,10 +183,20 @@ final class LegacyParameters {
         if (name.isEmpty()) {
             throw ValidationException.createForParameter("Empty attribute name");
         }
+        countSubstitutionBytes(name.length());
         return addPlaceholder("#", nameByPlaceholder, name);
     }
 
+    private void countSubstitutionBytes(int byteCount) {
+        substitutionBytes += byteCount;
+        if (substitutionBytes > ExpressionCompiler.MAX_SUBSTITUTION_BYTES) {
+            throw new ValidationException(JsonReader.SUBSTITUTIONS_TOO_LARGE);
+        }
+    }
+
     private String addValue(Object value) {
+        countSubstitutionBytes(
+                value instanceof Value encoded ? Items.getValueSize(encoded.getArray(), encoded.getOffset()) : 0);
         return addPlaceholder(":", valueByPlaceholder, value);
     }
 
@@ -187,10 +209,10 @@ final class LegacyParameters {
     private static <T> Map<String, T> readMap(JsonReader json, Parameter parameter, Function<String, T> elementReader) {
         json.beginObject();
         Map<String, T> elements = new TreeMap<>();
+        int maxCount = parameter == Parameter.ATTRIBUTE_UPDATES ? MAX_ATTRIBUTE_COUNT : MAX_COMPARISON_COUNT;
         for (String name; (name = json.nextMember()) != null; ) {
-            if (elements.size() == MAX_ATTRIBUTE_COUNT) {
-                throw new ValidationException(
-                        parameter.getMemberName() + " has too many elements: over " + MAX_ATTRIBUTE_COUNT);
+            if (elements.size() == maxCount) {
+                throw new ValidationException(parameter.getMemberName() + " has too many elements: over " + maxCount);
             }
             if (elements.put(name, elementReader.apply(name)) != null) {
                 throw createDuplicateError(name);

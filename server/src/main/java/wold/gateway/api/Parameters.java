@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import wold.expression.Dialect;
 import wold.expression.ReadExpressions;
 import wold.expression.ReturnValues;
 import wold.gateway.json.JsonReader;
@@ -87,7 +88,12 @@ final class Parameters {
     int totalSegments = -1;
     ConsumedCapacity.Detail capacityDetail = ConsumedCapacity.Detail.NONE;
 
-    /** If not null, the expressions and their placeholders are its translation. */
+    Dialect dialect = Dialect.STANDARD;
+
+    /** An encoded list of strings. If not null, {@link #projection} is its translation. */
+    byte @Nullable [] attributesToGet;
+
+    /** Emptied after the translation, because it is many times larger than the request. */
     @Nullable
     LegacyParameters legacy;
 
@@ -104,6 +110,7 @@ final class Parameters {
         requireValidMembers(json, parameters.tableName);
         if (parameters.legacy != null) {
             parameters.legacy.translateInto(parameters, listParameters(presentBits));
+            parameters.legacy = new LegacyParameters();
         }
         return parameters;
     }
@@ -184,7 +191,7 @@ final class Parameters {
 
     private static byte[] readValues(JsonReader json) {
         try {
-            return json.readAttributes();
+            return json.readSubstitutions();
         } catch (ValidationException e) {
             throw new ValidationException("ExpressionAttributeValues contains invalid value: " + e.getMessage());
         }
@@ -201,7 +208,7 @@ final class Parameters {
     }
 
     ReadExpressions getReadExpressions() {
-        return new ReadExpressions(keyCondition, filter, projection, names, values);
+        return new ReadExpressions(keyCondition, filter, projection, names, values, dialect);
     }
 
     /** Reads an array of 1 to {@code maxCount} elements, and stops at the first one beyond that. An empty array is recorded as a violation. */

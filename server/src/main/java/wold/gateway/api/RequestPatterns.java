@@ -25,6 +25,9 @@ final class RequestPatterns<T> {
     private static final int MAX_PATTERNS_PER_BUCKET = 16;
     private static final int MAX_TEXT_BYTES = 8 << 10;
 
+    /** The limit on the text of all patterns, each of which retains up to 16 times its text. Beyond it, learning restarts. */
+    private static final int MAX_TOTAL_TEXT_BYTES = 32 << 10;
+
     /** An object with larger values may exceed a size limit, which only the compiler checks. */
     private static final int MAX_VARIABLE_BYTES = 32 << 10;
 
@@ -39,6 +42,7 @@ final class RequestPatterns<T> {
     private final Pattern<T>[][] buckets = (Pattern<T>[][]) new Pattern<?>[BUCKET_COUNT][0];
 
     private int missCount;
+    private int totalTextBytes;
 
     /** The two ways to obtain a {@code T}, which must agree. */
     interface Syntax<T> {
@@ -90,8 +94,7 @@ final class RequestPatterns<T> {
 
     private @Nullable T matchPattern(ApiContext context, Pattern<T> pattern) {
         try {
-            if (!context.json().matchPattern(pattern.text(), variables)
-                    || variables.getEncodedLength() > MAX_VARIABLE_BYTES
+            if (!context.json().matchPattern(pattern.text(), variables, MAX_VARIABLE_BYTES)
                     || !context.tables().isCurrent(pattern.schema())) {
                 return null;
             }
@@ -116,12 +119,18 @@ final class RequestPatterns<T> {
         if (statement == null) {
             return;
         }
+        JsonPattern text = recorder.createPattern();
+        totalTextBytes += text.getLiteralBytes();
+        if (totalTextBytes > MAX_TOTAL_TEXT_BYTES) {
+            Arrays.fill(buckets, Arrays.copyOf(buckets[bucket], 0));
+            totalTextBytes = text.getLiteralBytes();
+        }
         Value attributes = Value.wrap(statement.attributes());
         Pattern<T>[] patterns =
                 Arrays.copyOf(buckets[bucket], Math.min(buckets[bucket].length + 1, MAX_PATTERNS_PER_BUCKET));
         System.arraycopy(patterns, 0, patterns, 1, patterns.length - 1);
         patterns[0] = new Pattern<>(
-                recorder.createPattern(),
+                text,
                 statement.binder(),
                 statement.schema(),
                 findVariable(attributes, statement.schema().getPartitionKey(), markers),

@@ -59,9 +59,9 @@ public final class Json {
         beginRawValue(json).writeContainer(item, true);
     }
 
-    /** Writes an encoded map of strings as an object of strings. */
-    public static void writeStringMap(JsonGenerator json, byte[] encodedMap) {
-        beginRawValue(json).writeContainer(encodedMap, false);
+    /** Writes an encoded map or list of strings as an object or array of strings. */
+    public static void writeStrings(JsonGenerator json, byte[] container) {
+        beginRawValue(json).writeContainer(container, false);
     }
 
     /** Writes the separator before a value, and returns the buffer to which the caller must append that value. */

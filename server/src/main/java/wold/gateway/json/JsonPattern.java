@@ -28,6 +28,10 @@ public final class JsonPattern {
         this.variableTypes = variableTypes;
     }
 
+    public int getLiteralBytes() {
+        return literals.length;
+    }
+
     /** Builds the pattern of a text while a {@link JsonReader} reads it with a distinct marker for each variable. */
     public static final class Recorder {
         private final byte[] text;

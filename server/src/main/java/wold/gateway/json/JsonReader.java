@@ -1,12 +1,14 @@
 package wold.gateway.json;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static wold.expression.ExpressionCompiler.MAX_SUBSTITUTION_BYTES;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
 import wold.item.ItemWriter;
+import wold.item.Items;
 import wold.item.ScalarList;
 import wold.item.ValidationException;
 import wold.item.Value;
@@ -18,6 +20,18 @@ import wold.item.ValueType;
  * An enum or integer that violates its constraint reads as a valid substitute, and {@link #requireValidMembers} throws.
  */
 public final class JsonReader {
+    public static final String SUBSTITUTIONS_TOO_LARGE =
+            "The names and values of the expressions have exceeded the maximum allowed size of "
+                    + MAX_SUBSTITUTION_BYTES + " bytes";
+
+    private static final SizeLimit ITEM_LIMIT = new SizeLimit(Items.MAX_ITEM_BYTES, Items.ITEM_TOO_LARGE);
+    private static final SizeLimit SUBSTITUTION_LIMIT = new SizeLimit(MAX_SUBSTITUTION_BYTES, SUBSTITUTIONS_TOO_LARGE);
+    private static final String STRING_TOO_LARGE =
+            "A string has exceeded the maximum allowed size of " + MAX_SUBSTITUTION_BYTES + " bytes";
+
+    /** So many distinct elements exceed every size limit. It bounds the memory for sorting them. */
+    private static final int MAX_SET_ELEMENTS = MAX_SUBSTITUTION_BYTES / 2;
+
     private static final byte[] NULL = "null".getBytes(ISO_8859_1);
     private static final byte[] TRUE = "true".getBytes(ISO_8859_1);
     private static final byte[] FALSE = "false".getBytes(ISO_8859_1);
@@ -34,6 +48,12 @@ public final class JsonReader {
 
     /** Whether the next byte opens the object or array that the caller is about to iterate. */
     private boolean atContainerStart;
+
+    /** The limit of the value that {@link #writer} receives. */
+    private SizeLimit sizeLimit = ITEM_LIMIT;
+
+    /** Parsing stops once a value certainly exceeds {@code maxBytes}. The compiler checks its exact size. */
+    private record SizeLimit(int maxBytes, String errorMessage) {}
 
     public JsonReader() {
         recorder = null;
@@ -85,6 +105,7 @@ public final class JsonReader {
     /** Lets go of the body. */
     public void close() {
         scanner.reset(NO_INPUT, 0);
+        writer.reset();
         violations.clearViolations();
     }
 
@@ -118,13 +139,13 @@ public final class JsonReader {
     }
 
     public String readString() {
-        String text = scanString();
+        String text = scanString(STRING_TOO_LARGE);
         return text == null ? scanner.createString() : text;
     }
 
     /** Reads a string that later requests are likely to repeat, such as a table name or an expression. */
     public String readSymbol() {
-        String text = scanString();
+        String text = scanString(STRING_TOO_LARGE);
         return text == null ? scanner.lookUpSymbol() : text;
     }
 
@@ -166,7 +187,7 @@ public final class JsonReader {
 
     /** Reads one attribute value, with the nesting limit of a top-level attribute. */
     public Value readAttributeValue() {
-        writer.reset().beginContainer(ValueType.L);
+        resetWriter(SUBSTITUTION_LIMIT).beginContainer(ValueType.L);
         copyAttributeValue();
         Value list = Value.wrap(writer.endContainer().toByteArray());
         return Value.wrap(list.getArray(), list.getPayloadOffset());
@@ -174,7 +195,27 @@ public final class JsonReader {
 
     /** Reads an object of attribute values, such as an item, as an encoded map. */
     public byte[] readAttributes() {
-        writer.reset();
+        return readMap(ITEM_LIMIT);
+    }
+
+    /** Like {@link #readAttributes}, with the size limit of ExpressionAttributeValues. */
+    public byte[] readSubstitutions() {
+        return readMap(SUBSTITUTION_LIMIT);
+    }
+
+    private ItemWriter resetWriter(SizeLimit newLimit) {
+        sizeLimit = newLimit;
+        return writer.reset();
+    }
+
+    private void checkSize(int setElementCount) {
+        if (writer.getLength() > sizeLimit.maxBytes() * Items.MAX_SIZE_RATIO || setElementCount > MAX_SET_ELEMENTS) {
+            throw new ValidationException(sizeLimit.errorMessage());
+        }
+    }
+
+    private byte[] readMap(SizeLimit limit) {
+        resetWriter(limit);
         copyMap();
         return writer.toByteArray();
     }
@@ -182,7 +223,7 @@ public final class JsonReader {
     /** Reads an object of strings as an encoded map. */
     public byte[] readStringMap() {
         beginObject();
-        writer.reset().beginContainer(ValueType.M);
+        resetWriter(SUBSTITUTION_LIMIT).beginContainer(ValueType.M);
         while (copyNextName()) {
             copyString(writer);
         }
@@ -213,8 +254,8 @@ public final class JsonReader {
         return new JsonPattern.Recorder(Arrays.copyOfRange(scanner.getInput(), start, scanner.getPosition()));
     }
 
-    /** Reads the current value into {@code variables} if it matches. Otherwise the position is somewhere within it. */
-    public boolean matchPattern(JsonPattern pattern, ScalarList variables) {
+    /** Reads the current value into {@code variables} if it matches and they have at most {@code maxBytes}. Otherwise the position is somewhere within it. */
+    public boolean matchPattern(JsonPattern pattern, ScalarList variables, int maxBytes) {
         variables.clear();
         int literalStart = 0;
         for (int index = 0; index < pattern.variableOffsets.length; index++) {
@@ -223,6 +264,10 @@ public final class JsonReader {
             }
             literalStart = pattern.variableOffsets[index];
             copyScalar(pattern.variableTypes[index], variables.beginValue());
+            if (variables.getEncodedLength() > maxBytes) {
+                variables.clear();
+                return false;
+            }
         }
         return scanner.acceptExactly(pattern.literals, literalStart, pattern.literals.length);
     }
@@ -269,13 +314,18 @@ public final class JsonReader {
     }
 
     private @Nullable String scanString() {
+        return scanString(sizeLimit.errorMessage());
+    }
+
+    private @Nullable String scanString(String sizeErrorMessage) {
         if (!scanner.accept('"')) {
             throw createTypeError("a string");
         }
-        return scanner.scanString();
+        return scanner.scanString(sizeErrorMessage);
     }
 
     private boolean copyNextName() {
+        checkSize(0);
         if (!nextEntry('{', '}')) {
             return false;
         }
@@ -389,8 +439,9 @@ public final class JsonReader {
     private void copyArray(ValueType type, Runnable elementCopier) {
         beginArray();
         writer.beginContainer(type);
-        while (nextElement()) {
+        for (int count = 1; nextElement(); count++) {
             elementCopier.run();
+            checkSize(type.isSet() ? count : 0);
         }
         writer.endContainer();
     }

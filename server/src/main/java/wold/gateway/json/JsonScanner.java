@@ -3,9 +3,10 @@ package wold.gateway.json;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayInputStream;
+import java.io.InputStreamReader;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
+import wold.item.ValidationException;
 import wold.runtime.AsciiScans;
 
 /**
@@ -29,6 +31,9 @@ final class JsonScanner {
     private static final int SYMBOL_SLOT_BITS = 10;
     private static final int MAX_SYMBOL_BYTES = 256;
     private static final int MAX_INTEGER_DIGITS = 18;
+
+    /** Exceeds the Base64 form of the largest valid value. An escape sequence counts as one byte. */
+    private static final int MAX_STRING_BYTES = 3 << 20;
 
     /** A direct-mapped cache. A hit allocates nothing, and its string has its hash code already. */
     private final @Nullable Symbol[] symbols = new Symbol[1 << SYMBOL_SLOT_BITS];
@@ -127,14 +132,15 @@ final class JsonScanner {
 
     /**
      * Consumes a string whose opening quote was consumed. Returns null if it is plain ASCII, which is then the slice at
-     * {@link #getStringOffset}, and otherwise its text.
+     * {@link #getStringOffset}, and otherwise its text. A string that no request can contain is a {@link ValidationException} with {@code sizeErrorMessage}.
      */
     @Nullable
-    String scanString() {
+    String scanString(String sizeErrorMessage) {
         int end = AsciiScans.findSpecialByte(input, position, limit);
         if (end >= limit || input[end] != '"') {
-            return decodeString(end);
+            return decodeString(end, sizeErrorMessage);
         }
+        checkStringSize(end - position, sizeErrorMessage);
         stringOffset = position;
         stringEnd = end;
         position = end + 1;
@@ -185,32 +191,37 @@ final class JsonScanner {
         return new MalformedJsonException("Invalid JSON at byte " + position + ": " + problem);
     }
 
-    private String decodeString(int firstSpecialOffset) {
+    private static void checkStringSize(int byteCount, String errorMessage) {
+        if (byteCount > MAX_STRING_BYTES) {
+            throw new ValidationException(errorMessage);
+        }
+    }
+
+    private String decodeString(int firstSpecialOffset, String sizeErrorMessage) {
         int end = firstSpecialOffset;
-        while (end < limit && input[end] != '"') {
-            end += input[end] == '\\' ? 2 : 1;
+        for (int byteCount = end - position; end < limit && input[end] != '"'; byteCount++) {
+            checkStringSize(byteCount, sizeErrorMessage);
+            end += input[end] != '\\' ? 1 : end + 1 < limit && input[end + 1] == 'u' ? 6 : 2;
         }
         if (end >= limit) {
             throw createError("the string has no closing quote");
         }
-        try {
-            // The JDK's decoder rejects overlong forms and encoded surrogates.
-            char[] quoted = UTF_8.newDecoder()
-                    .decode(ByteBuffer.wrap(input, position - 1, end - position + 2))
-                    .array();
-            try (JsonParser parser = Json.FACTORY.createParser(ObjectReadContext.empty(), quoted)) {
-                parser.nextToken();
-                String text = parser.getString();
-                if (!UTF_8.newEncoder().canEncode(text)) {
-                    throw createError("the string has an unpaired surrogate");
-                }
-                position = end + 1;
-                return text;
+        // The JDK's decoder rejects overlong forms and encoded surrogates.
+        var quoted = new InputStreamReader(
+                new ByteArrayInputStream(input, position - 1, end - position + 2), UTF_8.newDecoder());
+        try (JsonParser parser = Json.FACTORY.createParser(ObjectReadContext.empty(), quoted)) {
+            parser.nextToken();
+            String text = parser.getString();
+            if (!UTF_8.newEncoder().canEncode(text)) {
+                throw createError("the string has an unpaired surrogate");
             }
-        } catch (CharacterCodingException e) {
-            throw createError("the string is not valid UTF-8");
+            position = end + 1;
+            return text;
         } catch (JacksonException e) {
-            throw createError(e.getOriginalMessage());
+            throw createError(
+                    e.getCause() instanceof CharacterCodingException
+                            ? "the string is not valid UTF-8"
+                            : e.getOriginalMessage());
         }
     }
 }

@@ -2,8 +2,11 @@ package wold.storage.buffer;
 
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
+import org.agrona.BitUtil;
 
 /** The memory of all loops' write buffers. Any thread may call it. */
 public final class PagePool {
@@ -16,7 +19,7 @@ public final class PagePool {
     private final LongFunction<MemorySegment> allocator;
     private final int pageBytes;
     private final long budgetBytes;
-    private final ArrayDeque<MemorySegment> freePages = new ArrayDeque<>();
+    private final Map<Long, ArrayDeque<MemorySegment>> freePagesBySize = new HashMap<>();
     private final AtomicLong usedBytes = new AtomicLong();
     private long allocatedBytes;
     private long minAllocatedBytes;
@@ -36,18 +39,21 @@ public final class PagePool {
         usedBytes.addAndGet(byteCount);
     }
 
-    /** Returns a page of at least {@code minBytes}. An oversized one is left to the garbage collector. */
+    /** Returns a page of at least {@code minBytes}. The size of an oversized one is the next power of two. */
     synchronized MemorySegment acquirePage(int minBytes) {
-        if (minBytes > pageBytes) {
-            return MemorySegment.ofArray(new byte[minBytes]);
-        }
-        return freePages.isEmpty() ? allocatePage() : freePages.pop();
+        long byteCount = Math.max(pageBytes, BitUtil.findNextPositivePowerOfTwo(minBytes));
+        ArrayDeque<MemorySegment> pages = getFreePages(byteCount);
+        return pages.isEmpty() ? allocatePage(byteCount) : pages.pop();
+    }
+
+    private ArrayDeque<MemorySegment> getFreePages(long byteCount) {
+        return freePagesBySize.computeIfAbsent(byteCount, _ -> new ArrayDeque<>());
     }
 
     public synchronized boolean lacksReserve() {
         return allocatedBytes + pageBytes <= budgetBytes
                 && (allocatedBytes < minAllocatedBytes
-                        || (long) freePages.size() * pageBytes
+                        || (long) getFreePages(pageBytes).size() * pageBytes
                                 < Math.min(budgetBytes / RESERVE_DIVISOR, allocatedBytes));
     }
 
@@ -59,18 +65,16 @@ public final class PagePool {
     /** Adds resident pages. The first touch of a page can take milliseconds, which a loop must not spend. Blocks. */
     public void fillReserve() {
         while (lacksReserve()) {
-            releasePage(allocatePage().fill((byte) 0));
+            releasePage(allocatePage(pageBytes).fill((byte) 0));
         }
     }
 
-    private synchronized MemorySegment allocatePage() {
-        allocatedBytes += pageBytes;
-        return allocator.apply(pageBytes);
+    private synchronized MemorySegment allocatePage(long byteCount) {
+        allocatedBytes += byteCount;
+        return allocator.apply(byteCount);
     }
 
     synchronized void releasePage(MemorySegment page) {
-        if (page.byteSize() == pageBytes) {
-            freePages.push(page);
-        }
+        getFreePages(page.byteSize()).push(page);
     }
 }

@@ -28,7 +28,9 @@ public final class Admission {
     public AdmissionQueue.Decision admitWrite(Caller caller, long costNanos) {
         AdmissionQueue.Decision decision = queue.admitWrite(costNanos);
         if (decision == AdmissionQueue.Decision.START
-                || (decision == AdmissionQueue.Decision.WAIT && checkQueueEntry(caller) == null)) {
+                || (decision == AdmissionQueue.Decision.WAIT
+                        && checkQueueEntry(caller) == null
+                        && checkQueueMemory(costNanos) == null)) {
             return decision;
         }
         Result refusal = createResult(Refusal.WRITE_QUEUE);
@@ -39,7 +41,12 @@ public final class Admission {
 
     /** Runs {@code retry} when the write's wait ends. It must handle the request again, since the state has changed. */
     public void queueWrite(long costNanos, Runnable retry) {
-        queue.addWrite(costNanos, retry);
+        long byteCount = AdmissionQueue.estimateRetainedBytes(costNanos);
+        services.memory.getQueuedWriteBudget().addBytes(byteCount);
+        queue.addWrite(costNanos, () -> {
+            services.memory.getQueuedWriteBudget().addBytes(-byteCount);
+            retry.run();
+        });
     }
 
     /** Returns the refusal of a write that is stale, or for which the disk or the ledger has no space; otherwise null. */
@@ -101,6 +108,12 @@ public final class Admission {
         long arrivalMillis = caller.deadlineMillis() - services.settings.requestTimeoutMillis();
         return services.policy.checkQueueEntry(
                 services.timers.getNowMillis() - arrivalMillis, services.settings.clientTimeoutMillis());
+    }
+
+    private @Nullable Refusal checkQueueMemory(long costNanos) {
+        return services.policy.checkQueueMemory(
+                services.memory.getQueuedWriteBudget(),
+                AdmissionQueue.estimateRetainedBytes(costNanos) > services.memory.getSmallReadBytes());
     }
 
     private Result createResult(Refusal refusal) {

@@ -19,6 +19,7 @@ public final class RequestMemory {
     private final int smallWriteBytes;
     private final ByteBudget smallWrites;
     private final ByteBudget largeWrites;
+    private final ByteBudget queuedWrites;
     private final ByteBudget finalVotes;
     private final ByteBudget smallReads;
     private final ByteBudget largeReads;
@@ -28,6 +29,7 @@ public final class RequestMemory {
         smallWriteBytes = (int) Math.min(MAX_SMALL_WRITE_BYTES, maxBytes / 1024);
         smallWrites = new ByteBudget(maxBytes / 4);
         largeWrites = new ByteBudget(maxBytes / 8);
+        queuedWrites = new ByteBudget(maxBytes / 2);
         finalVotes = new ByteBudget(maxBytes / 8);
         smallReads = new ByteBudget(maxBytes / 4);
         largeReads = new ByteBudget(maxBytes / 8 * 3);
@@ -37,6 +39,7 @@ public final class RequestMemory {
         smallWriteBytes = source.smallWriteBytes;
         smallWrites = source.smallWrites.createView();
         largeWrites = source.largeWrites.createView();
+        queuedWrites = source.queuedWrites.createView();
         finalVotes = source.finalVotes.createView();
         smallReads = source.smallReads.createView();
         largeReads = source.largeReads.createView();
@@ -73,6 +76,11 @@ public final class RequestMemory {
         return finalVotes;
     }
 
+    /** Returns the budget for writes in the admission queues, which is additional to {@code maxBytes}. */
+    public ByteBudget getQueuedWriteBudget() {
+        return queuedWrites;
+    }
+
     /** Returns the budget for a read of {@code byteCount}. */
     public ByteBudget getReadBudget(long byteCount) {
         return byteCount <= getSmallReadBytes() ? smallReads : largeReads;
@@ -102,6 +110,7 @@ public final class RequestMemory {
     public long getViewBytes() {
         return smallWrites.getViewBytes()
                 + largeWrites.getViewBytes()
+                + queuedWrites.getViewBytes()
                 + finalVotes.getViewBytes()
                 + smallReads.getViewBytes()
                 + largeReads.getViewBytes();

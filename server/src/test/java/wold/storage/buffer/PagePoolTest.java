@@ -24,6 +24,16 @@ class PagePoolTest {
         assertThat(allocatedBytes).isEqualTo(BUDGET_BYTES);
     }
 
+    @Test
+    void takesOversizedPagesFromTheAllocatorAndReusesThem() {
+        MemorySegment page = pool.acquirePage(300_000);
+        long firstAllocatedBytes = allocatedBytes;
+        pool.releasePage(page);
+
+        assertThat(pool.acquirePage(400_000).byteSize()).isGreaterThanOrEqualTo(400_000);
+        assertThat(allocatedBytes).isEqualTo(firstAllocatedBytes).isGreaterThanOrEqualTo(300_000);
+    }
+
     private MemorySegment allocateMemory(long byteCount) {
         allocatedBytes += byteCount;
         return MemorySegment.ofArray(new byte[(int) byteCount]);
