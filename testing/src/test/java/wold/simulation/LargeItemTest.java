@@ -194,7 +194,7 @@ class LargeItemTest {
         List<AdmissionQueue> queues = scenario.cluster.listLoops().stream()
                 .map(loop -> loop.getNodeLoop().getLoadControl().getQueue())
                 .toList();
-        
+
         Burst burst = runBurst(100, (database, answer) -> {
             // So many unfinished writes close the window, and every new write waits.
             queues.forEach(queue -> queue.addUnfinished(1000));
