@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import wold.load.AdmissionLevel;
 import wold.placement.map.ClusterMap;
@@ -14,6 +16,7 @@ import wold.placement.map.MapCache;
 import wold.placement.map.MapFiles;
 import wold.raft.ReplicaStatus;
 import wold.raft.ResetOrder;
+import wold.raft.ResetResult;
 import wold.raft.RollbackDetector;
 import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
@@ -94,36 +97,53 @@ public final class Node implements AutoCloseable {
     }
 
     /**
-     * Passes each order to its shard's loop; see {@code RaftHost#resetShard}. Any thread may call it. The result is the
-     * number of orders that must be repeated.
+     * Passes each order to its shard's loop; see {@code RaftHost#resetShard}. Any thread may call it. The result has an
+     * entry for each order, whose key is the shard.
      *
      * @throws IllegalArgumentException if an order names a shard that does not exist
      */
-    public CompletableFuture<Long> resetShards(List<ResetOrder> orders) {
+    public CompletableFuture<List<Map.Entry<Integer, ResetResult>>> resetShards(List<ResetOrder> orders) {
         for (ResetOrder order : orders) {
             if (order.shard() > identity.shardCount()) {
                 throw new IllegalArgumentException(
                         "shard=" + order.shard() + " exceeds shardCount=" + identity.shardCount());
             }
         }
-        CompletableFuture<Long> pendingCount = CompletableFuture.completedFuture(0L);
-        for (NodeLoop loop : loops) {
-            var loopPendingCount = new CompletableFuture<Long>();
-            loop.getContext()
-                    .executor()
-                    .execute(() -> loopPendingCount.complete(orders.stream()
-                            .filter(order -> loop.ownsShard(order.shard())
-                                    && !loop.getRaft().resetShard(order))
-                            .count()));
-            pendingCount = pendingCount.thenCombine(loopPendingCount, Long::sum);
-        }
-        return pendingCount;
+        return queryLoops(loop -> orders.stream()
+                        .filter(order -> loop.ownsShard(order.shard()))
+                        .map(order -> Map.entry(order.shard(), loop.getRaft().resetShard(order)))
+                        .toList())
+                .thenApply(results -> results.stream().flatMap(List::stream).toList());
+    }
+
+    /**
+     * Calls {@code RaftHost#foundShards} on each loop. The metadata group is founded last, so that no table exists while a
+     * data shard depends on every founder. Any thread may call it. The result is the number of replicas for which
+     * the call must be repeated.
+     */
+    public CompletableFuture<Integer> foundShards(boolean includesMetadata) {
+        // A stored map proves that the founding is complete.
+        int shardLimit = getMap().version() > 0 ? 0 : identity.shardCount() + (includesMetadata ? 1 : 0);
+        return queryLoops(loop -> loop.getRaft().foundShards(shardLimit))
+                .thenApply(counts -> counts.stream().mapToInt(Integer::intValue).sum());
     }
 
     /** Closes the storage, after the loops have stopped. */
     @Override
     public void close() {
         storage.close();
+    }
+
+    private <T> CompletableFuture<List<T>> queryLoops(Function<NodeLoop, T> query) {
+        List<CompletableFuture<T>> results = new ArrayList<>();
+        for (NodeLoop loop : loops) {
+            var result = new CompletableFuture<T>();
+            loop.getContext().executor().execute(() -> result.complete(query.apply(loop)));
+            results.add(result);
+        }
+        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+                .thenApply(
+                        _ -> results.stream().map(CompletableFuture::resultNow).toList());
     }
 
     private void collectStatus(

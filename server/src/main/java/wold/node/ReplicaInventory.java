@@ -4,14 +4,23 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import wold.raft.ReplicaStatus.WaitReason;
+import wold.routing.NodeEntry;
 import wold.routing.Topology;
 
 /**
  * What one node contributes to a {@link ResetPlan}; the response of {@code DescribeReplicas}.
  *
  * @param votersByShard the desired voters in the node's cluster map
+ * @param holderIds the nodes of that map that can hold replicas
+ * @param removedIds the nodes that have left the cluster
  */
-public record ReplicaInventory(int nodeId, long mapVersion, List<List<Integer>> votersByShard, List<Replica> replicas) {
+public record ReplicaInventory(
+        int nodeId,
+        long mapVersion,
+        List<List<Integer>> votersByShard,
+        List<Integer> holderIds,
+        List<Integer> removedIds,
+        List<Replica> replicas) {
     /** The components are those of {@code ReplicaStatus}. */
     public record Replica(
             int nodeId,
@@ -33,6 +42,15 @@ public record ReplicaInventory(int nodeId, long mapVersion, List<List<Integer>> 
                         .mapToObj(shard -> Arrays.stream(topology.getReplicas(shard))
                                 .boxed()
                                 .toList())
+                        .toList(),
+                topology.getNodes().stream()
+                        .filter(node -> node.state() != NodeEntry.State.REMOVED
+                                && !node.member().gatewayOnly())
+                        .map(NodeEntry::getId)
+                        .toList(),
+                topology.getNodes().stream()
+                        .filter(node -> node.state() == NodeEntry.State.REMOVED)
+                        .map(NodeEntry::getId)
                         .toList(),
                 status.replicas().stream()
                         .map(replica -> new Replica(

@@ -17,51 +17,74 @@ import wold.runtime.Generations;
  * The shards that cannot serve without a possible loss of commits, and how to restart each from its longest log.
  *
  * @param emptyShards the shards of {@code orders} of which no entry survives
- * @param missingNodeIds voters of shards without service that gave no inventory or are still loading. The plan is valid
+ * @param erasedReplicas the replicas with entries that {@code orders} erase
+ * @param missingNodeIds the nodes that gave no inventory or are still loading, if a shard does not serve. The plan is valid
  *     only if there are none, because they may hold longer logs or continue to serve the old generation
  */
-public record ResetPlan(List<ResetOrder> orders, List<Integer> emptyShards, Set<Integer> missingNodeIds) {
-    /** {@code inventories} is not empty. */
-    public static ResetPlan createPlan(List<ReplicaInventory> inventories) {
-        List<List<Integer>> votersByShard = Collections.max(
-                        inventories, Comparator.comparingLong(ReplicaInventory::mapVersion))
-                .votersByShard();
-        Set<Integer> answeringIds =
-                inventories.stream().map(ReplicaInventory::nodeId).collect(Collectors.toSet());
+public record ResetPlan(
+        List<ResetOrder> orders, List<Integer> emptyShards, List<Replica> erasedReplicas, Set<Integer> missingNodeIds) {
+    /**
+     * Every node must answer, because the map names where replicas should be, and they may be anywhere else.
+     *
+     * @param inventories not empty
+     * @param deployedIds the nodes that can hold replicas according to the operator's files, which a lost map does not affect
+     * @param usedGeneration the highest generation of an earlier plan, which no surviving disk need remember
+     */
+    public static ResetPlan createPlan(
+            List<ReplicaInventory> inventories, List<Integer> deployedIds, int usedGeneration) {
+        ReplicaInventory newest = Collections.max(inventories, Comparator.comparingLong(ReplicaInventory::mapVersion));
+        List<List<Integer>> votersByShard = newest.votersByShard();
+        Set<Integer> unansweredIds = new TreeSet<>(deployedIds);
+        unansweredIds.addAll(newest.holderIds());
+        newest.removedIds().forEach(unansweredIds::remove);
+        inventories.forEach(inventory -> unansweredIds.remove(inventory.nodeId()));
+        long highestTerm = inventories.stream()
+                .flatMap(inventory -> inventory.replicas().stream())
+                .mapToLong(Replica::term)
+                .max()
+                .orElse(0);
+        int generation = Math.toIntExact(Math.max(usedGeneration, Generations.getGeneration(highestTerm)) + 1);
         Map<Integer, List<Replica>> replicasByShard = inventories.stream()
                 .flatMap(inventory -> inventory.replicas().stream())
                 .collect(Collectors.groupingBy(Replica::shard));
-        var plan = new ResetPlan(new ArrayList<>(), new ArrayList<>(), new TreeSet<>());
+        var plan = new ResetPlan(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new TreeSet<>());
         for (int shard = 0; shard < votersByShard.size(); shard++) {
             plan.addShard(
-                    shard, votersByShard.get(shard), replicasByShard.getOrDefault(shard, List.of()), answeringIds);
+                    shard,
+                    votersByShard.get(shard),
+                    replicasByShard.getOrDefault(shard, List.of()),
+                    unansweredIds,
+                    generation);
         }
         return plan;
     }
 
-    private void addShard(int shard, List<Integer> voters, List<Replica> replicas, Set<Integer> answeringIds) {
+    private void addShard(
+            int shard, List<Integer> voters, List<Replica> replicas, Set<Integer> unansweredIds, int generation) {
         boolean hasLostDisks = hasWaitReason(replicas, WaitReason.LOST_DISKS);
         if (!hasLostDisks && replicas.stream().anyMatch(Replica::serving)) {
             return;
         }
-        voters.stream().filter(nodeId -> !answeringIds.contains(nodeId)).forEach(missingNodeIds::add);
+        missingNodeIds.addAll(unansweredIds);
         replicas.stream()
                 .filter(replica -> replica.waitReason() == WaitReason.LOADING_STATE)
                 .forEach(replica -> missingNodeIds.add(replica.nodeId()));
         // A node creates only its initial replicas on an empty disk, so a shard that has moved may have none that
         // waits.
-        long completeCount =
-                replicas.stream().filter(replica -> !replica.incomplete()).count();
-        if (!hasLostDisks && 2 * completeCount > voters.size() && !hasWaitReason(replicas, WaitReason.OBSOLETE_DISK)) {
+        long completeCount = replicas.stream()
+                .filter(replica -> !replica.incomplete() && replica.waitReason() != WaitReason.OBSOLETE_DISK)
+                .count();
+        if (!hasLostDisks && 2 * completeCount > voters.size()) {
             return;
         }
         int sourceId = replicas.stream()
                 .max(Comparator.comparingLong(Replica::lastTerm).thenComparingLong(Replica::lastIndex))
                 .map(Replica::nodeId)
                 .orElse(voters.getFirst());
-        long highestTerm = replicas.stream().mapToLong(Replica::term).max().orElse(0);
-        orders.add(
-                new ResetOrder(shard, Math.toIntExact(Generations.getGeneration(highestTerm) + 1), sourceId, voters));
+        orders.add(new ResetOrder(shard, generation, sourceId, voters));
+        replicas.stream()
+                .filter(replica -> replica.nodeId() != sourceId && replica.lastIndex() > 0)
+                .forEach(erasedReplicas::add);
         if (replicas.stream().allMatch(replica -> replica.lastIndex() == 0)) {
             emptyShards.add(shard);
         }

@@ -20,6 +20,7 @@ public final class Lifecycle {
     private final RaftLoop loop;
     private final RaftGroup group;
     private boolean isStoreErased;
+    private @Nullable ResetCheck resetCheck;
 
     Lifecycle(RaftGroup group) {
         this.loop = group.loop;
@@ -60,6 +61,10 @@ public final class Lifecycle {
     }
 
     void handleRemoval(RaftMessage.Removal removal) {
+        // A log from before a reset may hold the only copy of commits, so the replica becomes obsolete and keeps it.
+        if (Generations.isLaterGeneration(removal.term(), group.getTerm()) && !group.observeTerm(removal.term())) {
+            return;
+        }
         // A later configuration in the log means that this node was added again.
         if (group.getConfiguration().isAfter(removal.term(), removal.commitIndex())) {
             return;
@@ -79,24 +84,34 @@ public final class Lifecycle {
     }
 
     /** See {@link RaftHost#resetShard}. */
-    boolean resetReplica(ResetOrder order) {
+    ResetResult resetReplica(ResetOrder order) {
         long firstTerm = Generations.getFirstTerm(order.generation());
         boolean isSource = order.sourceId() == loop.nodeId;
         if (group.isRemoved()) {
             if (isSource) {
                 recreateReplica();
             }
-            return !isSource && group.storage.isSynced();
+            return !isSource && group.storage.isSynced() ? ResetResult.APPLIED : ResetResult.PENDING;
         }
         if (!group.isReady() && !group.isObsolete()) {
-            return false;
+            return ResetResult.PENDING;
         }
         if (group.getTerm() < firstTerm && (isSource || group.log.getLastIndex() > 0)) {
+            ResetResult objection = pollResetObjection(order);
+            if (objection != null) {
+                return objection;
+            }
             group.enterGeneration(firstTerm);
             // Only the source has an entry of firstTerm, so index 1 excludes every other candidate.
             long index = isSource ? group.log.getLastIndex() + 1 : 1;
             var configuration = new Configuration(
-                    firstTerm, index, order.voters(), List.of(), List.of(), loop.placement.getVersion());
+                    firstTerm,
+                    index,
+                    order.voters(),
+                    List.of(),
+                    List.of(),
+                    loop.placement.getVersion(),
+                    group.storage.copyDiskEpochs());
             if (isSource) {
                 // A crash must not leave the new configuration on a replica that counts as current.
                 distrustState();
@@ -108,7 +123,26 @@ public final class Lifecycle {
                 removeReplica(configuration);
             }
         }
-        return group.storage.isSynced() && (!isSource || group.log.getLastTerm() >= firstTerm);
+        return group.storage.isSynced() && (!isSource || group.log.getLastTerm() >= firstTerm)
+                ? ResetResult.APPLIED
+                : ResetResult.PENDING;
+    }
+
+    void handleResetReply(int senderId, RaftMessage.ResetReply reply) {
+        if (resetCheck != null) {
+            resetCheck.handleReply(senderId, reply);
+        }
+    }
+
+    private @Nullable ResetResult pollResetObjection(ResetOrder order) {
+        if (resetCheck == null || !resetCheck.isValidFor(order)) {
+            resetCheck = new ResetCheck(group, order);
+        }
+        ResetResult objection = resetCheck.pollObjection();
+        if (objection != ResetResult.PENDING && objection != ResetResult.MEMBER_UNREACHABLE) {
+            resetCheck = null;
+        }
+        return objection;
     }
 
     private void removeReplica(Configuration removalConfiguration) {
@@ -134,6 +168,7 @@ public final class Lifecycle {
     void prepareCheckpoint(long maxAppliedBytes) {
         group.applier.saveState();
         group.storage.writeHardState(group.storage.getHardState());
+        group.storage.writeDiskEpochs();
         RaftLog log = group.log;
         long previousIndex =
                 group.isReady() ? log.findSpanStart(group.getAppliedIndex(), maxAppliedBytes) : log.getBaseIndex();

@@ -1,7 +1,7 @@
 package wold.raft;
 
 import org.jspecify.annotations.Nullable;
-import wold.raft.log.Configuration;
+import wold.raft.log.DiskEpoch;
 import wold.raft.replication.Leader;
 import wold.raft.replication.Progress;
 import wold.runtime.ByteReader;
@@ -27,10 +27,18 @@ final class MessageDispatcher {
             case RaftMessage.LogTail tail -> group.election.handleLogTail(senderId, tail);
             case RaftMessage.TimeoutNow order -> group.election.handleTimeoutNow(order);
             case RaftMessage.TermNotice(long term) -> group.observeTerm(term);
-            case RaftMessage.TermQuery(long nonce) -> answerTermQuery(group, senderId, nonce);
+            case RaftMessage.TermQuery(long nonce, long diskEpoch) -> {
+                group.storage.raiseDiskEpoch(senderId, new DiskEpoch(diskEpoch, 0));
+                answerTermQuery(group, senderId, nonce);
+            }
+            case RaftMessage.EpochNotice(var diskEpochs) -> group.diskFence.observeEpochs(diskEpochs);
+            case RaftMessage.ResetQuery(long nonce) ->
+                group.sendMessage(senderId, ResetCheck.createReply(group, nonce));
+            case RaftMessage.ResetReply reply -> group.lifecycle.handleResetReply(senderId, reply);
             case RaftMessage.Removal removal -> group.lifecycle.handleRemoval(removal);
             case RaftMessage.SnapshotChunk chunk -> group.follower.handleSnapshotChunk(senderId, chunk);
             case RaftMessage.TermReply reply -> {
+                group.diskFence.observeEpochs(reply.diskEpochs());
                 if (group.getRecovery() != null) {
                     group.getRecovery().handleReply(senderId, reply);
                 }
@@ -53,17 +61,16 @@ final class MessageDispatcher {
     /** Also valid for a removed group, which remembers its term and the configuration that removed it. */
     static void answerTermQuery(RaftGroup group, int senderId, long nonce) {
         Leader leader = group.getLeader();
-        Configuration removal = group.storage.getHardState().removalConfiguration();
-        Configuration newest = removal.isNewerThan(group.getConfiguration()) ? removal : group.getConfiguration();
-        group.sendMessage(
-                senderId,
-                new RaftMessage.TermReply(
-                        nonce,
-                        group.getTerm(),
-                        newest,
-                        leader != null ? group.getLastIndex() : 0,
-                        false,
-                        group.storage.getHardState().isIncomplete()));
+        var reply = new RaftMessage.TermReply(
+                nonce,
+                group.getTerm(),
+                group.getNewestKnownConfiguration(),
+                leader != null ? group.getLastIndex() : 0,
+                false,
+                group.storage.getHardState().isIncomplete(),
+                group.storage.copyDiskEpochs());
+        // The sender's epoch must survive a crash of this node.
+        group.loop.syncQueue.runAfterSync(() -> group.sendMessage(senderId, reply));
         if (leader != null) {
             leader.handleTermQuery(senderId, nonce);
             group.notifyIfRemoved(senderId);

@@ -46,6 +46,7 @@ public final class RaftGroup implements Replica {
     public final Follower follower;
     public final Election election;
     public final Lifecycle lifecycle;
+    public final DiskFence diskFence;
 
     private @Nullable Leader leader;
     /** Not null while the replica may have lost state that it had acknowledged. */
@@ -83,6 +84,7 @@ public final class RaftGroup implements Replica {
         this.follower = new Follower(this);
         this.election = new Election(this);
         this.lifecycle = new Lifecycle(this);
+        this.diskFence = new DiskFence(this);
     }
 
     @Override
@@ -188,12 +190,22 @@ public final class RaftGroup implements Replica {
         return configuration;
     }
 
+    /** Also considers the configuration with which this replica last discarded its log. */
+    Configuration getNewestKnownConfiguration() {
+        Configuration removal = storage.getHardState().removalConfiguration();
+        return removal.isNewerThan(configuration) ? removal : configuration;
+    }
+
     public long getConfigurationIndex() {
         return configurationIndex;
     }
 
     public boolean isReady() {
         return state == ReplicaState.READY;
+    }
+
+    boolean isLoading() {
+        return state == ReplicaState.LOADING;
     }
 
     boolean isRemoved() {
@@ -241,6 +253,7 @@ public final class RaftGroup implements Replica {
         Configuration logged = log.getLastConfiguration();
         configuration = logged != null && logged.index() > applied.index() ? logged : applied;
         configurationIndex = configuration.index();
+        diskFence.recordPeerEpochs(configuration.diskEpochs());
         monitorNanos = 0;
         setLeaderId(leaderId);
     }
@@ -368,6 +381,7 @@ public final class RaftGroup implements Replica {
         checkTransition(!isRemoved(), "recover in term", term);
         stopLeading();
         election.cancelCampaign();
+        diskFence.claimEpoch();
         recovery = new Recovery(this);
         requestTicks();
     }

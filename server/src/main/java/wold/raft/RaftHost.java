@@ -189,18 +189,36 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     }
 
     /**
-     * Applies an operator's order, and returns whether its effect is durable. Repeat the call until then. Every other node
-     * must get the order only after the source has returned true.
+     * Applies an operator's order once the other members have confirmed its preconditions. Repeat the call while it is
+     * pending. Every other node refuses the order until the source has applied it.
      */
-    public boolean resetShard(ResetOrder order) {
+    public ResetResult resetShard(ResetOrder order) {
         RaftGroup group = findGroup(order.shard());
         if (group != null) {
             return group.lifecycle.resetReplica(order);
         }
         if (order.sourceId() == loop.nodeId) {
             getOrCreateGroup(order.shard()).lifecycle.start();
+            return ResetResult.PENDING;
         }
-        return order.sourceId() != loop.nodeId;
+        return ResetResult.APPLIED;
+    }
+
+    /**
+     * Applies an operator's statement that the cluster is new to the shards below {@code shardLimit} whose members are all
+     * empty. Returns the number of their replicas that are not current yet. Repeat the call until that is 0.
+     */
+    public int foundShards(int shardLimit) {
+        int pendingCount = 0;
+        for (RaftGroup group : groups) {
+            if (group.shard < shardLimit && !group.isRemoved() && (!group.isReady() || group.isRecovering())) {
+                pendingCount++;
+                if (group.isReady() && group.getRecovery() != null) {
+                    group.getRecovery().foundShard();
+                }
+            }
+        }
+        return pendingCount;
     }
 
     public int getLeaderCount() {
@@ -223,7 +241,12 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
             return;
         }
         RaftGroup group = findGroup(address);
-        if (group != null && group.isReady()) {
+        if (type == RaftMessage.RESET_QUERY || type == RaftMessage.RESET_REPLY) {
+            if (group == null || !group.isLoading()) {
+                MessageDispatcher.dispatchMessage(
+                        group != null ? group : new RaftGroup(loop, address), senderId, type, body);
+            }
+        } else if (group != null && group.isReady()) {
             MessageDispatcher.dispatchMessage(group, senderId, type, body);
         } else if (group == null || group.isRemoved()) {
             handleMessageWithoutReplica(group, senderId, address, type, body);
@@ -258,10 +281,9 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     /** An append or a vote request creates the replica. The message is dropped, and its sender repeats it. */
     private void handleMessageWithoutReplica(
             @Nullable RaftGroup removedGroup, int senderId, int shard, int type, ByteReader body) {
-        if (type == RaftMessage.TERM_QUERY
-                && RaftMessage.readFrom(type, body) instanceof RaftMessage.TermQuery(long nonce)) {
+        if (type == RaftMessage.TERM_QUERY && RaftMessage.readFrom(type, body) instanceof RaftMessage.TermQuery query) {
             MessageDispatcher.answerTermQuery(
-                    removedGroup != null ? removedGroup : new RaftGroup(loop, shard), senderId, nonce);
+                    removedGroup != null ? removedGroup : new RaftGroup(loop, shard), senderId, query.nonce());
         } else if (removedGroup == null && (type == RaftMessage.APPEND || type == RaftMessage.VOTE_REQUEST)) {
             getOrCreateGroup(shard).lifecycle.start();
         } else if (removedGroup != null && type == RaftMessage.APPEND) {

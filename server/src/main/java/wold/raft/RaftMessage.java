@@ -1,6 +1,8 @@
 package wold.raft;
 
+import java.util.Map;
 import wold.raft.log.Configuration;
+import wold.raft.log.DiskEpoch;
 import wold.raft.replication.Follower;
 import wold.raft.replication.Progress;
 import wold.raft.replication.SyncReports;
@@ -29,6 +31,9 @@ public sealed interface RaftMessage {
     int SYNC_REPORT = 28;
     int LOG_TAIL = 29;
     int CLOCK_STAMP = 30;
+    int EPOCH_NOTICE = 31;
+    int RESET_QUERY = 32;
+    int RESET_REPLY = 33;
 
     /** Flag of an acknowledgement: it counts in no quorum. */
     int RECOVERING_FLAG = 1;
@@ -58,10 +63,17 @@ public sealed interface RaftMessage {
     }
 
     /** What vote requests and replies say about their sender. In a pre-vote, {@code term} is not yet incremented. */
-    record Ballot(boolean isPreVote, long term, long nonce, boolean isRecovering, long lastTerm, long lastIndex) {
+    record Ballot(
+            boolean isPreVote,
+            long term,
+            long nonce,
+            boolean isRecovering,
+            long lastTerm,
+            long lastIndex,
+            long diskEpoch) {
         void writeTo(ByteWriter writer) {
             writer.writeBoolean(isPreVote).writeVarint(term).writeLong(nonce).writeBoolean(isRecovering);
-            writer.writeVarint(lastTerm).writeVarint(lastIndex);
+            writer.writeVarint(lastTerm).writeVarint(lastIndex).writeVarint(diskEpoch);
         }
 
         static Ballot readFrom(ByteReader body) {
@@ -70,6 +82,7 @@ public sealed interface RaftMessage {
                     body.readVarlong(),
                     body.readLong(),
                     body.readBoolean(),
+                    body.readVarlong(),
                     body.readVarlong(),
                     body.readVarlong());
         }
@@ -127,7 +140,7 @@ public sealed interface RaftMessage {
         }
     }
 
-    record TermQuery(long nonce) implements RaftMessage {
+    record TermQuery(long nonce, long diskEpoch) implements RaftMessage {
         @Override
         public int getType() {
             return TERM_QUERY;
@@ -135,7 +148,7 @@ public sealed interface RaftMessage {
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeLong(nonce);
+            writer.writeLong(nonce).writeVarint(diskEpoch);
         }
     }
 
@@ -152,7 +165,8 @@ public sealed interface RaftMessage {
             Configuration configuration,
             long leaderLastIndex,
             boolean isConclusive,
-            boolean isIncomplete)
+            boolean isIncomplete,
+            Map<Integer, DiskEpoch> diskEpochs)
             implements RaftMessage {
         @Override
         public int getType() {
@@ -163,6 +177,7 @@ public sealed interface RaftMessage {
         public void writeTo(ByteWriter writer) {
             configuration.writeTo(writer.writeLong(nonce).writeVarint(term));
             writer.writeVarint(leaderLastIndex).writeBoolean(isConclusive).writeBoolean(isIncomplete);
+            DiskEpoch.writeEpochs(writer, diskEpochs);
         }
     }
 
@@ -222,6 +237,48 @@ public sealed interface RaftMessage {
         }
     }
 
+    /** See {@link DiskFence}. */
+    record EpochNotice(Map<Integer, DiskEpoch> diskEpochs) implements RaftMessage {
+        @Override
+        public int getType() {
+            return EPOCH_NOTICE;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            DiskEpoch.writeEpochs(writer, diskEpochs);
+        }
+    }
+
+    /** See {@link ResetCheck}. A node answers it for an obsolete or missing replica too. */
+    record ResetQuery(long nonce) implements RaftMessage {
+        @Override
+        public int getType() {
+            return RESET_QUERY;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeLong(nonce);
+        }
+    }
+
+    /** {@code isIncomplete} also holds for an obsolete replica. */
+    record ResetReply(
+            long nonce, long term, long lastTerm, long lastIndex, boolean isIncomplete, Configuration configuration)
+            implements RaftMessage {
+        @Override
+        public int getType() {
+            return RESET_REPLY;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeLong(nonce).writeVarint(term).writeVarint(lastTerm).writeVarint(lastIndex);
+            configuration.writeTo(writer.writeBoolean(isIncomplete));
+        }
+    }
+
     static RaftMessage readFrom(int type, ByteReader body) {
         return switch (type) {
             case REJECTION ->
@@ -235,7 +292,7 @@ public sealed interface RaftMessage {
             case VOTE_REPLY -> new VoteReply(Ballot.readFrom(body));
             case LOG_TAIL -> new LogTail(Ballot.readFrom(body), body.readBytes());
             case TIMEOUT_NOW -> new TimeoutNow(body.readVarlong(), body.readVarlong());
-            case TERM_QUERY -> new TermQuery(body.readLong());
+            case TERM_QUERY -> new TermQuery(body.readLong(), body.readVarlong());
             case TERM_REPLY ->
                 new TermReply(
                         body.readLong(),
@@ -243,7 +300,8 @@ public sealed interface RaftMessage {
                         Configuration.readFrom(body),
                         body.readVarlong(),
                         body.readBoolean(),
-                        body.readBoolean());
+                        body.readBoolean(),
+                        DiskEpoch.readEpochs(body));
             case REMOVAL -> new Removal(body.readVarlong(), body.readVarlong(), Configuration.readFrom(body));
             case SNAPSHOT_CHUNK ->
                 new SnapshotChunk(
@@ -255,6 +313,16 @@ public sealed interface RaftMessage {
                         body.readBytes());
             case SNAPSHOT_REPLY -> new SnapshotReply(body.readVarlong(), body.readVarlong(), body.readVarint());
             case TERM_NOTICE -> new TermNotice(body.readVarlong());
+            case EPOCH_NOTICE -> new EpochNotice(DiskEpoch.readEpochs(body));
+            case RESET_QUERY -> new ResetQuery(body.readLong());
+            case RESET_REPLY ->
+                new ResetReply(
+                        body.readLong(),
+                        body.readVarlong(),
+                        body.readVarlong(),
+                        body.readVarlong(),
+                        body.readBoolean(),
+                        Configuration.readFrom(body));
             default -> throw new DecodingException("unknown raft message type=" + type);
         };
     }

@@ -44,6 +44,8 @@ final class ReplicaStatuses {
             return group.isObsolete() ? WaitReason.OBSOLETE_DISK : WaitReason.LOADING_STATE;
         } else if (leader != null) {
             return leader.isServing() ? WaitReason.NONE : WaitReason.FIRST_COMMIT;
+        } else if (recovery != null && recovery.isAwaitingFounding()) {
+            return WaitReason.FOUNDING;
         } else if (recovery != null && recovery.isQuorumLost()) {
             return WaitReason.LOST_DISKS;
         } else if (group.follower.isReceivingSnapshot()) {

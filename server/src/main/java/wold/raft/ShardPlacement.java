@@ -14,6 +14,9 @@ public interface ShardPlacement {
     /** Returns a non-negative number that identifies the node's site, or {@link #UNKNOWN_SITE}. */
     int getSite(int nodeId);
 
+    /** Returns whether the node has left the cluster permanently. */
+    boolean isRemoved(int nodeId);
+
     /** Returns a non-negative number that grows with each change of any answer, and is comparable between nodes. */
     long getVersion();
 

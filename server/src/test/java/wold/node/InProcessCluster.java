@@ -51,6 +51,15 @@ final class InProcessCluster implements AutoCloseable {
     InProcessCluster(Path directory) {
         this.directory = directory;
         Topologies.createMembers(1).forEach(this::startNode);
+        for (boolean includesMetadata : List.of(false, true)) {
+            waitUntil(() -> runningNodes.values().stream()
+                            .mapToInt(running -> running.node
+                                    .foundShards(includesMetadata)
+                                    .orTimeout(TIMEOUT_SECONDS, SECONDS)
+                                    .join())
+                            .sum()
+                    == 0);
+        }
     }
 
     void startNode(Member member) {

@@ -168,6 +168,8 @@ class LostDisksTest {
         restartWithEmptyDisks(4, 5);
         cluster.getNode(3).start();
         assertNoLeader(3, WaitReason.ELECTION);
+        assertRefusal(3, new ResetOrder(0, 1, 3, List.of(3, 4, 5)), ResetResult.MEMBER_UNREACHABLE);
+        cluster.removedNodeIds.addAll(List.of(1, 2));
 
         resetShard(1, 3);
         assertConvergesWith(COMMAND_COUNT);
@@ -191,6 +193,101 @@ class LostDisksTest {
         assertConvergesWith(0);
     }
 
+    @Test
+    void emptyDisksWithoutWitnessesDoNotFoundTheShardAgain() {
+        commitWithout();
+        cluster.nodes.forEach(TestNode::crash);
+        cluster.runFor(1_000);
+        deleteWitnesses(1, 2, 3);
+        restartWithEmptyDisks(1, 2, 3);
+        assertNoLeader(1, WaitReason.FOUNDING);
+        restartWithOriginalDisks(1, 3);
+        assertConvergesWith(COMMAND_COUNT);
+    }
+
+    @Test
+    void emptyFoundersDoNotFoundAShardThatHasMoved() {
+        cluster.desiredVoters = new int[] {4, 5, 6};
+        assertConvergesWith(0);
+        commitWithout(1, 2, 3);
+        cluster.isolatedNodeIds.addAll(List.of(1, 2, 3));
+        deleteWitnesses(1, 2, 3);
+        restartWithEmptyDisks(1, 2, 3);
+        cluster.runFor(5_000);
+        assertThat(cluster.getNode(1).getStatus(0).waitReason()).isEqualTo(WaitReason.FOUNDING);
+        cluster.isolatedNodeIds.clear();
+        assertConvergesWith(COMMAND_COUNT);
+    }
+
+    @Test
+    void twoEmptyDisksWaitIfTheSurvivingLogEndsInsideAMove() {
+        cluster.getNode(3).crash();
+        cluster.desiredVoters = new int[] {1, 2, 6};
+        cluster.runUntil(
+                5_000,
+                () -> !cluster.getNode(2)
+                        .getStatus(0)
+                        .configuration()
+                        .exchangedVoters()
+                        .isEmpty());
+        cluster.runFor(10);
+        cluster.getNode(2).crash();
+        cluster.runFor(1_000);
+        commitWithout();
+        assertThat(cluster.findLeader(0).stateMachines.get(0).commandCount).isEqualTo(COMMAND_COUNT);
+        restartWithEmptyDisks(1, 6);
+        cluster.getNode(2).start();
+        cluster.getNode(3).start();
+        assertNoLeader(1, WaitReason.LOST_DISKS);
+        restartWithOriginalDisks(6);
+        assertConvergesWith(COMMAND_COUNT);
+    }
+
+    @Test
+    void refusesToResetAShardWhoseMajorityIsIntact() {
+        commitWithout();
+        var order = new ResetOrder(0, 1, 3, List.of(1, 2, 3));
+        assertRefusal(3, order, ResetResult.MAJORITY_INTACT);
+        assertRefusal(1, order, ResetResult.SOURCE_NOT_RESET);
+        cluster.isolatedNodeIds.add(3);
+        restartWithEmptyDisks(3);
+        assertRefusal(3, order, ResetResult.MEMBER_UNREACHABLE);
+        cluster.isolatedNodeIds.clear();
+        assertConvergesWith(COMMAND_COUNT);
+    }
+
+    @Test
+    void refusesToResetFromAShorterLog() {
+        commitWithout();
+        restartWithEmptyDisks(1, 2);
+        assertRefusal(1, new ResetOrder(0, 1, 1, List.of(1, 2, 3)), ResetResult.SOURCE_BEHIND);
+        resetShard(1, 3);
+        assertConvergesWith(COMMAND_COUNT);
+    }
+
+    @Test
+    void replicaFromBeforeAResetKeepsItsLogAlthoughItIsNoLongerAMember() {
+        commitWithout(3);
+        restartWithEmptyDisks(1, 2);
+        cluster.getNode(3).start();
+        cluster.desiredVoters = new int[] {3, 4, 5};
+        resetShard(1, 3);
+        cluster.desiredVoters = new int[] {4, 5, 6};
+        cluster.runFor(10_000);
+        assertConvergesWith(0);
+        cluster.getNode(2).crash();
+        cluster.getNode(3).crash();
+        restartWithOriginalDisks(1);
+        cluster.runFor(20_000);
+        assertThat(cluster.getNode(1).getStatus(0)).isNotNull();
+        assertThat(cluster.getNode(1).getStatus(0).waitReason()).isEqualTo(WaitReason.OBSOLETE_DISK);
+        assertThat(cluster.getNode(1).getStatus(0).lastIndex()).isGreaterThan(COMMAND_COUNT);
+    }
+
+    private void assertRefusal(int nodeId, ResetOrder order, ResetResult expectedResult) {
+        cluster.runUntil(1_000, () -> cluster.getNode(nodeId).host.resetShard(order) == expectedResult);
+    }
+
     private void resetShard(int generation, int sourceId) {
         cluster.runFor(1_000);
         cluster.getHistory(0).hashByIndex.clear();
@@ -206,7 +303,7 @@ class LostDisksTest {
     }
 
     private void applyOrder(TestNode node, ResetOrder order) {
-        cluster.runUntil(1_000, () -> node.host.resetShard(order));
+        cluster.runUntil(1_000, () -> node.host.resetShard(order) == ResetResult.APPLIED);
     }
 
     private void commitWithout(int... stoppedNodeIds) {

@@ -3,6 +3,7 @@ package wold.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import wold.raft.log.Configuration;
 
@@ -72,7 +73,7 @@ class MembershipTest {
 
     @Test
     void jointQuorumsAreMajoritiesOfBothHalves() {
-        var joint = new Configuration(1, 1, List.of(1, 2, 3, 4, 5, 6), List.of(), List.of(1, 2), 0);
+        var joint = new Configuration(1, 1, List.of(1, 2, 3, 4, 5, 6), List.of(), List.of(1, 2), 0, Map.of());
         for (int mask = 0; mask < 64; mask++) {
             int nodes = mask;
             int weight = joint.voters().stream()

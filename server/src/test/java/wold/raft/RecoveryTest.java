@@ -119,7 +119,8 @@ class RecoveryTest {
         cluster.isLost =
                 envelope -> envelope.type() == RaftMessage.APPEND || envelope.type() == RaftMessage.VOTE_REQUEST;
         restartWithDisk(2, new FakeStorage.Disk());
-        cluster.runFor(150);
+        // The empty disk learns its previous epoch in one round trip, and adopts the term in a second one.
+        cluster.runFor(150 + cluster.roundTripMillis);
         sendTimeoutNow(2, term);
         cluster.runFor(5);
         assertThat(cluster.getNode(2).getStatus(0).term()).isEqualTo(term + 1);

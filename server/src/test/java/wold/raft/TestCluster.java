@@ -47,6 +47,10 @@ final class TestCluster implements ShardPlacement {
     final Set<Integer> isolatedNodeIds = new HashSet<>();
 
     final Map<Integer, Long> messageCountByType = new HashMap<>();
+    final Set<Integer> removedNodeIds = new HashSet<>();
+    /** Whether the operator still repeats the order to found the shards. */
+    boolean isFounding = true;
+
     long nowNanos;
     long roundTripMillis = 80;
     long tickIntervalNanos = MILLISECONDS.toNanos(5);
@@ -219,6 +223,11 @@ final class TestCluster implements ShardPlacement {
     @Override
     public int getSite(int nodeId) {
         return nodeId % 3;
+    }
+
+    @Override
+    public boolean isRemoved(int nodeId) {
+        return removedNodeIds.contains(nodeId);
     }
 
     @Override

@@ -154,6 +154,9 @@ final class TestNode implements Outbox, PeerStatus, Clock {
 
     private void tick() {
         scheduleTask(cluster.tickIntervalNanos, this::tick);
+        if (cluster.isFounding && nodeId <= cluster.getInitialVoters(0).length) {
+            cluster.isFounding = host.foundShards(cluster.shardCount) > 0;
+        }
         host.tick();
     }
 

@@ -24,6 +24,7 @@ import wold.transaction.protocol.Result;
 /** A started cluster with one table and a recording client, and the audit that every seed and scenario ends with. */
 final class Simulation {
     private static final int MAX_REPORTED_VIOLATIONS = 3;
+    private static final long FOUNDING_POLL_NANOS = 20 * Scheduler.MILLISECOND;
     /** A reply from the client's site precedes the end of the marks by less than a round trip. */
     private static final long MARK_RETENTION_NANOS = 200 * Scheduler.MILLISECOND;
     /** A leader that transfers its shard drops a Commit, which is repeated after the election's two round trips. */
@@ -54,9 +55,30 @@ final class Simulation {
     TableDefinition startCluster() {
         cluster.machines.forEach(SimulatedMachine::startProcess);
         inspector.scheduleInvariantChecks();
+        foundShards(cluster.settings.shardCount());
+        foundShards(cluster.settings.shardCount() + 1);
         TableDefinition table = createTable("items");
         scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, inspector::isEveryReplicaCurrent, () -> "the cluster did not start");
         return table;
+    }
+
+    /** Repeats the order on every loop, as {@code wold cluster found} does. */
+    private void foundShards(int shardLimit) {
+        List<SimulatedLoop> pendingLoops = cluster.listLoops();
+        long deadlineNanos = scheduler.getNanos() + LIVENESS_TIMEOUT_NANOS;
+        while (!pendingLoops.isEmpty()) {
+            if (scheduler.getNanos() > deadlineNanos) {
+                throw new SimulationFailure("shards were not founded on " + pendingLoops);
+            }
+            for (SimulatedLoop loop : List.copyOf(pendingLoops)) {
+                loop.execute(() -> {
+                    if (loop.getNodeLoop().getRaft().foundShards(shardLimit) == 0) {
+                        pendingLoops.remove(loop);
+                    }
+                });
+            }
+            scheduler.runFor(FOUNDING_POLL_NANOS);
+        }
     }
 
     /** Creates a table that the audit covers. */

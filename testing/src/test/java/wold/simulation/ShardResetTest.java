@@ -14,6 +14,7 @@ import wold.node.NodeStatus;
 import wold.node.ReplicaInventory;
 import wold.node.ResetPlan;
 import wold.raft.ResetOrder;
+import wold.raft.ResetResult;
 
 /** Some shards lose a suffix of their logs under load, while the others remember its transactions. */
 class ShardResetTest {
@@ -63,19 +64,23 @@ class ShardResetTest {
     }
 
     private ResetPlan createPlan() {
-        return ResetPlan.createPlan(cluster.listMachines(ANY_MACHINE).stream()
-                .map(machine -> cluster.<NodeStatus>awaitResult(
-                        () -> "no status of " + machine, machine.getProcess().getNode()::collectStatus))
-                .map(ReplicaInventory::createFrom)
-                .toList());
+        return ResetPlan.createPlan(
+                cluster.listMachines(ANY_MACHINE).stream()
+                        .map(machine -> cluster.<NodeStatus>awaitResult(
+                                () -> "no status of " + machine,
+                                machine.getProcess().getNode()::collectStatus))
+                        .map(ReplicaInventory::createFrom)
+                        .toList(),
+                List.of(),
+                0);
     }
 
     private void sendOrders(SimulatedMachine machine, List<ResetOrder> orders) {
         long deadlineNanos = cluster.scheduler.getNanos() + LIVENESS_TIMEOUT_NANOS;
         while (true) {
-            var pendingCount = machine.getProcess().getNode().resetShards(orders);
+            var results = machine.getProcess().getNode().resetShards(orders);
             cluster.scheduler.runFor(50 * MILLISECOND);
-            if (pendingCount.resultNow() == 0) {
+            if (results.resultNow().stream().allMatch(result -> result.getValue() == ResetResult.APPLIED)) {
                 return;
             }
             assertThat(cluster.scheduler.getNanos()).isLessThan(deadlineNanos);

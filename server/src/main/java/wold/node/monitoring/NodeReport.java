@@ -50,7 +50,10 @@ public record NodeReport(
             "cannot prove that every commit survives, because most replicas have empty or old disks"
                     + " (bring their disks back, or see `wold cluster recover`)";
     public static final String OBSOLETE_DISK_ADVICE = "refuses a disk from before `wold cluster recover`"
-            + " (start the node with the data directory that it had since, or an empty one)";
+            + " (start the node with the data directory that it had since, or on a new one; keep this one, which may hold the only copy of commits)";
+
+    public static final String FOUNDING_ADVICE =
+            "is empty, as are the other replicas (for a new cluster run `wold cluster found`; otherwise bring the disks back, or see `wold cluster recover`)";
 
     /** {@code awaitedNodeId} is 0 unless the reason refers to a node. */
     public record WaitingReplica(int shard, ReplicaStatus.WaitReason reason, int awaitedNodeId) {}

@@ -67,6 +67,8 @@ public final class OperatorApi {
                         "/ready", callback -> renderSnapshot(OperatorApi::renderReadiness, callback),
                         "/metrics", callback -> renderSnapshot(Metrics::renderMetrics, callback)),
                 Map.of(
+                        "FoundShards",
+                        new FoundShardsOperation(node),
                         "ResetShards",
                         new ResetShardsOperation(node),
                         "RemoveNode",

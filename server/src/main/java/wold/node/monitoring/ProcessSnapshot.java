@@ -44,6 +44,8 @@ public record ProcessSnapshot(
                 return "shard " + replica.shard() + " " + NodeReport.LOST_DISKS_ADVICE;
             } else if (replica.waitReason() == ReplicaStatus.WaitReason.OBSOLETE_DISK) {
                 return "shard " + replica.shard() + " " + NodeReport.OBSOLETE_DISK_ADVICE;
+            } else if (replica.waitReason() == ReplicaStatus.WaitReason.FOUNDING) {
+                return "shard " + replica.shard() + " " + NodeReport.FOUNDING_ADVICE;
             }
         }
         if (status.getState() == null || status.getState() == NodeEntry.State.REMOVED) {

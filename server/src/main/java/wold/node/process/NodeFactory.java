@@ -21,9 +21,12 @@ import wold.node.config.NodeConfig;
 import wold.node.config.Resources;
 import wold.node.tls.TlsReloader;
 import wold.routing.Member;
+import wold.routing.NodeEntry;
+import wold.routing.Topology;
 import wold.runtime.LoopContext;
 import wold.runtime.StorageException;
 import wold.storage.FileStorage;
+import wold.storage.environment.ClusterIdFile;
 import wold.transport.netty.InjectedConditions;
 import wold.transport.netty.PeerIdentity;
 import wold.transport.netty.TcpNetwork;
@@ -92,11 +95,16 @@ final class NodeFactory {
                     settings.storage(),
                     () -> Math.max(basePeriod.getNanos(), cycle.getOutputTimeoutNanos()),
                     errorHandler);
+            ClusterIdFile.checkClusterId(storage.disk(), config.cluster().clusterId());
             // Any priority task ends the pause between two syncs.
             cycle.addOutputStage(storage.logExecutor(), () -> {});
             var witness = WitnessFile.openWitness(
                     config.getWitnessFile(), config.identity().shardCount() + 1);
-            return new Node(config.identity(), settings, new NodeEnvironment(contexts, network, storage, witness));
+            var node = new Node(config.identity(), settings, new NodeEnvironment(contexts, network, storage, witness));
+            ClusterIdFile.writeClusterId(storage.disk(), config.cluster().clusterId());
+            network.setMembershipCheck(
+                    identity -> findMembershipConflict(node.getMap().topology(), identity));
+            return node;
         } catch (IllegalStateException exception) {
             throw new StartupException(
                     "cannot open data_directory=" + config.dataDirectory() + ": " + exception.getMessage(), exception);
@@ -104,6 +112,18 @@ final class NodeFactory {
             throw new StartupException(
                     "cannot open data_directory=" + config.dataDirectory() + ": " + exception, exception);
         }
+    }
+
+    /** A node that the map does not list may be joining, or may be known to a newer map. */
+    private static @Nullable String findMembershipConflict(Topology topology, PeerIdentity identity) {
+        NodeEntry entry = topology.getNode(identity.nodeId());
+        if (entry == null
+                || (entry.member().name().equals(identity.name())
+                        && entry.getSite().equals(identity.site()))) {
+            return null;
+        }
+        return "id=%d belongs to the node with name=%s, site=%s, not to name=%s, site=%s"
+                .formatted(identity.nodeId(), entry.member().name(), entry.getSite(), identity.name(), identity.site());
     }
 
     /** Includes the fingerprint of the creation settings, so that nodes whose cluster files differ refuse to connect. */

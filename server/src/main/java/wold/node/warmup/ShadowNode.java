@@ -28,6 +28,7 @@ final class ShadowNode implements Network, AutoCloseable {
     final Node node;
     boolean isIsolated;
     boolean isPaused;
+    private boolean isFounded;
 
     private final ShadowCluster cluster;
     private final List<Loop> loops = new ArrayList<>();
@@ -104,6 +105,12 @@ final class ShadowNode implements Network, AutoCloseable {
             return;
         }
         runTasks(storageTasks);
+        if (isTickDue && !isFounded) {
+            isFounded = loops.stream()
+                            .mapToInt(loop -> loop.components.getRaft().foundShards(identity.shardCount() + 1))
+                            .sum()
+                    == 0;
+        }
         for (Loop loop : loops) {
             runTasks(loop.tasks);
             if (isTickDue) {

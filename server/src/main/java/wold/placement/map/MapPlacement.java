@@ -25,6 +25,11 @@ public final class MapPlacement implements ShardPlacement {
     }
 
     @Override
+    public boolean isRemoved(int nodeId) {
+        return cache.getMap().topology().hasState(nodeId, NodeEntry.State.REMOVED);
+    }
+
+    @Override
     public long getVersion() {
         return cache.getMap().version();
     }

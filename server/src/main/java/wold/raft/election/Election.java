@@ -103,6 +103,9 @@ public final class Election {
     }
 
     public void handleVoteRequest(int candidateId, Ballot request) {
+        if (!group.diskFence.acceptSender(candidateId, request.diskEpoch())) {
+            return;
+        }
         if (request.isPreVote() && candidateId == group.getLeaderId() && request.term() >= group.getTerm()) {
             group.clearLeader();
         }
@@ -157,6 +160,7 @@ public final class Election {
         if (preVotes != null
                 && tail.ballot().term() == group.getTerm()
                 && tail.ballot().nonce() == loop.nonce
+                && group.diskFence.acceptSender(voterId, tail.ballot().diskEpoch())
                 && group.log.hasPosition(span.readVarlong(), previousIndex)) {
             long oldLastIndex = group.log.getLastIndex();
             // Replay resets the log to a span that starts before the checkpoint, so a span must reach the log's end.
@@ -168,7 +172,9 @@ public final class Election {
     }
 
     public void handleVoteReply(int voterId, Ballot reply) {
-        if (reply.term() == group.getTerm() && reply.nonce() == loop.nonce) {
+        if (reply.term() == group.getTerm()
+                && reply.nonce() == loop.nonce
+                && group.diskFence.acceptSender(voterId, reply.diskEpoch())) {
             countBallot(voterId, reply);
         }
     }
@@ -305,7 +311,8 @@ public final class Election {
                 nonce,
                 group.isRecovering(),
                 group.log.getLastTerm(),
-                group.log.getLastIndex());
+                group.log.getLastIndex(),
+                group.diskFence.getOwnEpoch());
     }
 
     private boolean canVote() {

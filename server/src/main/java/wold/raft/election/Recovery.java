@@ -4,10 +4,12 @@ import static wold.runtime.PeerStatus.NO_NODE;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
 import wold.raft.RaftMessage;
 import wold.raft.log.Configuration;
+import wold.raft.log.DiskEpoch;
 import wold.raft.log.HardState;
 import wold.runtime.Generations;
 
@@ -16,7 +18,7 @@ import wold.runtime.Generations;
  * of all other members as one in which it has voted. It then catches up with a leader of at least that term, through
  * the last index that this leader had after the query, or wins an election with every voter.
  *
- * <p>The replies prove nothing if a quorum of the voters is incomplete, because that quorum alone may have elected a
+ * <p>The replies prove nothing if half of the voters are incomplete, because those alone may have elected a
  * leader and committed entries. The replica then adopts no term, and so neither votes nor counts in a quorum.
  */
 public final class Recovery {
@@ -35,6 +37,7 @@ public final class Recovery {
     private long queryNanos;
     private boolean hasAdoptedTerm;
     private boolean isQuorumLost;
+    private boolean isAwaitingFounding;
     private boolean isFinishing;
 
     public Recovery(RaftGroup group) {
@@ -50,6 +53,18 @@ public final class Recovery {
 
     public boolean isQuorumLost() {
         return isQuorumLost;
+    }
+
+    /** Returns whether every member is empty. Only an operator knows whether the shard is new or has lost all disks. */
+    public boolean isAwaitingFounding() {
+        return isAwaitingFounding;
+    }
+
+    /** Applies an operator's statement that the cluster is new. Has no effect unless {@link #isAwaitingFounding}. */
+    public void foundShard() {
+        if (isAwaitingFounding) {
+            joinFirstElection();
+        }
     }
 
     /** Returns a member whose term is still missing, preferably a suspected one, or {@code NO_NODE}. */
@@ -68,11 +83,12 @@ public final class Recovery {
         if (loop.nowNanos < queryNanos) {
             return;
         }
+        boolean needsOperator = isQuorumLost || isAwaitingFounding;
         queryNanos = loop.nowNanos
-                + (isQuorumLost ? loop.settings.heartbeatNanos() : RETRIES_PER_QUERY * loop.settings.retryNanos());
+                + (needsOperator ? loop.settings.heartbeatNanos() : RETRIES_PER_QUERY * loop.settings.retryNanos());
         observeConfiguration(group.getConfiguration());
         for (int nodeId : configuration.getMembers()) {
-            if ((isQuorumLost ? nodeId != loop.nodeId : isAwaited(nodeId)) && nodeId != group.getLeaderId()) {
+            if ((needsOperator ? nodeId != loop.nodeId : isAwaited(nodeId)) && nodeId != group.getLeaderId()) {
                 sendQuery(nodeId);
             }
         }
@@ -82,7 +98,7 @@ public final class Recovery {
     }
 
     public void sendQuery(int nodeId) {
-        group.sendMessage(nodeId, new RaftMessage.TermQuery(nonce));
+        group.sendMessage(nodeId, new RaftMessage.TermQuery(nonce, group.diskFence.getOwnEpoch()));
     }
 
     public void handleReply(int senderId, RaftMessage.TermReply reply) {
@@ -144,6 +160,7 @@ public final class Recovery {
         if (!hasAdoptedTerm && observed.isNewerThan(configuration)) {
             configuration = observed;
             repliesByNodeId.clear();
+            isAwaitingFounding = false;
             isQuorumLost = false;
             queryNanos = loop.nowNanos;
         }
@@ -151,6 +168,7 @@ public final class Recovery {
 
     /** Runs once every other member has replied. */
     private void evaluateReplies() {
+        isAwaitingFounding = false;
         long newestTerm = Math.max(highestTerm, group.getTerm());
         if (Generations.isLaterGeneration(newestTerm, group.getTerm()) && !group.observeTerm(newestTerm)) {
             return;
@@ -160,25 +178,45 @@ public final class Recovery {
                 && newestTerm == configuration.term()) {
             // No member has campaigned in this generation, so this replica has acknowledged nothing that it could lack.
             // The first election needs every voter, so all of them take this branch before the first commit.
-            group.storage.writeHardState(
-                    hardState.withRemoval(false, configuration).withDiskIdentity(HardState.UNPROVEN));
-            adoptTerm();
+            isQuorumLost = false;
+            isAwaitingFounding = newestTerm == 0 && hardState.isIncomplete();
+            if (!isAwaitingFounding) {
+                joinFirstElection();
+            }
             return;
         }
-        int incompleteWeight = hardState.isIncomplete() ? configuration.getWeight(loop.nodeId) : 0;
+        var incompleteIds = new TreeSet<Integer>();
+        if (hardState.isIncomplete()) {
+            incompleteIds.add(loop.nodeId);
+        }
         for (var entry : repliesByNodeId.entrySet()) {
             RaftMessage.TermReply reply = entry.getValue();
-            if (reply.isIncomplete() || Generations.isLaterGeneration(newestTerm, reply.term())) {
-                incompleteWeight += configuration.getWeight(entry.getKey());
+            if (reply.isIncomplete()
+                    || isFromReplacedDisk(entry.getKey(), reply)
+                    || Generations.isLaterGeneration(newestTerm, reply.term())) {
+                incompleteIds.add(entry.getKey());
             }
         }
-        isQuorumLost = incompleteWeight >= configuration.getQuorumWeight();
+        isQuorumLost = configuration.canCommitAlone(incompleteIds, loop.placement::getSite);
         if (!isQuorumLost) {
             adoptTerm();
         }
     }
 
+    /** The sender may not know yet that its node has recovered on another disk. */
+    private boolean isFromReplacedDisk(int senderId, RaftMessage.TermReply reply) {
+        return reply.diskEpochs().getOrDefault(senderId, DiskEpoch.NONE).recovered()
+                < group.storage.getDiskEpoch(senderId).recovered();
+    }
+
+    private void joinFirstElection() {
+        group.storage.writeHardState(
+                group.storage.getHardState().withRemoval(false, configuration).withDiskIdentity(HardState.UNPROVEN));
+        adoptTerm();
+    }
+
     private void adoptTerm() {
+        isAwaitingFounding = false;
         hasAdoptedTerm = true;
         isQuorumLost = false;
         group.adoptTerm(highestTerm);
@@ -189,6 +227,7 @@ public final class Recovery {
     }
 
     private void writeDiskIdentity() {
+        group.diskFence.recordRecovery();
         group.storage.writeDiskIdentity(loop.storage.getDiskIdentity());
     }
 }

@@ -3,6 +3,9 @@ package wold.raft.log;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import wold.raft.ShardPlacement;
 import wold.runtime.ByteReader;
@@ -18,6 +21,7 @@ import wold.runtime.ByteWriter;
  * @param exchangedVoters empty, or two voters of which one replaces the other. A quorum is then a majority both without
  *     the first and without the second (joint consensus), so it survives the loss of a site that holds the two.
  * @param placementVersion the {@link ShardPlacement#getVersion} that led to it; 0 for the initial configuration
+ * @param diskEpochs what its leader knew, by node id, so that a new member refuses replaced disks too
  */
 public record Configuration(
         long term,
@@ -25,14 +29,15 @@ public record Configuration(
         List<Integer> voters,
         List<Integer> learners,
         List<Integer> exchangedVoters,
-        long placementVersion) {
+        long placementVersion,
+        Map<Integer, DiskEpoch> diskEpochs) {
     public Configuration {
         voters = voters.stream().sorted().toList();
         learners = learners.stream().sorted().toList();
     }
 
     public Configuration(long term, long index, List<Integer> voters, List<Integer> learners) {
-        this(term, index, voters, learners, List.of(), 0);
+        this(term, index, voters, learners, List.of(), 0, Map.of());
     }
 
     public boolean isVoter(int nodeId) {
@@ -70,8 +75,30 @@ public record Configuration(
         return (2 * voters.size() - exchangedVoters.size()) / 2 + 1;
     }
 
+    /**
+     * Returns whether {@code nodeIds} can have committed entries that no other member has seen. Half of the weight
+     * suffices: it is a majority of a next configuration without one voter, unless one site would hold that majority.
+     *
+     * @param getSite returns a negative number for a node of an unknown site
+     */
+    public boolean canCommitAlone(Set<Integer> nodeIds, IntUnaryOperator getSite) {
+        int weight = nodeIds.stream().mapToInt(this::getWeight).sum();
+        int[] sites = nodeIds.stream()
+                .filter(this::isVoter)
+                .mapToInt(getSite::applyAsInt)
+                .distinct()
+                .toArray();
+        boolean isOneSite = sites.length == 1 && sites[0] >= 0;
+        return weight >= getQuorumWeight() - (isOneSite ? 0 : 1);
+    }
+
     public void writeTo(ByteWriter writer) {
         writer.writeVarint(term).writeVarint(index);
+        if (!diskEpochs.isEmpty()) {
+            // An empty list in place of the voters announces the epochs, which data formats 1 and 2 lack.
+            writeNodeIds(writer, List.of());
+            DiskEpoch.writeEpochs(writer, diskEpochs);
+        }
         writeNodeIds(writer, voters);
         writeNodeIds(writer, learners);
         writeNodeIds(writer, exchangedVoters);
@@ -83,13 +110,20 @@ public record Configuration(
     public static Configuration readFrom(ByteReader reader) {
         long term = reader.readVarlong();
         long index = reader.readVarlong();
+        List<Integer> voters = readNodeIds(reader);
+        Map<Integer, DiskEpoch> diskEpochs = Map.of();
+        if (voters.isEmpty()) {
+            diskEpochs = DiskEpoch.readEpochs(reader);
+            voters = readNodeIds(reader);
+        }
         return new Configuration(
                 term,
                 index,
+                voters,
                 readNodeIds(reader),
                 readNodeIds(reader),
-                readNodeIds(reader),
-                index > 0 ? reader.readVarlong() : 0);
+                index > 0 ? reader.readVarlong() : 0,
+                diskEpochs);
     }
 
     private static void writeNodeIds(ByteWriter writer, List<Integer> nodeIds) {

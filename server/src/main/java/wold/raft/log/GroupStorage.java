@@ -1,6 +1,9 @@
 package wold.raft.log;
 
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
@@ -15,6 +18,7 @@ import wold.runtime.ShardStore;
 public final class GroupStorage {
     private static final int HARD_STATE_RECORD = 1;
     private static final int SPAN_RECORD = 2;
+    private static final int DISK_EPOCHS_RECORD = 3;
     private static final int ROW_VERSION = 1;
     private static final byte[] ROW_KEY = new byte[5];
 
@@ -26,6 +30,7 @@ public final class GroupStorage {
     private final CommitWitness witness;
     private final int shard;
     private final RaftLog log;
+    private final Int2ObjectHashMap<DiskEpoch> diskEpochsByNodeId = new Int2ObjectHashMap<>();
     private HardState hardState;
     private long lastBatch;
     /** A committed position that is durable once {@code witnessBatch} is synced, or index 0. */
@@ -83,6 +88,29 @@ public final class GroupStorage {
         writeHardState(hardState.withDiskIdentity(diskIdentity));
     }
 
+    public DiskEpoch getDiskEpoch(int nodeId) {
+        return diskEpochsByNodeId.getOrDefault(nodeId, DiskEpoch.NONE);
+    }
+
+    public Map<Integer, DiskEpoch> copyDiskEpochs() {
+        var copy = new TreeMap<Integer, DiskEpoch>();
+        diskEpochsByNodeId.forEach(copy::put);
+        return copy;
+    }
+
+    /** Ignores the components of {@code epoch} that are not above the recorded ones. */
+    public void raiseDiskEpoch(int nodeId, DiskEpoch epoch) {
+        if (epoch.exceeds(getDiskEpoch(nodeId))) {
+            diskEpochsByNodeId.put(nodeId, epoch.mergeWith(getDiskEpoch(nodeId)));
+            writeDiskEpochs();
+        }
+    }
+
+    public void writeDiskEpochs() {
+        DiskEpoch.writeEpochs(storage.beginRecord(shard).writeByte(DISK_EPOCHS_RECORD), copyDiskEpochs());
+        endRecord();
+    }
+
     /** Passes the position of an earlier call to the witness once it is synced, since a commit can precede the local sync. */
     public void updateWitness(long commitIndex) {
         if (syncQueue.isSynced(witnessBatch)) {
@@ -111,6 +139,8 @@ public final class GroupStorage {
             if (hardState.isRemoved()) {
                 log.reset(0, 0);
             }
+        } else if (format == DISK_EPOCHS_RECORD) {
+            diskEpochsByNodeId.putAll(DiskEpoch.readEpochs(body));
         } else if (format == SPAN_RECORD) {
             long previousIndex = body.readVarlong();
             long previousTerm = body.readVarlong();

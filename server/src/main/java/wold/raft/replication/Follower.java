@@ -74,6 +74,7 @@ public final class Follower {
         if (!acceptLeader(senderId, body.readVarlong())) {
             return;
         }
+        group.diskFence.observeOwnEpoch(body.readVarlong());
         int epoch = body.readVarint();
         round = Math.max(round, body.readVarlong());
         long commitIndex = body.readVarlong();
@@ -112,6 +113,7 @@ public final class Follower {
             group.storage.writeSpan(body.getArray(), spanOffset, body.getPosition() - spanOffset);
             if (log.pollConfigurationChange()) {
                 group.refreshConfiguration();
+                group.diskFence.notifyOutdatedMembers();
             }
         }
         if (endIndex >= matchIndex) {
@@ -151,7 +153,8 @@ public final class Follower {
                 .writeByte((group.isRecovering() ? RaftMessage.RECOVERING_FLAG : 0)
                         | (isBusy ? RaftMessage.BUSY_FLAG : 0)
                         | (loop.isLagging() ? RaftMessage.LAGGING_FLAG : 0)
-                        | (loop.isWarmingUp ? RaftMessage.WARMING_UP_FLAG : 0));
+                        | (loop.isWarmingUp ? RaftMessage.WARMING_UP_FLAG : 0))
+                .writeVarint(group.diskFence.getOwnEpoch());
         loop.outbox.endMessage();
         if (leaderBatch == 0) {
             inferCommit(index);
@@ -219,7 +222,7 @@ public final class Follower {
             membershipQueryNanos = loop.nowNanos;
             for (int nodeId : loop.placement.getDesiredVoters(group.shard)) {
                 if (nodeId != loop.nodeId) {
-                    group.sendMessage(nodeId, new RaftMessage.TermQuery(loop.nonce));
+                    group.sendMessage(nodeId, new RaftMessage.TermQuery(loop.nonce, group.diskFence.getOwnEpoch()));
                 }
             }
         }

@@ -192,7 +192,8 @@ public final class Leader {
                         voters,
                         learners,
                         exchangedVoters,
-                        loop.placement.getVersion())
+                        loop.placement.getVersion(),
+                        group.storage.copyDiskEpochs())
                 .writeTo(loop.beginEntry());
         endEntry(RaftLog.CONFIGURATION, true);
         group.refreshConfiguration();
@@ -282,8 +283,14 @@ public final class Leader {
                     senderId, index, group.shard, writtenIndex);
         }
         long batch = body.readVarlong();
-        member.peer.setLoopCount(body.readVarint());
-        member.recordAcknowledgement(index, body.readVarlong(), body.readByte());
+        int loopCount = body.readVarint();
+        long round = body.readVarlong();
+        int flags = body.readByte();
+        if (!group.diskFence.acceptSender(senderId, body.readVarlong())) {
+            return;
+        }
+        member.peer.setLoopCount(loopCount);
+        member.recordAcknowledgement(index, round, flags);
         if (loop.syncQueue.isSynced(batch)) {
             syncedIndex = Math.max(syncedIndex, index);
         } else {
@@ -461,7 +468,8 @@ public final class Leader {
                                 group.getConfiguration(),
                                 log.getLastIndex(),
                                 true,
-                                false));
+                                false,
+                                group.storage.copyDiskEpochs()));
             }
         });
         learnerQueries.values().removeIf(query -> query.round() <= confirmedRound);

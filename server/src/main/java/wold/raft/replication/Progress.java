@@ -341,6 +341,7 @@ public final class Progress {
         ByteWriter writer = loop.outbox
                 .beginMessage(nodeId, group.shard, RaftMessage.APPEND)
                 .writeVarint(group.getTerm())
+                .writeVarint(group.storage.getDiskEpoch(nodeId).claimed())
                 .writeVarint(epoch)
                 .writeVarint(leader.getSentRound())
                 .writeVarint(group.getCommitIndex())

@@ -6,8 +6,12 @@ import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.DecodingException;
 
-/** The first frame in each direction of a connection. Every protocol version starts it with these fields. */
-record Handshake(int protocolVersion, String clusterId, PeerIdentity sender, int receiverId) {
+/**
+ * The first frame in each direction of a connection. Every protocol version has the fields through {@code receiverId}.
+ *
+ * @param refusal why the sender refuses the receiver, or empty
+ */
+record Handshake(int protocolVersion, String clusterId, PeerIdentity sender, int receiverId, String refusal) {
     static final int MAX_BYTES = 4096;
     private static final int MAGIC = 0x574F4C44;
 
@@ -21,6 +25,7 @@ record Handshake(int protocolVersion, String clusterId, PeerIdentity sender, int
                 .writeBytes(sender.site().getBytes(UTF_8))
                 .writeBytes(sender.address().getBytes(UTF_8))
                 .writeVarint(receiverId)
+                .writeBytes(refusal.getBytes(UTF_8))
                 .toByteArray();
     }
 
@@ -33,7 +38,8 @@ record Handshake(int protocolVersion, String clusterId, PeerIdentity sender, int
                 reader.readVarint(),
                 readText(reader),
                 new PeerIdentity(reader.readVarint(), readText(reader), readText(reader), readText(reader)),
-                reader.readVarint());
+                reader.readVarint(),
+                reader.hasRemaining() ? readText(reader) : "");
     }
 
     private static String readText(ByteReader reader) {

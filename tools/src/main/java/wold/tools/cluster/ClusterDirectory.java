@@ -23,6 +23,8 @@ import wold.transport.netty.HostAndPort;
 public final class ClusterDirectory {
     static final String CONFIG_FILE = "cluster.toml";
     static final String FOUNDERS_FILE = "founders.txt";
+    private static final String FOUNDING_PENDING_FILE = "founding-pending";
+    private static final String GENERATION_FILE = "recovery-generation";
     private static final String REGION = "us-east-1";
     private static final int MAX_SEED_COUNT = 9;
 
@@ -78,6 +80,7 @@ public final class ClusterDirectory {
             throw new CommandException(path + " has a cluster.toml but no cluster.json; use an empty directory");
         }
         PrivateFiles.writeText(path.resolve(FOUNDERS_FILE), FoundersFile.formatText(founders));
+        PrivateFiles.writeText(path.resolve(FOUNDING_PENDING_FILE), "`wold cluster found` deletes this file.\n");
         String clusterId = UUID.randomUUID().toString();
         AccessKey key = new AccessKey(file.accessKeyId(), file.secretAccessKey(), true, true);
         PrivateFiles.writeText(
@@ -96,6 +99,44 @@ public final class ClusterDirectory {
                         isolationFile)));
         if (file.caFile() != null) {
             CertificateAuthority.createAuthority(path, clusterId);
+        }
+    }
+
+    public boolean isFoundingPending() {
+        return Files.exists(path.resolve(FOUNDING_PENDING_FILE));
+    }
+
+    void recordFounding() {
+        try {
+            Files.deleteIfExists(path.resolve(FOUNDING_PENDING_FILE));
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot delete " + path.resolve(FOUNDING_PENDING_FILE), exception);
+        }
+        syncDirectory();
+    }
+
+    /** Returns the generation of the latest {@code cluster recover}, or 0. */
+    int readUsedGeneration() {
+        Path file = path.resolve(GENERATION_FILE);
+        try {
+            return Files.exists(file)
+                    ? Integer.parseInt(PrivateFiles.readText(file).strip())
+                    : 0;
+        } catch (NumberFormatException exception) {
+            throw new CommandException(file + " does not contain an integer", exception);
+        }
+    }
+
+    void recordUsedGeneration(int generation) {
+        PrivateFiles.writeText(path.resolve(GENERATION_FILE), generation + "\n");
+        syncDirectory();
+    }
+
+    private void syncDirectory() {
+        try (var channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot sync " + path, exception);
         }
     }
 

@@ -28,9 +28,11 @@ public final class DisasterRecovery {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
+    private final ClusterDirectory directory;
     private final AdminClient client;
 
-    public DisasterRecovery(AdminClient client) {
+    public DisasterRecovery(ClusterDirectory directory, AdminClient client) {
+        this.directory = directory;
         this.client = client;
     }
 
@@ -48,6 +50,9 @@ public final class DisasterRecovery {
                         .filter(order -> shards.contains(order.shard()))
                         .toList(),
                 second.emptyShards().stream().filter(shards::contains).toList(),
+                second.erasedReplicas().stream()
+                        .filter(replica -> shards.contains(replica.shard()))
+                        .toList(),
                 Set.of());
     }
 
@@ -60,6 +65,12 @@ public final class DisasterRecovery {
                         ResetOrder::sourceId, Collectors.mapping(ResetOrder::shard, Collectors.toList())))
                 .forEach((sourceId, shards) -> text.append("  Restart from the data of %s: %s\n"
                         .formatted(getNodeName(sourceId), ClusterStatus.formatShards(shards))));
+        plan.erasedReplicas().stream()
+                .collect(Collectors.groupingBy(
+                        ReplicaInventory.Replica::nodeId,
+                        Collectors.mapping(ReplicaInventory.Replica::shard, Collectors.toList())))
+                .forEach((nodeId, shards) -> text.append("  Replace the data of %s: %s\n"
+                        .formatted(getNodeName(nodeId), ClusterStatus.formatShards(shards))));
         if (!emptyShards.isEmpty()) {
             text.append("  Restart EMPTY, because no data survives: %s\n"
                     .formatted(ClusterStatus.formatShards(plan.emptyShards())));
@@ -75,6 +86,7 @@ public final class DisasterRecovery {
 
     /** Returns once every shard serves. After an interruption, create and execute a new plan. */
     public void executePlan(ResetPlan plan) {
+        plan.orders().stream().mapToInt(ResetOrder::generation).max().ifPresent(directory::recordUsedGeneration);
         // No other replica is erased before the source has synced its new generation.
         waitUntil(
                 RESET_TIMEOUT,
@@ -97,7 +109,11 @@ public final class DisasterRecovery {
         if (inventories.isEmpty()) {
             throw new CommandException("no node answers");
         }
-        ResetPlan plan = ResetPlan.createPlan(inventories);
+        List<Integer> deployedIds = client.getClusterFile().nodes().stream()
+                .filter(node -> !node.gatewayOnly())
+                .map(ClusterFile.Node::id)
+                .toList();
+        ResetPlan plan = ResetPlan.createPlan(inventories, deployedIds, directory.readUsedGeneration());
         if (!plan.missingNodeIds().isEmpty()) {
             throw new CommandException("nodes "
                     + plan.missingNodeIds().stream().map(this::getNodeName).toList()

@@ -107,7 +107,7 @@ public final class LocalCluster implements AutoCloseable {
         return getProcess(getClusterFile().getNode(name)).isRunning();
     }
 
-    /** Heals the network, starts every node that is not running, and waits as {@link #start} does. */
+    /** Heals the network, starts every node that is not running, founds a new cluster, and waits as {@link #start} does. */
     public void startNodes(boolean trustDisk) {
         endIsolation();
         List<ClusterFile.Node> stoppedNodes = getClusterFile().nodes().stream()
@@ -115,6 +115,10 @@ public final class LocalCluster implements AutoCloseable {
                 .toList();
         try {
             stoppedNodes.forEach(node -> launchNode(node.name(), trustDisk));
+            if (directory.isFoundingPending()) {
+                new ClusterFounding(directory)
+                        .foundCluster(() -> getClusterFile().nodes().forEach(this::checkRunning));
+            }
             waitUntilServing();
         } catch (RuntimeException exception) {
             stoppedNodes.forEach(node -> killNode(node.name()));

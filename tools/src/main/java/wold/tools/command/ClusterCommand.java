@@ -9,6 +9,7 @@ import picocli.CommandLine.Parameters;
 import wold.node.ResetPlan;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterDirectory;
+import wold.tools.cluster.ClusterFounding;
 import wold.tools.cluster.ClusterStatus;
 import wold.tools.cluster.DisasterRecovery;
 import wold.tools.cluster.LocalCluster;
@@ -17,7 +18,7 @@ import wold.tools.cluster.MembershipCommands;
 @Command(
         name = "cluster",
         description =
-                "Run a three-site cluster on this machine; status, remove-node and recover also serve a deployed one.",
+                "Run a three-site cluster on this machine; found, status, remove-node and recover also serve a deployed one.",
         subcommands = ClusterStartCommand.class)
 public final class ClusterCommand {
     /** Exit code 2 denotes a usage error. */
@@ -30,6 +31,14 @@ public final class ClusterCommand {
         LocalCluster openCluster() {
             return LocalCluster.open(path);
         }
+    }
+
+    @Command(
+            name = "found",
+            description = "Make a newly deployed cluster serve, once all of its nodes run. Needed once.")
+    void foundCluster(@Mixin DirectoryOption directory) {
+        new ClusterFounding(new ClusterDirectory(directory.path)).foundCluster(() -> {});
+        System.out.println("Founded the cluster.");
     }
 
     @Command(name = "stop", description = "Stop every node. The data stays.")
@@ -100,7 +109,7 @@ public final class ClusterCommand {
                             description = "Without it, only print what may be lost, and exit with 1.")
                     boolean acceptsDataLoss) {
         try (AdminClient client = new AdminClient(new ClusterDirectory(directory.path).readClusterFile())) {
-            var recovery = new DisasterRecovery(client);
+            var recovery = new DisasterRecovery(new ClusterDirectory(directory.path), client);
             ResetPlan plan = recovery.createPlan();
             if (plan.orders().isEmpty()) {
                 System.out.println("No shard needs a recovery. Nothing was changed.");

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import wold.node.ResetPlan;
 import wold.node.config.NodeConfig;
+import wold.raft.ResetOrder;
 import wold.tools.Main;
 
 /** Real node processes whose data directories are replaced. */
@@ -67,7 +68,10 @@ class DisasterRecoveryTest {
         swapDisks("empty", "original", "a0", "b0", "c0");
         cluster.waitUntilServing();
         assertThat(countItems("orders")).isEqualTo(2 * COMMIT_COUNT);
-        assertThat(new DisasterRecovery(client).createPlan().orders()).isEmpty();
+        assertThat(new DisasterRecovery(new ClusterDirectory(directory), client)
+                        .createPlan()
+                        .orders())
+                .isEmpty();
     }
 
     @Test
@@ -108,7 +112,7 @@ class DisasterRecoveryTest {
         createTable("refunds");
         commitTransactions("orders", "lost");
         swapDisks("original", null, "a0", "b0");
-        var recovery = new DisasterRecovery(client);
+        var recovery = new DisasterRecovery(new ClusterDirectory(directory), client);
         assertThatThrownBy(recovery::createPlan).hasMessageContaining("c0");
 
         cluster.startNode("c0");
@@ -130,6 +134,24 @@ class DisasterRecoveryTest {
         assertThat(countItems("orders")).isEqualTo(2 * COMMIT_COUNT);
         assertThatThrownBy(() -> countItems("refunds")).hasMessageContaining("ResourceNotFoundException");
         assertThat(countItems("invoices")).isEqualTo(2 * COMMIT_COUNT);
+    }
+
+    @Test
+    void neitherFoundsTheClusterAgainNorReusesAGenerationAfterAllStateIsLost() throws IOException {
+        var recovery = new DisasterRecovery(new ClusterDirectory(directory), client);
+        for (int expectedGeneration = 1; expectedGeneration <= 2; expectedGeneration++) {
+            cluster.stop();
+            for (String name : List.of("a0", "b0", "c0")) {
+                Files.delete(NodeConfig.readFile(cluster.getConfigFile(name)).getWitnessFile());
+            }
+            swapDisks("lost-" + expectedGeneration, null, "a0", "b0", "c0");
+            waitForOutage("a0 is empty, as are the other replicas");
+            assertThatThrownBy(() -> new ClusterFounding(new ClusterDirectory(directory)).foundCluster(() -> {}))
+                    .hasMessageContaining("has been founded already");
+            ResetPlan plan = recovery.createPlan();
+            assertThat(plan.orders()).extracting(ResetOrder::generation).containsOnly(expectedGeneration);
+            recovery.executePlan(plan);
+        }
     }
 
     /** Kills the nodes, and starts them on the directory {@code sourceName}, or on none if that is null. */

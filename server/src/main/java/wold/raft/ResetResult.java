@@ -1,0 +1,26 @@
+package wold.raft;
+
+/** What a node has done with a {@link ResetOrder}. Every value after {@link #PENDING} is a refusal. */
+public enum ResetResult {
+    APPLIED("the order's effect is durable"),
+    PENDING("the order must be repeated"),
+    MEMBER_UNREACHABLE("a member that may hold commits does not answer"),
+    MAJORITY_INTACT("a majority of its voters has intact disks"),
+    SOURCE_BEHIND("another member has a longer log than SourceId"),
+    GENERATION_USED("a member has already reached Generation"),
+    SOURCE_NOT_RESET("SourceId has not applied the order");
+
+    private final String description;
+
+    ResetResult(String description) {
+        this.description = description;
+    }
+
+    public String getDescription() {
+        return description;
+    }
+
+    public boolean isRefusal() {
+        return this != APPLIED && this != PENDING;
+    }
+}

@@ -1,0 +1,62 @@
+package wold.tools.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import wold.node.monitoring.NodeReport;
+
+/** Real node processes that start with the id of another node, or the data directory of another cluster. */
+class NodeIdentityClusterTest {
+    private static final LocalClusterOptions OPTIONS = LocalClusterOptions.DEFAULT
+            .withNodesPerSite(1)
+            .withLoopCount(1)
+            .withMemoryMib(512)
+            .withShardCount(4)
+            .withProfile(NetworkProfile.NONE);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void refusesTheDataDirectoryOfAClusterWithTheSameFounders(@TempDir Path otherDirectory) throws IOException {
+        LocalClusterOptions options = OPTIONS.withBasePort(FreePorts.findRange(6));
+        try (LocalCluster other = LocalCluster.create(otherDirectory, options)) {
+            other.startNode("a0");
+        }
+        try (LocalCluster cluster = LocalCluster.create(directory, options)) {
+            Files.move(otherDirectory.resolve("a0/data"), directory.resolve("a0/data"));
+            assertThatThrownBy(() -> cluster.startNode("a0"))
+                    .hasMessageContaining("the data directory belongs to cluster_id=");
+        }
+    }
+
+    @Test
+    void refusesAPeerWithTheIdOfAnotherMember() throws IOException {
+        try (LocalCluster cluster = LocalCluster.start(directory, OPTIONS.withBasePort(FreePorts.findRange(8)));
+                AdminClient client = new AdminClient(cluster.getClusterFile())) {
+            cluster.addNode("b");
+LocalClusterTest.waitForStatus(cluster, status -> status.listReports().size() == 4 && status.listReports().stream().map(NodeReport::mapVersion).distinct().count() == 1);
+cluster.killNode("b1");
+            Path configFile = cluster.getConfigFile("b1");
+            Files.writeString(configFile, Files.readString(configFile).replace("site = \"b\"", "site = \"a\""));
+            Files.move(directory.resolve("b1/data"), directory.resolve("b1/original"));
+            cluster.startNode("b1");
+            assertThat(Polling.waitUntil(
+                            Duration.ofMinutes(1),
+                            Duration.ofMillis(100),
+                            () -> PrivateFiles.readText(cluster.getLogFile("b1"))
+                                    .contains("refuses this node: id=4 belongs to the node with name=b1, site=b, not to name=b1, site=a")))
+                    .isTrue();
+            NodeReport report =
+                    client.fetchReport(cluster.getClusterFile().getNode("b1"), "DescribeNode", NodeReport.class);
+            assertThat(report.replicaCount()).isZero();
+            assertThat(report.mapVersion()).isZero();
+        }
+    }
+}
