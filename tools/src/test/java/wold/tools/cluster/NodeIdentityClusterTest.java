@@ -41,17 +41,26 @@ class NodeIdentityClusterTest {
         try (LocalCluster cluster = LocalCluster.start(directory, OPTIONS.withBasePort(FreePorts.findRange(8)));
                 AdminClient client = new AdminClient(cluster.getClusterFile())) {
             cluster.addNode("b");
-LocalClusterTest.waitForStatus(cluster, status -> status.listReports().size() == 4 && status.listReports().stream().map(NodeReport::mapVersion).distinct().count() == 1);
-cluster.killNode("b1");
+            LocalClusterTest.waitForStatus(
+                    cluster,
+                    status -> status.listReports().size() == 4
+                            && status.listReports().stream()
+                                            .map(NodeReport::mapVersion)
+                                            .distinct()
+                                            .count()
+                                    == 1);
+            cluster.killNode("b1");
             Path configFile = cluster.getConfigFile("b1");
             Files.writeString(configFile, Files.readString(configFile).replace("site = \"b\"", "site = \"a\""));
             Files.move(directory.resolve("b1/data"), directory.resolve("b1/original"));
             cluster.startNode("b1");
-            assertThat(Polling.waitUntil(
-                            Duration.ofMinutes(1),
-                            Duration.ofMillis(100),
-                            () -> PrivateFiles.readText(cluster.getLogFile("b1"))
-                                    .contains("refuses this node: id=4 belongs to the node with name=b1, site=b, not to name=b1, site=a")))
+            assertThat(
+                            Polling.waitUntil(
+                                    Duration.ofMinutes(1),
+                                    Duration.ofMillis(100),
+                                    () -> PrivateFiles.readText(cluster.getLogFile("b1"))
+                                            .contains(
+                                                    "refuses this node: id=4 belongs to the node with name=b1, site=b, not to name=b1, site=a")))
                     .isTrue();
             NodeReport report =
                     client.fetchReport(cluster.getClusterFile().getNode("b1"), "DescribeNode", NodeReport.class);
