@@ -8,9 +8,11 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import wold.expression.WritePrograms;
 import wold.gateway.http.Response;
 import wold.gateway.json.Json;
 import wold.gateway.json.JsonReader;
+import wold.item.KeySchema;
 import wold.item.ValidationException;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Result;
@@ -38,7 +40,8 @@ final class BatchWriteRequest implements Runnable {
     /** A result that the list of unprocessed items cannot express. */
     private @Nullable Result failure;
 
-    private record Entry(String tableName, WriteKind kind, ItemWrite write) {}
+    /** The program has the only copy of a put's item. */
+    private record Entry(String tableName, KeySchema schema, Operation operation) {}
 
     BatchWriteRequest(Call call) {
         this.call = call;
@@ -55,8 +58,7 @@ final class BatchWriteRequest implements Runnable {
         if (entries.isEmpty()) {
             throw new ValidationException("The requestItems parameter is required for BatchWriteItem");
         }
-        Parameters.requireDistinctKeys(
-                entries, entry -> entry.write().operation().key(), DUPLICATE_KEY);
+        Parameters.requireDistinctKeys(entries, entry -> entry.operation().key(), DUPLICATE_KEY);
     }
 
     private void readTables(JsonReader json) {
@@ -81,14 +83,15 @@ final class BatchWriteRequest implements Runnable {
                     };
                     Parameters parameters = Parameters.readObject(json, kind == WriteKind.PUT ? PUT : DELETE);
                     parameters.tableName = tableName;
-                    return new Entry(tableName, kind, ItemWrite.compile(call.getContext(), kind, parameters, 1));
+                    ItemWrite write = ItemWrite.compile(call.getContext(), kind, parameters, 1);
+                    return new Entry(tableName, write.schema(), write.operation());
                 });
     }
 
     @Override
     public void run() {
         for (Entry entry : entries) {
-            Operation operation = entry.write().operation();
+            Operation operation = entry.operation();
             call.getDatabase()
                     .writeItem(call.createRequestId(operation.key()), operation, result -> handleResult(entry, result));
         }
@@ -103,7 +106,7 @@ final class BatchWriteRequest implements Runnable {
             refusalCount += refused ? 1 : 0;
             hasUnrecordedRefusal |= refused && !Call.isTableDeleted(result);
         } else if (result instanceof Result.Written written) {
-            capacity.addUnits(entry.write().schema(), written.writeUnits());
+            capacity.addUnits(entry.schema(), written.writeUnits());
         } else if (!(failure instanceof Result.Unknown)) {
             failure = result;
         }
@@ -133,10 +136,15 @@ final class BatchWriteRequest implements Runnable {
         unprocessedByTable.forEach((tableName, unprocessed) -> {
             json.writeArrayPropertyStart(tableName);
             for (Entry entry : unprocessed) {
-                boolean put = entry.kind() == WriteKind.PUT;
-                json.writeStartObject().writeObjectPropertyStart(put ? "PutRequest" : "DeleteRequest");
+                byte[] item = WritePrograms.findPutItem(entry.operation().program());
+                json.writeStartObject().writeObjectPropertyStart(item == null ? "DeleteRequest" : "PutRequest");
+                Json.writeItemMember(json, "Item", item);
                 Json.writeItemMember(
-                        json, put ? "Item" : "Key", entry.write().action().getAttributes());
+                        json,
+                        "Key",
+                        item == null
+                                ? entry.schema().decodeKey(entry.operation().key())
+                                : null);
                 json.writeEndObject().writeEndObject();
             }
             json.writeEndArray();

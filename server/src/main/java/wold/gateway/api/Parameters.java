@@ -93,9 +93,8 @@ final class Parameters {
     /** An encoded list of strings. If not null, {@link #projection} is its translation. */
     byte @Nullable [] attributesToGet;
 
-    /** Emptied after the translation, because it is many times larger than the request. */
-    @Nullable
-    LegacyParameters legacy;
+    /** Null again after the translation, because it is many times larger than the request. */
+    private @Nullable LegacyParameters legacy;
 
     /** Reads the current object, which may have only the {@code allowed} members. */
     static Parameters readObject(JsonReader json, Set<Parameter> allowed) {
@@ -110,7 +109,7 @@ final class Parameters {
         requireValidMembers(json, parameters.tableName);
         if (parameters.legacy != null) {
             parameters.legacy.translateInto(parameters, listParameters(presentBits));
-            parameters.legacy = new LegacyParameters();
+            parameters.legacy = null;
         }
         return parameters;
     }

@@ -47,7 +47,8 @@ final class RangeRequest {
                     "Must specify the AttributesToGet or ProjectionExpression when choosing to get SPECIFIC_ATTRIBUTES");
         }
         if (select != null && select != Parameters.Select.SPECIFIC_ATTRIBUTES && parameters.projection != null) {
-            Parameter projection = parameters.legacy == null ? Parameter.PROJECTION : Parameter.ATTRIBUTES_TO_GET;
+            Parameter projection =
+                    parameters.attributesToGet == null ? Parameter.PROJECTION : Parameter.ATTRIBUTES_TO_GET;
             throw new ValidationException("Cannot specify the " + projection.getMemberName() + " when choosing to get "
                     + (select == Parameters.Select.COUNT ? "only the Count" : select));
         }
@@ -157,7 +158,7 @@ final class RangeRequest {
         int scannedCount = filtered.scannedCount();
         if (parameters.select != Parameters.Select.COUNT) {
             json.writeArrayPropertyStart("Items");
-            matches.forEach(item -> Json.writeItem(json, plan.projectItem(item)));
+            matches.stream().map(plan.createProjector()).forEach(item -> Json.writeItem(json, item));
             json.writeEndArray();
         }
         json.writeNumberProperty("Count", matches.size()).writeNumberProperty("ScannedCount", scannedCount);
