@@ -16,6 +16,7 @@ import wold.gateway.api.JsonResponses;
 import wold.gateway.api.RequestDigests;
 import wold.gateway.http.Response;
 import wold.gateway.json.Json;
+import wold.gateway.json.JsonDocument;
 import wold.item.Digest;
 import wold.item.KeyLayout;
 import wold.item.TableDefinition;
@@ -30,7 +31,7 @@ import wold.transaction.snapshot.SnapshotClient;
 import wold.transaction.snapshot.SnapshotResult;
 import wold.transaction.snapshot.SnapshotResult.Failure;
 
-/** CreateSnapshot, ReadSnapshot and ReleaseSnapshot on one loop. docs/backup.md describes their members. */
+/** The snapshot operations on one loop. docs/backup.md describes their members. */
 public final class SnapshotApi {
     public static final int MAX_LEASE_SECONDS = 3600;
 
@@ -48,7 +49,10 @@ public final class SnapshotApi {
             @Nullable Integer epoch,
             @Nullable String tableName,
             @Nullable Integer shard,
-            byte @Nullable [] nextToken) {}
+            byte @Nullable [] nextToken,
+            @Nullable Integer maxResponseBytes) {}
+
+    private record DescribeRequest(@Nullable String clientRequestToken) {}
 
     private record ReleaseRequest(
             @Nullable String clientRequestToken, @Nullable Integer shard) {}
@@ -68,6 +72,7 @@ public final class SnapshotApi {
     public Map<String, AdminOperation> createOperations() {
         return Map.of(
                 "CreateSnapshot", createOperation(CreateRequest.class, this::createSnapshot),
+                "DescribeSnapshot", createOperation(DescribeRequest.class, this::describeSnapshot),
                 "ReadSnapshot", createOperation(ReadRequest.class, this::readSnapshot),
                 "ReleaseSnapshot", createOperation(ReleaseRequest.class, this::releaseSnapshot));
     }
@@ -91,6 +96,11 @@ public final class SnapshotApi {
                 result -> callback.accept(createResponse(result)));
     }
 
+    private void describeSnapshot(DescribeRequest request, Consumer<Response> callback) {
+        client.describeSnapshot(
+                digestToken(request.clientRequestToken()), result -> callback.accept(createResponse(result)));
+    }
+
     private void releaseSnapshot(ReleaseRequest request, Consumer<Response> callback) {
         client.releaseShards(
                 digestToken(request.clientRequestToken()),
@@ -103,7 +113,11 @@ public final class SnapshotApi {
         int epoch = requireRange(request.epoch(), "Epoch", 1, Integer.MAX_VALUE);
         int shard = requireShard(request.shard());
         String tableName = requireMember(request.tableName(), "TableName");
-        Runnable read = () -> readPage(epoch, catalog.getTable(tableName), shard, request.nextToken(), callback);
+        Integer maxBytes = request.maxResponseBytes() == null
+                ? null
+                : requireRange(request.maxResponseBytes(), "MaxResponseBytes", 1, Integer.MAX_VALUE);
+        Runnable read =
+                () -> readPage(epoch, catalog.getTable(tableName), shard, request.nextToken(), maxBytes, callback);
         if (catalog.getTable(tableName) != null) {
             read.run();
             return;
@@ -122,6 +136,7 @@ public final class SnapshotApi {
             @Nullable TableDefinition table,
             int shard,
             byte @Nullable [] nextKey,
+            @Nullable Integer maxBytes,
             Consumer<Response> callback) {
         if (table == null) {
             callback.accept(createResponse(Failure.TABLE_DELETED));
@@ -143,7 +158,10 @@ public final class SnapshotApi {
             client.readPage(
                     epoch, nextKey == null ? range : new KeyRange(nextKey, range.end()), MAX_PAGE_ROWS, result -> {
                         runningReadCount--;
-                        callback.accept(createResponse(result));
+                        callback.accept(
+                                result instanceof SnapshotResult.Page page
+                                        ? createPageResponse(page, maxBytes)
+                                        : createResponse(result));
                     });
         }
     }
@@ -155,9 +173,12 @@ public final class SnapshotApi {
                         200,
                         Json.writeObject(json -> json.writeNumberProperty("Epoch", created.epoch())
                                 .writeNumberProperty("ShardCount", client.getShardCount())));
+            case SnapshotResult.Described described ->
+                JsonResponses.createResponse(
+                        200,
+                        Json.writeObject(json -> json.writeBooleanProperty("HasCut", described.hasCut())
+                                .writeNumberProperty("LeaseSeconds", described.leaseMillis() / 1000)));
             case SnapshotResult.Released _ -> Response.EMPTY_JSON;
-            case SnapshotResult.Page page ->
-                JsonResponses.createResponse(200, Json.writeObject(json -> writePage(json, page)));
             case Failure.UNAVAILABLE ->
                 ApiError.UNAVAILABLE.toResponse(
                         "A shard did not answer, or this site's replica has not reached the snapshot");
@@ -165,9 +186,23 @@ public final class SnapshotApi {
             case Failure.CLOSED ->
                 ApiError.RESOURCE_NOT_FOUND.toResponse("The snapshot was released, or its lease has ended");
             case Failure.TABLE_DELETED -> ApiError.RESOURCE_NOT_FOUND.toResponse("The table does not exist");
-            case SnapshotResult.ShardStatus _, SnapshotResult.NotLeader _ ->
+            case SnapshotResult.Page _, SnapshotResult.ShardStatus _, SnapshotResult.NotLeader _ ->
                 throw Invariants.createViolation("no call answers with result=%s", result);
         };
+    }
+
+    private static Response createPageResponse(SnapshotResult.Page page, @Nullable Integer maxBytes) {
+        JsonDocument document = Json.writeObject(json -> writePage(json, page));
+        if (maxBytes != null) {
+            long byteCount = 0;
+            for (byte[] chunk : document) {
+                byteCount += chunk.length;
+                if (byteCount > maxBytes) {
+                    return ApiError.LIMIT_EXCEEDED.toResponse("The page exceeds MaxResponseBytes=" + maxBytes);
+                }
+            }
+        }
+        return JsonResponses.createResponse(200, document);
     }
 
     private static void writePage(JsonGenerator json, SnapshotResult.Page page) {

@@ -45,6 +45,17 @@ public final class SnapshotClient {
         });
     }
 
+    /** Answers Described or a Failure. */
+    public void describeSnapshot(Digest token, Consumer<SnapshotResult> callback) {
+        callAllShards(new SnapshotRequest.Describe(), _ -> true, callback, states -> {
+            List<SnapshotState> own =
+                    states.stream().filter(state -> state.token().equals(token)).toList();
+            callback.accept(new SnapshotResult.Described(
+                    own.stream().anyMatch(state -> state.phase().hasReached(Phase.CUT)),
+                    own.stream().mapToInt(SnapshotState::leaseMillis).min().orElse(0)));
+        });
+    }
+
     /** Reads the first page of {@code range}, which lies in one table and shard. Answers Page or a Failure. */
     public void readPage(int epoch, KeyRange range, int maxRows, Consumer<SnapshotResult> callback) {
         int shard = KeyLayout.getShard(range.start(), getShardCount());

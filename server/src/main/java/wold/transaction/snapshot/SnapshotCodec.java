@@ -13,7 +13,8 @@ final class SnapshotCodec {
         RENEW,
         ADVANCE,
         RELEASE,
-        READ
+        READ,
+        DESCRIBE
     }
 
     private enum ResultType {
@@ -29,6 +30,7 @@ final class SnapshotCodec {
         switch (request) {
             case SnapshotRequest.Renew renew ->
                 FieldCodec.writeDigest(writeEnum(writer, RequestType.RENEW), renew.token());
+            case SnapshotRequest.Describe _ -> writeEnum(writer, RequestType.DESCRIBE);
             case SnapshotRequest.Advance advance -> advance.target().writeTo(writeEnum(writer, RequestType.ADVANCE));
             case SnapshotRequest.Release release ->
                 FieldCodec.writeDigest(writeEnum(writer, RequestType.RELEASE), release.token());
@@ -44,6 +46,7 @@ final class SnapshotCodec {
     static SnapshotRequest readRequest(ByteReader reader) {
         return switch (reader.readEnum(RequestType.values())) {
             case RENEW -> new SnapshotRequest.Renew(FieldCodec.readDigest(reader));
+            case DESCRIBE -> new SnapshotRequest.Describe();
             case ADVANCE -> new SnapshotRequest.Advance(SnapshotState.readFrom(reader));
             case RELEASE -> new SnapshotRequest.Release(FieldCodec.readDigest(reader));
             case READ ->
@@ -63,7 +66,7 @@ final class SnapshotCodec {
             case SnapshotResult.NotLeader notLeader ->
                 writeEnum(writer, ResultType.NOT_LEADER).writeVarint(notLeader.leaderId());
             case SnapshotResult.Failure failure -> writeEnum(writeEnum(writer, ResultType.FAILURE), failure);
-            case SnapshotResult.Created _, SnapshotResult.Released _ ->
+            case SnapshotResult.Created _, SnapshotResult.Described _, SnapshotResult.Released _ ->
                 throw Invariants.createViolation("no shard answers with result=%s", result);
         }
     }

@@ -71,11 +71,16 @@ public final class SnapshotHost implements MessageHandler {
             return;
         }
         switch (request) {
+            case SnapshotRequest.Describe _ -> {}
             case SnapshotRequest.Renew renew -> leader.snapshot.renewLease(renew.token());
             case SnapshotRequest.Advance advance -> leader.snapshot.advancePhase(advance.target());
             case SnapshotRequest.Release release -> leader.snapshot.releaseSnapshot(release.token());
         }
         var status = new SnapshotResult.ShardStatus(leader.snapshot.getState());
-        leader.awaitCommit(() -> sendReply.accept(status));
+        if (request instanceof SnapshotRequest.Describe) {
+            leader.awaitConfirmation(() -> sendReply.accept(status));
+        } else {
+            leader.awaitCommit(() -> sendReply.accept(status));
+        }
     }
 }

@@ -11,6 +11,9 @@ sealed interface SnapshotRequest {
 
     record Renew(Digest token) implements LeaderRequest {}
 
+    /** Changes nothing. The leader confirms its term, so the answer is not older than the request. */
+    record Describe() implements LeaderRequest {}
+
     record Advance(SnapshotState target) implements LeaderRequest {}
 
     record Release(Digest token) implements LeaderRequest {}

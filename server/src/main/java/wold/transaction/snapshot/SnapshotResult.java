@@ -9,6 +9,14 @@ public sealed interface SnapshotResult {
     /** Every shard has committed the snapshot, and its lease is renewed. */
     record Created(int epoch) implements SnapshotResult {}
 
+    /**
+     * The progress of the snapshot of a token.
+     *
+     * @param hasCut false if no shard had cut its log for the token when the call started
+     * @param leaseMillis the lease that the snapshot's creator chose, or 0 if there is no such snapshot
+     */
+    record Described(boolean hasCut, int leaseMillis) implements SnapshotResult {}
+
     record Released() implements SnapshotResult {}
 
     /**

@@ -3,43 +3,26 @@ package wold.tools.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.errorprone.annotations.FormatMethod;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.GZIPOutputStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import wold.api.SmallCluster;
-import wold.tools.Main;
-import wold.tools.cluster.AdminClient;
-import wold.tools.cluster.ClusterFile;
 import wold.tools.cluster.LocalCluster;
-import wold.tools.cluster.NetworkProfile;
 
 /** Runs both commands against real nodes. Asserts on contents and messages, never on speed. */
-@Timeout(300)
-class BackupRestoreTest {
+class BackupRestoreTest extends BackupTestBase {
     private static final String BENCH =
             "bench --cluster %s --rate %d --seconds %d --warmup-seconds 0 --members 2000 --load-concurrency 128";
 
@@ -48,42 +31,6 @@ class BackupRestoreTest {
             "z":{"NULL":true},"ss":{"SS":["a","b"]},"ns":{"NS":["1","2"]},"bs":{"BS":["AA=="]},\
             "l":{"L":[{"M":{"e":{"S":""}}}]},"large":{"S":"%s"}}\
             """.formatted("x".repeat(390_000));
-
-    private static LocalCluster cluster;
-    private static AdminClient client;
-
-    @TempDir
-    Path directory;
-
-    private record Run(int exitCode, String output) {
-        String requireSuccess() {
-            assertThat(exitCode).as(output).isZero();
-            return output;
-        }
-
-        String requireFailure() {
-            assertThat(exitCode).as(output).isOne();
-            assertThat(output).doesNotContain("\tat ");
-            return output;
-        }
-    }
-
-    @BeforeAll
-    static void startCluster(@TempDir Path clusterDirectory) {
-        cluster = LocalCluster.start(
-                clusterDirectory,
-                SmallCluster.createOptions()
-                        .withProfile(NetworkProfile.NONE)
-                        .withShardCount(5)
-                        .withTls(true));
-        client = new AdminClient(ClusterFile.read(cluster.getClusterFilePath()));
-    }
-
-    @AfterAll
-    static void stopCluster() {
-        client.close();
-        cluster.close();
-    }
 
     @Test
     void passesTheAuditAfterABackupUnderTrafficWithAKilledLeader() throws Exception {
@@ -190,16 +137,23 @@ class BackupRestoreTest {
         Process restore =
                 startRestore(backup, "--table resumed:resumed_copy --concurrency 1 --max-mib-per-second 0.01");
         try {
-            // The state has two items before the first file is loaded.
+            // Unlike the key of a batch, that of a loaded file ends with the file's index.
             while (restore.isAlive()
-                    && (!listTables().contains("resumed_copy")
-                            || scanTable("resumed_copy.restoring").size() < 3)) {
+                    && (!listTables().contains("resumed_copy.restoring")
+                            || scanTable("resumed_copy.restoring").stream()
+                                    .noneMatch(item -> item.at("/wold_restore_key/S")
+                                            .asString()
+                                            .matches("resumed_copy[^/]+/\\d+")))) {
                 Thread.sleep(50);
             }
         } finally {
             restore.destroyForcibly().waitFor();
         }
-        assertThat(scanTable("resumed_copy")).hasSizeBetween(1, 2999);
+        assertThat(scanTable(listTables().stream()
+                        .filter(name -> name.startsWith("resumed_copy.restoring-"))
+                        .findFirst()
+                        .orElseThrow()))
+                .hasSizeBetween(1, 2999);
         assertThat(runImport(writeExport("other", List.of()), "--table other:resumed_copy")
                         .requireFailure())
                 .contains("incomplete restore from another backup");
@@ -256,93 +210,23 @@ class BackupRestoreTest {
                 .contains("another item with key");
     }
 
-    /** Half of the items share a partition key, so that one shard has several pages. */
-    private static List<String> createItems(int count) {
-        return IntStream.range(0, count)
-                .mapToObj(
-                        index -> "{\"id\":{\"S\":\"m%d\"},\"rank\":{\"N\":\"%d\"}}".formatted(index % 2 * index, index))
-                .toList();
-    }
-
-    private void importTable(String name, List<String> items) throws IOException {
-        runImport(writeExport(name, items), "").requireSuccess();
-    }
-
-    /** Writes a copy of an export as DynamoDB lays it out under a bucket's prefix. */
-    private Path writeExport(String name, List<String> items) throws IOException {
-        Path export = directory.resolve(name);
-        Path dataDirectory = Files.createDirectories(export.resolve("AWSDynamoDB/01/data"));
-        Path dataFile = dataDirectory.resolve("abc.json.gz");
-        try (var output = new GZIPOutputStream(Files.newOutputStream(dataFile))) {
-            for (String item : items) {
-                output.write(("{ \"Item\": " + item + " }\r\n").getBytes(UTF_8));
-            }
-        }
-        String checksum =
-                Base64.getEncoder().encodeToString(DataFile.createMd5().digest(Files.readAllBytes(dataFile)));
-        Files.writeString(dataDirectory.resolveSibling("manifest-files.json"), """
-                {"itemCount":%d,"md5Checksum":"%s","etag":"0-1","dataFileS3Key":"prefix/AWSDynamoDB/01/data/abc.json.gz"}
-                """.formatted(items.size(), checksum));
-        Files.writeString(dataDirectory.resolveSibling("manifest-summary.json"), """
-                {"version": "2020-06-30", "tableArn": "arn:aws:dynamodb:us-east-1:123456789012:table/%s",
-                 "exportTime": "2024-01-02T03:04:05.678Z", "s3Bucket": "exports", "s3SseKmsKeyId": null,
-                 "itemCount": %d, "outputFormat": "DYNAMODB_JSON"}
-                """.formatted(name, items.size()));
-        return export;
-    }
-
-    private static List<JsonNode> scanTable(String name) {
-        List<JsonNode> items = new ArrayList<>();
-        Map<String, Object> request = new HashMap<>(Map.of("TableName", name));
-        do {
-            JsonNode page = client.callCluster("Scan", request);
-            page.path("Items").forEach(items::add);
-            request.put("ExclusiveStartKey", page.get("LastEvaluatedKey"));
-        } while (request.get("ExclusiveStartKey") != null);
-        return items;
-    }
-
-    private static List<String> listTables() {
-        return TableSchema.listTableNames(new ClusterClient(client));
-    }
-
-    private static Run runBackup(Path output, String options) {
-        return runCommand("backup --cluster %s --output %s %s", cluster.getClusterFilePath(), output, options);
-    }
-
-    private static Run runImport(Path input, String options) {
-        return runRestore(input, "--partition-key id:S --sort-key rank:N " + options);
-    }
-
-    private static Run runRestore(Path input, String options) {
-        return runCommand("restore --cluster %s --input %s %s", cluster.getClusterFilePath(), input, options);
-    }
-
-    @FormatMethod
-    private static Run runCommand(String format, Object... arguments) {
-        var output = new StringWriter();
-        int exitCode = Main.createCommandLine()
-                .setOut(new PrintWriter(output))
-                .setErr(new PrintWriter(output))
-                .execute(format.formatted(arguments).trim().split(" ", -1));
-        return new Run(exitCode, output.toString());
-    }
-
-    private static Process startRestore(Path input, String options) throws IOException {
-        return startJava("wold.tools.Main restore --cluster %s --input %s %s"
-                .formatted(cluster.getClusterFilePath(), input, options));
-    }
-
-    private static Run runExample(Path earlier, Path later) throws IOException, InterruptedException {
-        Process process = startJava("../examples/java/Reconcile.java " + earlier + " " + later);
-        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-        return new Run(process.waitFor(), output);
-    }
-
-    private static Process startJava(String arguments) throws IOException {
-        List<String> command = new ArrayList<>(
-                List.of(System.getProperty("java.home") + "/bin/java", "-cp", System.getProperty("java.class.path")));
-        Collections.addAll(command, arguments.trim().split(" ", -1));
-        return new ProcessBuilder(command).redirectErrorStream(true).start();
+    @Test
+    void restoresABackupOfThePreviousReleaseExceptItsIncompleteTable() throws Exception {
+        assertThat(new ProcessBuilder(
+                                "tar", "-xzf", "src/test/resources/upgrade/backup-1.tar.gz", "-C", directory.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+        runRestore(directory, "--table released --skip-token-wait").requireSuccess();
+        assertThat(scanTable("released"))
+                .containsExactlyInAnyOrderElementsOf(createItems(200).stream()
+                        .map(JsonFiles.MAPPER::readTree)
+                        .toList());
+        assertThat(TableSchema.fetchSchema(new ClusterClient(client), "released")
+                        .orElseThrow())
+                .extracting(TableSchema::conflictMode, TableSchema::timeToLiveAttribute, TableSchema::deletionProtected)
+                .containsExactly("PIPELINED", "expiry", true);
+        assertThat(runRestore(directory, "--table partial:partial_copy").requireFailure())
+                .contains("incompletely restored");
     }
 }

@@ -10,7 +10,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import wold.node.monitoring.ClusterReport;
@@ -26,6 +30,7 @@ final class Backup {
     private final PrintWriter log;
     private final BackupDirectory directory;
     private final String name;
+    private final String snapshotToken;
 
     Backup(BackupCommand options, AdminClient adminClient, PrintWriter log) {
         this.options = options;
@@ -34,6 +39,8 @@ final class Backup {
         cluster = new ClusterClient(adminClient);
         directory = new BackupDirectory(options.outputDirectory);
         name = Objects.requireNonNullElse(options.name, UUID.randomUUID().toString());
+        // With the name as its token, a single worker would join the snapshot of a killed backup of that name.
+        snapshotToken = options.workerCount == 1 ? UUID.randomUUID().toString() : name;
     }
 
     /** Returns the summary line. */
@@ -45,7 +52,8 @@ final class Backup {
         if (!Files.exists(partFile)) {
             return "Wrote " + writePart(partFile) + ". " + completeBackup();
         }
-        String partName = JsonFiles.readValue(partFile, BackupManifest.class).name();
+        String partName =
+                JsonFiles.readValue(partFile, BackupPart.class).manifest().name();
         if (!partName.equals(name)) {
             throw new CommandException(partFile + " belongs to the backup with --name " + partName);
         }
@@ -62,14 +70,18 @@ final class Backup {
                 .filter(shard -> shard % options.workerCount == options.workerIndex)
                 .toArray();
         List<TableSchema> earlierTables = fetchSchemas();
+        boolean precedesSnapshot = options.workerCount == 1 || !SnapshotLease.hasCut(cluster, snapshotToken);
         directory.createDirectories(List.of());
         var shutdownHook = new Thread(this::abortSnapshot);
         Runtime.getRuntime().addShutdownHook(shutdownHook);
-        try (var lease = SnapshotLease.createSnapshot(cluster, name, options.leaseSeconds, log);
+        try (var lease = SnapshotLease.createSnapshot(cluster, snapshotToken, options.leaseSeconds, log);
                 var progress = new ProgressReporter(log, "shards", shards.length)) {
             Instant snapshotTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
             // A table that was created just before the snapshot can hold a part of a transaction.
             List<TableSchema> tables = fetchSchemas();
+            if (precedesSnapshot) {
+                requireNoNewRestore(earlierTables, tables);
+            }
             directory.createDirectories(tables);
             log.printf("Created snapshot %s of %d tables.%n", name, tables.size())
                     .flush();
@@ -88,8 +100,11 @@ final class Backup {
             Stream.concat(earlierTables.stream(), tables.stream()).distinct().forEach(this::requireSameTable);
             directory.writePart(
                     partFile,
-                    new BackupManifest(
-                            BackupManifest.VERSION, name, lease.getEpoch(), startTime, snapshotTime, exported));
+                    new BackupPart(
+                            new BackupManifest(
+                                    BackupManifest.VERSION, name, lease.getEpoch(), startTime, snapshotTime, exported),
+                            options.tableNames.stream().sorted().distinct().toList(),
+                            precedesSnapshot));
             return progress.describeRate();
         } catch (RuntimeException exception) {
             abortSnapshot();
@@ -108,17 +123,33 @@ final class Backup {
     }
 
     private List<TableSchema> fetchSchemas() {
-        if (options.tableNames.isEmpty()) {
-            return TableSchema.listTableNames(cluster).stream()
-                    .flatMap(table -> TableSchema.fetchSchema(cluster, table).stream())
-                    .toList();
+        List<String> allNames = TableSchema.listTableNames(cluster);
+        List<TableSchema> tables = new ArrayList<>();
+        for (String tableName : options.tableNames.isEmpty() ? allNames : new TreeSet<>(options.tableNames)) {
+            Optional<TableSchema> table = TableSchema.fetchSchema(cluster, tableName);
+            if (table.isPresent() && !RestoreTables.isInternal(table.get())) {
+                RestoreTables.requireComplete(
+                        tableName,
+                        other -> allNames.contains(other) ? TableSchema.fetchSchema(cluster, other) : Optional.empty());
+                tables.add(table.get());
+            } else if (!options.tableNames.isEmpty()) {
+                throw new CommandException("table " + tableName
+                        + (table.isEmpty() ? " does not exist" : " belongs to an incomplete restore"));
+            }
         }
-        return options.tableNames.stream()
-                .sorted()
-                .map(table -> TableSchema.fetchSchema(cluster, table)
-                        .orElseThrow(() -> new CommandException("table " + table + " does not exist")))
-                .distinct()
-                .toList();
+        return tables;
+    }
+
+    /** The snapshot may have a part of the items of a table that a restore published between the two listings. */
+    private void requireNoNewRestore(List<TableSchema> earlierTables, List<TableSchema> tables) {
+        Set<String> earlierIds =
+                earlierTables.stream().map(TableSchema::formatId).collect(Collectors.toSet());
+        for (TableSchema table : tables) {
+            if (!earlierIds.contains(table.formatId()) && table.isRestored(cluster)) {
+                throw new CommandException(
+                        "table " + table.name() + " was restored while the snapshot was being created; start again");
+            }
+        }
     }
 
     /** A new table with the same name would have been read as empty. */
@@ -139,18 +170,18 @@ final class Backup {
             return "The backup is incomplete until %s has %d more of its %d parts."
                     .formatted(directory.path(), missingCount, options.workerCount);
         }
-        directory.writeManifests(
-                BackupManifest.mergeParts(partFiles.stream()
-                        .map(file -> JsonFiles.readValue(file, BackupManifest.class))
-                        .toList()),
-                cluster.getRegion());
+        BackupManifest manifest = BackupPart.mergeParts(partFiles.stream()
+                .map(file -> JsonFiles.readValue(file, BackupPart.class))
+                .toList());
+        directory.verifyDataFiles(manifest, options.concurrency);
+        directory.writeManifests(manifest, cluster.getRegion());
         return "The backup in " + directory.path() + " is complete.";
     }
 
     /** The backup cannot complete without this worker, so the other workers' shards are released too. */
     private void abortSnapshot() {
         try {
-            adminClient.callCluster("ReleaseSnapshot", Map.of("ClientRequestToken", name));
+            adminClient.callCluster("ReleaseSnapshot", Map.of("ClientRequestToken", snapshotToken));
         } catch (CommandException _) {
             log.printf("Cannot release the snapshot; its lease ends in %d s.%n", options.leaseSeconds)
                     .flush();

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import tools.jackson.databind.node.ObjectNode;
+import wold.tools.bench.Parallel;
 
 /** The layout of a backup: one DynamoDB export for each table, each worker's manifest, and {@code backup.json}. */
 record BackupDirectory(Path path) {
@@ -44,14 +45,13 @@ record BackupDirectory(Path path) {
         return names != null && names.length > 0;
     }
 
-    /** Only its owner can read a directory that this creates for the backup itself. */
+    /** Only its owner can read a directory that this creates. */
     void createDirectories(List<TableSchema> tables) {
+        var permissions = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
         try {
-            Files.createDirectories(
-                    path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-            Files.createDirectories(getPartDirectory());
+            Files.createDirectories(getPartDirectory(), permissions);
             for (TableSchema table : tables) {
-                Files.createDirectories(getExportDirectory(table.name()).resolve("data"));
+                Files.createDirectories(getExportDirectory(table.name()).resolve("data"), permissions);
             }
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot create output directory " + path, exception);
@@ -59,14 +59,32 @@ record BackupDirectory(Path path) {
     }
 
     /** The part's data files must be synced. */
-    void writePart(Path partFile, BackupManifest part) {
-        for (BackupManifest.Table table : part.tables()) {
+    void writePart(Path partFile, BackupPart part) {
+        syncDirectories(part.manifest());
+        JsonFiles.writeFile(partFile, JsonFiles.encodeLines(List.of(part)));
+    }
+
+    /** Verifies and syncs every data file, because those of other workers may be incomplete copies. */
+    void verifyDataFiles(BackupManifest manifest, int concurrency) {
+        // A copy can lack the directories of an empty table.
+        createDirectories(manifest.listSchemas());
+        for (BackupManifest.Table table : manifest.tables()) {
+            Path exportDirectory = getExportDirectory(table.schema().name());
+            Parallel.runTasks(table.files().size(), concurrency, index -> {
+                DataFile file = table.files().get((int) index);
+                file.verifyChecksum(exportDirectory);
+                JsonFiles.syncPath(file.resolvePath(exportDirectory));
+            });
+        }
+        syncDirectories(manifest);
+    }
+
+    private void syncDirectories(BackupManifest manifest) {
+        for (TableSchema table : manifest.listSchemas()) {
             for (String directory : List.of("data", ".", "..")) {
-                JsonFiles.syncDirectory(
-                        getExportDirectory(table.schema().name()).resolve(directory));
+                JsonFiles.syncPath(getExportDirectory(table.name()).resolve(directory));
             }
         }
-        JsonFiles.writeFile(partFile, JsonFiles.encodeLines(List.of(part)));
     }
 
     /** No table has a manifest before every part is complete, so other tools cannot read an incomplete backup either. */

@@ -1,68 +1,99 @@
 package wold.tools.backup;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.StringWriter;
+import java.io.InputStreamReader;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.core.TokenStreamContext;
 import wold.tools.cluster.CommandException;
 
 /** Reads the items of one data file, in batches that fit in a transaction. */
 final class DataFileReader implements AutoCloseable {
-    static final int MAX_BATCH_ITEMS = 100;
-
-    private static final int MAX_BATCH_CHARS = 256 << 10;
+    /** The last action of a transaction is the batch's marker. */
+    static final int MAX_BATCH_ITEMS = 99;
 
     /** The limit of a request's body. */
-    private static final int MAX_ITEM_CHARS = 16 << 20;
+    static final int MAX_ITEM_BYTES = 16 << 20;
+
+    private static final int MAX_BATCH_BYTES = 256 << 10;
+    private static final int MAX_PLAIN_NUMBER_CHARS = 20;
+
+    /** A number as the server prints it, without an exponent. */
+    private static final Pattern PLAIN_NUMBER = Pattern.compile("-?[0-9]{1,200}(\\.[0-9]{1,200})?");
+
+    /** {@code items} are JSON objects, which have {@code byteCount} bytes in UTF-8. */
+    record Batch(long firstItemIndex, List<String> items, int byteCount) {}
 
     private final Path path;
     private final JsonParser parser;
+    private long itemCount;
 
     DataFileReader(Path path) throws IOException {
         this.path = path;
-        parser = JsonMapper.shared().createParser(new GZIPInputStream(Files.newInputStream(path), 16 << 10));
+        // Unlike a charset, a decoder reports malformed input.
+        parser = JsonFiles.ITEM_MAPPER.createParser(new InputStreamReader(
+                new GZIPInputStream(Files.newInputStream(path), 16 << 10), StandardCharsets.UTF_8.newDecoder()));
     }
 
-    /** Returns the JSON objects of the next items, or none at the end of the file. */
-    List<String> readBatch() {
+    /** Returns the next items, or none at the end of the file. Every run must split a file into the same batches. */
+    Batch readBatch() {
         List<String> items = new ArrayList<>();
+        int byteCount = 0;
         try {
-            for (int charCount = 0;
-                    items.size() < MAX_BATCH_ITEMS && charCount < MAX_BATCH_CHARS && parser.nextToken() != null; ) {
+            while (items.size() < MAX_BATCH_ITEMS && byteCount < MAX_BATCH_BYTES && parser.nextToken() != null) {
                 requireFormat(parser.isExpectedStartObjectToken()
                         && "Item".equals(parser.nextName())
                         && parser.nextToken() == JsonToken.START_OBJECT);
-                items.add(copyObject());
-                charCount += items.getLast().length();
+                ByteArrayOutputStream item = copyObject();
+                items.add(item.toString(StandardCharsets.UTF_8));
+                byteCount += item.size();
                 requireFormat(parser.nextToken() == JsonToken.END_OBJECT);
             }
         } catch (JacksonException exception) {
             throw createError(exception.getOriginalMessage());
         }
-        return items;
+        var batch = new Batch(itemCount, items, byteCount);
+        itemCount += items.size();
+        return batch;
     }
 
-    private String copyObject() {
-        var text = new StringWriter();
-        try (JsonGenerator generator = JsonMapper.shared().createGenerator(text)) {
+    private ByteArrayOutputStream copyObject() {
+        var output = new ByteArrayOutputStream();
+        try (JsonGenerator generator = JsonFiles.ITEM_MAPPER.createGenerator(output)) {
             generator.copyCurrentEvent(parser);
             while (!generator.streamWriteContext().inRoot()) {
-                parser.nextToken();
-                generator.copyCurrentEvent(parser);
-                if (text.getBuffer().length() > MAX_ITEM_CHARS) {
-                    throw createError("the item has over " + MAX_ITEM_CHARS + " characters");
+                if (parser.nextToken() == JsonToken.VALUE_STRING && isLongNumber()) {
+                    // With all their zeros, the numbers of a valid item can exceed the limit of a request.
+                    generator.writeString(new BigDecimal(parser.getString())
+                            .stripTrailingZeros()
+                            .toString());
+                } else {
+                    generator.copyCurrentEvent(parser);
+                }
+                if (output.size() > MAX_ITEM_BYTES) {
+                    throw createError("the item has over " + MAX_ITEM_BYTES + " bytes");
                 }
             }
         }
-        return text.toString();
+        return output;
+    }
+
+    private boolean isLongNumber() {
+        TokenStreamContext context = parser.streamReadContext();
+        return (context.inArray() ? "NS".equals(context.getParent().currentName()) : "N".equals(context.currentName()))
+                && parser.getStringLength() > MAX_PLAIN_NUMBER_CHARS
+                && PLAIN_NUMBER.matcher(parser.getString()).matches();
     }
 
     private void requireFormat(boolean isValid) {

@@ -9,12 +9,16 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
+import java.util.Optional;
+import java.util.Set;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 
-/** Writes one gzipped file with a line {@code {"Item":...}} for each item. */
+/** Writes one gzipped file with a line {@code {"Item":...}} for each item. The first item creates the file. */
 final class DataFileWriter implements AutoCloseable {
     private static final int BUFFER_BYTES = 64 << 10;
     private static final byte[] LINE_START = "{\"Item\":".getBytes(StandardCharsets.UTF_8);
@@ -22,40 +26,55 @@ final class DataFileWriter implements AutoCloseable {
 
     private final MessageDigest md5 = DataFile.createMd5();
     private final String key;
-    private final FileChannel channel;
-    private final GZIPOutputStream gzip;
-    private final OutputStream output;
+    private final Path path;
+    private @Nullable OpenFile file;
     private long itemCount;
 
-    DataFileWriter(Path backupDirectory, String key) throws IOException {
+    private record OpenFile(FileChannel channel, GZIPOutputStream gzip, OutputStream output) {}
+
+    DataFileWriter(Path backupDirectory, String key) {
         this.key = key;
-        channel =
-                FileChannel.open(backupDirectory.resolve(key), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
-        gzip = new GZIPOutputStream(new DigestOutputStream(Channels.newOutputStream(channel), md5), BUFFER_BYTES) {
+        path = backupDirectory.resolve(key);
+    }
+
+    void writeItem(ByteBuffer json) throws IOException {
+        if (file == null) {
+            file = createFile();
+        }
+        file.output().write(LINE_START);
+        file.output().write(json.array(), json.arrayOffset() + json.position(), json.remaining());
+        file.output().write(LINE_END);
+        itemCount++;
+    }
+
+    /** Syncs the file, if there is one, and returns its line of the manifest. */
+    Optional<DataFile> finishFile() throws IOException {
+        if (file == null) {
+            return Optional.empty();
+        }
+        file.output().flush();
+        file.gzip().finish();
+        file.channel().force(true);
+        return Optional.of(DataFile.createFrom(itemCount, md5.digest(), key));
+    }
+
+    private OpenFile createFile() throws IOException {
+        FileChannel channel = FileChannel.open(
+                path,
+                Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        var gzip = new GZIPOutputStream(new DigestOutputStream(Channels.newOutputStream(channel), md5), BUFFER_BYTES) {
             {
                 def.setLevel(Deflater.BEST_SPEED);
             }
         };
-        output = new BufferedOutputStream(gzip, BUFFER_BYTES);
-    }
-
-    void writeItem(ByteBuffer json) throws IOException {
-        output.write(LINE_START);
-        output.write(json.array(), json.arrayOffset() + json.position(), json.remaining());
-        output.write(LINE_END);
-        itemCount++;
-    }
-
-    /** Syncs the file, and returns its line of the manifest. */
-    DataFile finishFile() throws IOException {
-        output.flush();
-        gzip.finish();
-        channel.force(true);
-        return DataFile.createFrom(itemCount, md5.digest(), key);
+        return new OpenFile(channel, gzip, new BufferedOutputStream(gzip, BUFFER_BYTES));
     }
 
     @Override
     public void close() throws IOException {
-        output.close();
+        if (file != null) {
+            file.output().close();
+        }
     }
 }

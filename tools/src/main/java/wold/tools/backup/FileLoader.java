@@ -9,6 +9,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import wold.tools.cluster.CommandException;
@@ -16,52 +17,42 @@ import wold.tools.cluster.CommandException;
 /** Loads data files into tables. It bounds the count and the size of the transactions of all files together. */
 final class FileLoader {
     /** A request in flight is in memory several times, here and on the nodes. */
-    private static final int MAX_CHARS_IN_FLIGHT = 16 << 20;
+    private static final int MAX_BYTES_IN_FLIGHT = 16 << 20;
 
-    private final ClusterClient cluster;
+    /** The size of a batch is unknown until it has been read, so this bounds the batches without byte permits. */
+    private static final int MAX_UNSENT_BATCHES = 8;
+
     private final Semaphore requestPermits;
-    private final Semaphore charPermits = new Semaphore(MAX_CHARS_IN_FLIGHT, true);
+    private final Semaphore readPermits = new Semaphore(MAX_UNSENT_BATCHES, true);
+    private final Semaphore bytePermits = new Semaphore(MAX_BYTES_IN_FLIGHT, true);
     private final Throttle throttle;
     private final ProgressReporter progress;
 
-    FileLoader(ClusterClient cluster, int concurrency, Throttle throttle, ProgressReporter progress) {
-        this.cluster = cluster;
+    FileLoader(int concurrency, Throttle throttle, ProgressReporter progress) {
         this.throttle = throttle;
         this.progress = progress;
         requestPermits = new Semaphore(concurrency);
     }
 
-    void loadFile(TableExport export, DataFile file, String targetName) {
+    void loadFile(TableExport export, DataFile file, ItemInserter inserter) {
         Path path = file.resolvePath(export.directory());
-        var inserter = new ItemInserter(
-                cluster, targetName, export.schema().keys().getFirst().name());
         var failure = new AtomicReference<@Nullable Throwable>();
         var itemCount = new LongAdder();
         try (var reader = new DataFileReader(path);
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            while (failure.get() == null) {
-                List<String> items = readWithPermit(reader);
-                if (items.isEmpty()) {
-                    break;
+            Consumer<DataFileReader.Batch> insertBatch = batch -> {
+                try {
+                    inserter.insertItems(batch.firstItemIndex(), batch.items())
+                            .ifPresent(item -> failure.set(createDuplicateError(export, item)));
+                    itemCount.add(batch.items().size());
+                    progress.addItems(batch.items().size());
+                } catch (RuntimeException | Error exception) {
+                    failure.set(exception);
                 }
-                int charCount = items.stream().mapToInt(String::length).sum();
-                int permitCount = Math.min(charCount, MAX_CHARS_IN_FLIGHT);
-                throttle.acquireBytes(charCount);
-                charPermits.acquireUninterruptibly(permitCount);
-
-                executor.execute(() -> {
-                    try {
-                        inserter.insertItems(items)
-                                .ifPresent(item -> failure.set(createDuplicateError(export, item, targetName)));
-                        itemCount.add(items.size());
-                        progress.addItems(items.size());
-                    } catch (RuntimeException | Error exception) {
-                        failure.set(exception);
-                    } finally {
-                        requestPermits.release();
-                        charPermits.release(permitCount);
-                    }
-                });
+            };
+            boolean hasBatch = true;
+            while (hasBatch && failure.get() == null) {
+                hasBatch = submitNextBatch(reader, executor, insertBatch);
             }
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot read data file " + path, exception);
@@ -76,26 +67,37 @@ final class FileLoader {
         }
     }
 
-    /** Takes the permit first, so that the permits also bound the batches in memory. Keeps it only for a batch with items. */
-    private List<String> readWithPermit(DataFileReader reader) {
-        requestPermits.acquireUninterruptibly();
-        List<String> items = List.of();
+    /** Returns false at the end of the file. */
+    private boolean submitNextBatch(
+            DataFileReader reader, ExecutorService executor, Consumer<DataFileReader.Batch> insertBatch) {
+        readPermits.acquireUninterruptibly();
         try {
-            items = reader.readBatch();
-            return items;
-        } finally {
-            if (items.isEmpty()) {
-                requestPermits.release();
+            DataFileReader.Batch batch = reader.readBatch();
+            if (batch.items().isEmpty()) {
+                return false;
             }
+            int permitCount = Math.min(batch.byteCount(), MAX_BYTES_IN_FLIGHT);
+            throttle.acquireBytes(batch.byteCount());
+            requestPermits.acquireUninterruptibly();
+            bytePermits.acquireUninterruptibly(permitCount);
+            executor.execute(() -> {
+                try {
+                    insertBatch.accept(batch);
+                } finally {
+                    requestPermits.release();
+                    bytePermits.release(permitCount);
+                }
+            });
+            return true;
+        } finally {
+            readPermits.release();
         }
     }
 
-    private static CommandException createDuplicateError(TableExport export, JsonNode item, String targetName) {
+    private static CommandException createDuplicateError(TableExport export, JsonNode item) {
         List<String> key = export.schema().keys().stream()
                 .map(attribute -> attribute.name() + "=" + item.path(attribute.name()))
                 .toList();
-        return new CommandException(
-                "table %s already has another item with key %s; either the key is not unique in the export, or a client wrote to the table"
-                        .formatted(targetName, key));
+        return new CommandException("the export has another item with key " + key);
     }
 }

@@ -12,9 +12,11 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 import wold.tools.cluster.CommandException;
@@ -25,6 +27,15 @@ final class JsonFiles {
             .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
             .changeDefaultNullHandling(_ -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
             .build();
+
+    /** For items, whose attribute names are data: they can have any length, and must not fill a symbol table. */
+    static final JsonMapper ITEM_MAPPER = new JsonMapper(JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNameLength(DataFileReader.MAX_ITEM_BYTES)
+                    .maxStringLength(DataFileReader.MAX_ITEM_BYTES)
+                    .build())
+            .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+            .build());
 
     private JsonFiles() {}
 
@@ -56,20 +67,22 @@ final class JsonFiles {
     /** Replaces {@code file} atomically, and syncs it and its directory. */
     static void writeFile(Path file, byte[] content) {
         try {
-            Path temporaryFile = file.resolveSibling("." + UUID.randomUUID() + ".tmp");
-            Files.write(temporaryFile, content, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+            // A temporary file is created with mode 600.
+            Path temporaryFile = Files.createTempFile(file.resolveSibling("."), ".", ".tmp");
+            Files.write(temporaryFile, content, StandardOpenOption.SYNC);
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot write " + file, exception);
         }
-        syncDirectory(file.resolveSibling("."));
+        syncPath(file.resolveSibling("."));
     }
 
-    static void syncDirectory(Path directory) {
-        try (FileChannel channel = FileChannel.open(directory)) {
+    /** Syncs a file or a directory. */
+    static void syncPath(Path path) {
+        try (FileChannel channel = FileChannel.open(path)) {
             channel.force(true);
         } catch (IOException exception) {
-            throw new UncheckedIOException("cannot sync " + directory, exception);
+            throw new UncheckedIOException("cannot sync " + path, exception);
         }
     }
 }

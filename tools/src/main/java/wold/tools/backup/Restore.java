@@ -7,17 +7,26 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import wold.item.TableDefinition;
 import wold.tools.bench.Parallel;
+import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.CommandException;
 
 /** One run of {@code wold restore}. It changes nothing before the names and all checksums have passed their checks. */
 final class Restore {
-    /** The ten minutes in which a client may resend a token, and one for the difference between two wall clocks. */
+    /** The ten minutes in which a client may resend a token, and one for the drift of the monotonic clock. */
     static final Duration TOKEN_WAIT = Duration.ofMinutes(11);
+
+    /** A DynamoDB export has no transaction that Wold confirmed, and AWS sets its time. An older one needs no wait. */
+    private static final Duration EXPORT_TOKEN_AGE = Duration.ofDays(1);
 
     private record Target(TableExport export, String name, RestoreState state) {}
 
@@ -39,12 +48,21 @@ final class Restore {
 
     /** Returns the summary line. */
     String runRestore(List<TableExport> exports) {
+        long startNanos = System.nanoTime();
         var throttle = new Throttle(options.maxMibPerSecond);
         Map<String, TableExport> exportByName = new TreeMap<>();
         exports.forEach(export -> exportByName.put(export.schema().name(), export));
         List<Target> targets = selectTargets(exportByName);
         var _ = cluster.describeCluster();
-        targets.forEach(target -> target.state().loadState());
+        targets.forEach(target -> target.state().requireSameSource());
+        if (targets.isEmpty() || isPublished(targets)) {
+            return finishRestore(targets);
+        }
+        for (Target target : targets) {
+            if (target.state().fetchTarget().isPresent()) {
+                throw target.state().createExistsError(target.name());
+            }
+        }
         List<FileTask> tasks = targets.stream()
                 .flatMap(target -> IntStream.range(0, target.export().files().size())
                         .mapToObj(index -> new FileTask(target, index)))
@@ -53,24 +71,71 @@ final class Restore {
         runInParallel(
                 tasks,
                 task -> task.getFile().verifyChecksum(task.target().export().directory()));
+        targets.forEach(target -> target.state().createTables());
+        String rate = loadFiles(tasks, throttle);
         // A resent request names the tables of the backup, so it cannot apply to one with a new name.
         if (!options.skipsTokenWait && targets.stream().anyMatch(target -> exportByName.containsKey(target.name()))) {
-            waitForTokenExpiry(exports.getFirst().exportTime());
+            waitForTokenExpiry(startNanos, exports.getFirst().dynamoDbExportTime());
         }
-        targets.forEach(target -> target.state().createTables());
-        String rate = loadFiles(
-                tasks.stream()
-                        .filter(task -> !task.target().state().isLoaded(task.fileIndex()))
-                        .toList(),
-                throttle);
-        targets.forEach(target -> target.export().schema().applySettings(cluster, target.name()));
-        targets.forEach(target -> target.state().deleteState());
-        return "Loaded %s. Restored %s."
-                .formatted(
-                        rate,
-                        targets.isEmpty()
-                                ? "no table"
-                                : targets.stream().map(Target::name).collect(Collectors.joining(", ")));
+        publishTables(targets);
+        return "Loaded " + rate + ". " + finishRestore(targets);
+    }
+
+    private void publishTables(List<Target> targets) {
+        String publicationId = computePublicationId(
+                targets, target -> target.state().getStagingTable().creationTime());
+        targets.forEach(target -> target.state().recordPublication(publicationId));
+        var publications = targets.stream()
+                .map(target -> target.export()
+                        .schema()
+                        .createPublication(target.state().getStagingTable().name(), target.name()))
+                .toList();
+        AdminClient.Response response =
+                cluster.sendRequest("PublishTables", Map.of("Tables", publications), cluster.getNodes());
+        // An earlier copy of the request, or a concurrent run, may have published them.
+        if (!response.isSuccess() && !fetchPublicationId(targets).equals(publicationId)) {
+            throw new CommandException("cannot publish " + formatNames(targets) + ": " + response.describeError());
+        }
+    }
+
+    /** Returns whether an earlier run published all targets, and was interrupted before it had deleted their states. */
+    private static boolean isPublished(List<Target> targets) {
+        String publicationId = fetchPublicationId(targets);
+        return targets.stream().anyMatch(target -> target.state().hasPublication(publicationId));
+    }
+
+    private static String fetchPublicationId(List<Target> targets) {
+        return computePublicationId(
+                targets,
+                target -> target.state()
+                        .fetchTarget()
+                        .map(TableSchema::creationTime)
+                        .orElse("absent"));
+    }
+
+    /** A staging table keeps its creation time when it is published. */
+    private static String computePublicationId(List<Target> targets, Function<Target, String> getCreationTime) {
+        return UUID.nameUUIDFromBytes(JsonFiles.encodeLines(targets.stream()
+                        .map(target -> String.join(
+                                " ",
+                                target.name(),
+                                getCreationTime.apply(target),
+                                target.export().computeFingerprint()))
+                        .sorted()
+                        .toList()))
+                .toString();
+    }
+
+    private String finishRestore(List<Target> targets) {
+        List<String> tableNames = TableSchema.listTableNames(cluster);
+        targets.forEach(target -> target.state().deleteState(tableNames));
+        return "Restored " + formatNames(targets) + ".";
+    }
+
+    private static String formatNames(List<Target> targets) {
+        return targets.isEmpty()
+                ? "no table"
+                : targets.stream().map(Target::name).collect(Collectors.joining(", "));
     }
 
     private List<Target> selectTargets(Map<String, TableExport> exportByName) {
@@ -87,6 +152,12 @@ final class Restore {
                 throw new CommandException(
                         "a table name must have 3 to 255 characters of [A-Za-z0-9_.-], got \"" + name + "\"");
             }
+            if (TableDefinition.isStagingName(name)) {
+                throw new CommandException("the name " + name + " is reserved for a staging table");
+            }
+            RestoreTables.requireComplete(
+                    names.getFirst(),
+                    other -> Optional.ofNullable(exportByName.get(other)).map(TableExport::schema));
             if (targetByName.put(name, new Target(export, name, new RestoreState(cluster, export, name))) != null) {
                 throw new CommandException("--table names the target " + name + " twice");
             }
@@ -94,10 +165,16 @@ final class Restore {
         return List.copyOf(targetByName.values());
     }
 
-    /** A backup has no ledger, so a token whose transaction it contains would apply again in another cluster. */
-    private void waitForTokenExpiry(Instant exportTime) {
-        Duration remaining =
-                Collections.min(List.of(TOKEN_WAIT, Duration.between(Instant.now(), exportTime.plus(TOKEN_WAIT))));
+    /**
+     * A backup has no ledger, so a token whose transaction it contains would apply again in another cluster. Its times
+     * come from a wall clock, so all that is known of its age is that it existed at {@code startNanos}.
+     */
+    private void waitForTokenExpiry(long startNanos, @Nullable Instant dynamoDbExportTime) {
+        Duration remaining = TOKEN_WAIT.minusNanos(System.nanoTime() - startNanos);
+        if (dynamoDbExportTime != null) {
+            remaining = Collections.min(
+                    List.of(remaining, Duration.between(Instant.now(), dynamoDbExportTime.plus(EXPORT_TOKEN_AGE))));
+        }
         if (remaining.isPositive()) {
             log.printf(
                             "Waiting %d s, because clients may still resend transactions that the backup contains. See --skip-token-wait.%n",
@@ -109,13 +186,16 @@ final class Restore {
 
     private String loadFiles(List<FileTask> tasks, Throttle throttle) {
         try (var progress = new ProgressReporter(log, "files", tasks.size())) {
-            var loader = new FileLoader(cluster, options.concurrency, throttle, progress);
+            var loader = new FileLoader(options.concurrency, throttle, progress);
             runInParallel(tasks, task -> {
-                loader.loadFile(
-                        task.target().export(), task.getFile(), task.target().name());
-                // Loading a smaller file again costs no more than recording it.
-                if (task.getFile().itemCount() > DataFileReader.MAX_BATCH_ITEMS) {
-                    task.target().state().recordLoaded(task.fileIndex());
+                RestoreState state = task.target().state();
+                // Sending a smaller file again costs no more than recording it.
+                boolean isRecorded = task.getFile().itemCount() > DataFileReader.MAX_BATCH_ITEMS;
+                if (!isRecorded || !state.isLoaded(task.fileIndex())) {
+                    loader.loadFile(task.target().export(), task.getFile(), state.createInserter(task.fileIndex()));
+                    if (isRecorded) {
+                        state.recordLoaded(task.fileIndex());
+                    }
                 }
                 progress.finishUnit();
             });

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import tools.jackson.databind.JsonNode;
 import wold.tools.cluster.AdminClient.Response;
 import wold.tools.cluster.CommandException;
 
@@ -36,7 +37,15 @@ final class SnapshotLease implements AutoCloseable {
                         cluster,
                         token,
                         response.requireSuccess().parseBody().path("Epoch").asInt());
-                long intervalMillis = 1000L * leaseSeconds / RENEWALS_PER_LEASE;
+                // The worker that created the snapshot may have chosen a shorter lease.
+                long intervalMillis = 1000L
+                        * Math.clamp(
+                                describeSnapshot(cluster, token)
+                                        .path("LeaseSeconds")
+                                        .asInt(),
+                                1,
+                                leaseSeconds)
+                        / RENEWALS_PER_LEASE;
                 var _ = lease.timer.scheduleWithFixedDelay(
                         () -> lease.renewLease(request, log), intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
                 return lease;
@@ -48,6 +57,15 @@ final class SnapshotLease implements AutoCloseable {
             Throttle.sleepFor(Duration.ofSeconds(1));
         }
         throw new CommandException("another backup is running; a cluster has one snapshot at a time");
+    }
+
+    /** Returns false if the snapshot of {@code token} will have every commit from before this call. */
+    static boolean hasCut(ClusterClient cluster, String token) {
+        return describeSnapshot(cluster, token).path("HasCut").asBoolean();
+    }
+
+    private static JsonNode describeSnapshot(ClusterClient cluster, String token) {
+        return cluster.callOperation("DescribeSnapshot", Map.of("ClientRequestToken", token));
     }
 
     int getEpoch() {

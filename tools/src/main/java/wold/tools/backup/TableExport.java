@@ -9,12 +9,17 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.tools.cluster.CommandException;
 
 /** One table of a backup, or a DynamoDB export. {@code directory} holds its manifests and {@code data/}. */
-record TableExport(TableSchema schema, Path directory, List<DataFile> files, Instant exportTime) {
+record TableExport(
+        TableSchema schema,
+        Path directory,
+        List<DataFile> files,
+        @Nullable Instant dynamoDbExportTime) {
     private static final int MAX_SEARCH_DEPTH = 8;
 
     private record Summary(String tableArn, Instant exportTime, long itemCount) {}
@@ -52,10 +57,7 @@ record TableExport(TableSchema schema, Path directory, List<DataFile> files, Ins
         BackupManifest manifest = JsonFiles.readValue(backup.getManifestFile(), BackupManifest.class);
         return manifest.tables().stream()
                 .map(table -> new TableExport(
-                        table.schema(),
-                        backup.getExportDirectory(table.schema().name()),
-                        table.files(),
-                        manifest.snapshotTime()))
+                        table.schema(), backup.getExportDirectory(table.schema().name()), table.files(), null))
                 .toList();
     }
 

@@ -3,6 +3,7 @@ package wold.tools.backup;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -88,23 +89,33 @@ record TableSchema(
                 "ResourceInUseException");
     }
 
-    /** Follows the load, so that no item expires during it and an incomplete table can be deleted. */
-    void applySettings(ClusterClient cluster, String targetName) {
+    /** Returns the element of a PublishTables request that gives a staging table these settings. */
+    Map<String, Object> createPublication(String stagingName, String targetName) {
+        Map<String, Object> publication = new HashMap<>(Map.of(
+                "StagingTableName",
+                stagingName,
+                "TableName",
+                targetName,
+                "DeletionProtectionEnabled",
+                deletionProtected));
         if (conflictMode != null) {
-            cluster.callOperation("UpdateTable", Map.of("TableName", targetName, "ConflictMode", conflictMode));
+            publication.put("ConflictMode", conflictMode);
         }
         if (timeToLiveAttribute != null) {
-            cluster.callOperation(
-                    "UpdateTimeToLive",
-                    Map.of(
-                            "TableName",
-                            targetName,
-                            "TimeToLiveSpecification",
-                            Map.of("Enabled", true, "AttributeName", timeToLiveAttribute)));
+            publication.put("TimeToLiveAttributeName", timeToLiveAttribute);
         }
-        if (deletionProtected) {
-            cluster.callOperation("UpdateTable", Map.of("TableName", targetName, "DeletionProtectionEnabled", true));
-        }
+        return publication;
+    }
+
+    String formatId() {
+        return name + " " + creationTime;
+    }
+
+    /** Returns whether a restore published the table of this name. */
+    boolean isRestored(ClusterClient cluster) {
+        return cluster.callOperation("DescribeTable", Map.of("TableName", name))
+                .path("Table")
+                .has("RestoreSummary");
     }
 
     private static KeyAttribute findAttribute(JsonNode table, String name) {

@@ -1,0 +1,189 @@
+package wold.tools.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.util.RawValue;
+
+/** A backup that succeeds is current, complete and restorable, whatever its items are. */
+class BackupValidityTest extends BackupTestBase {
+    @Test
+    void singleWorkerDoesNotJoinTheSnapshotOfAKilledBackup() {
+        createTable("single");
+        client.callCluster("CreateSnapshot", Map.of("ClientRequestToken", "single", "LeaseSeconds", 3));
+        putItem("single", "{\"id\":{\"S\":\"new\"}}");
+        Path backup = directory.resolve("backup");
+        runBackup(backup, "--table single --name single").requireSuccess();
+        assertCopyIsEqual(backup, "single");
+    }
+
+    @Test
+    void workersDoNotCompleteTheSnapshotOfAKilledBackup() {
+        createTable("stale");
+        client.callCluster("CreateSnapshot", Map.of("ClientRequestToken", "stale", "LeaseSeconds", 120));
+        String worker = "--table stale --name stale --workers 2 --worker-index ";
+        runBackup(directory, worker + 0).requireSuccess();
+        assertThat(runBackup(directory, worker + 1).requireFailure()).contains("older than every worker");
+        assertThat(directory.resolve("backup.json")).doesNotExist();
+    }
+
+    @Test
+    void mergeVerifiesTheCopiedDataFiles() throws Exception {
+        importTable("merged", createItems(100));
+        Path first = directory.resolve("first");
+        Path second = directory.resolve("second");
+        String worker = "--table merged --name merged --workers 2 --worker-index ";
+        runBackup(first, worker + 0).requireSuccess();
+        runBackup(second, worker + 1).requireSuccess();
+        assertThat(new ProcessBuilder("cp", "-r", second + "/.", first.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+        String key = BackupDirectory.getDataFileKey("merged", 3);
+        Files.write(first.resolve(key), new byte[0]);
+        assertThat(runBackup(first, worker + 0).requireFailure()).contains(key + " is damaged");
+        Files.delete(first.resolve(key));
+        assertThat(runBackup(first, worker + 0).requireFailure()).contains("cannot read data file");
+        assertThat(first.resolve("backup.json")).doesNotExist();
+        Files.copy(second.resolve(key), first.resolve(key));
+        runBackup(first, worker + 0).requireSuccess();
+        assertCopyIsEqual(first, "merged");
+    }
+
+    @Test
+    void omitsATableThatWasCreatedBetweenTwoWorkers() {
+        createTable("before");
+        String worker = "--name growing --workers 2 --worker-index ";
+        runBackup(directory, worker + 1).requireSuccess();
+        createTable("after");
+        runBackup(directory, worker + 0).requireSuccess();
+        assertThat(TableExport.readExports(directory, List.of()))
+                .map(export -> export.schema().name())
+                .contains("before")
+                .doesNotContain("after");
+    }
+
+    @Test
+    void failsIfATableWasDeletedBetweenTwoWorkers() {
+        createTable("deleted");
+        String worker = "--name shrinking --workers 2 --worker-index ";
+        runBackup(directory, worker + 1).requireSuccess();
+        client.callCluster("DeleteTable", Map.of("TableName", "deleted"));
+        assertThat(runBackup(directory, worker + 0).requireFailure()).contains("table deleted was deleted");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"long_names", "expanded_numbers", "deep_nesting"})
+    void restoresAnItemAtTheServersLimits(String name) {
+        String attribute = switch (name) {
+            case "long_names" ->
+                "\"%1$s\":{\"M\":{\"%1$s\":{\"S\":\"%2$s\"}}}"
+                        .formatted("\\ud83d\\ude00\\u0001€".repeat(8_000), "1" + "0".repeat(30));
+            case "expanded_numbers" ->
+                "\"NS\":{\"NS\":[\"-1E-130\",\"1234567890123456789012345678.0123456789\"]},\"N\":{\"L\":["
+                        + String.join(",", Collections.nCopies(130_000, "{\"N\":\"1E125\"}")) + "]}";
+            default -> "\"v\":" + "{\"L\":[".repeat(31) + "{\"NULL\":true}" + "]}".repeat(31);
+        };
+        createTable(name);
+        putItem(name, "{\"id\":{\"S\":\"a\"}," + attribute + "}");
+        putItem(name, "{\"id\":{\"S\":\"b\"}}");
+        runBackup(directory, "--table " + name).requireSuccess();
+        assertCopyIsEqual(directory, name);
+    }
+
+    @Test
+    void restoresManyFilesOfEscapedTextWithHalfOfItsHeap() throws Exception {
+        int fileCount = 72;
+        String value = "€" + "\\u0001".repeat(400_000);
+        Path export = writeExport("escaped", List.of()).resolve("AWSDynamoDB/01");
+        List<DataFile> files = new ArrayList<>();
+        for (int index = 0; index < fileCount; index++) {
+            Path dataFile = export.resolve("data/" + index + ".json.gz");
+            try (var output = new GZIPOutputStream(Files.newOutputStream(dataFile))) {
+                output.write("{\"Item\":{\"id\":{\"S\":\"%d\"},\"v\":{\"S\":\"%s\"}}}"
+                        .formatted(index, value)
+                        .getBytes(UTF_8));
+            }
+            files.add(DataFile.createFrom(
+                    1, DataFile.createMd5().digest(Files.readAllBytes(dataFile)), dataFile.toString()));
+        }
+        Files.write(export.resolve("manifest-files.json"), JsonFiles.encodeLines(files));
+        Path summary = export.resolve("manifest-summary.json");
+        Files.writeString(
+                summary, Files.readString(summary).replace("\"itemCount\": 0", "\"itemCount\": " + fileCount));
+        Process restore = startJava(
+                "-XX:+UseG1GC -Xmx384m -XX:+ExitOnOutOfMemoryError wold.tools.Main restore --partition-key id:S --cluster %s --input %s"
+                        .formatted(cluster.getClusterFilePath(), export));
+        String output = new String(restore.getInputStream().readAllBytes(), UTF_8);
+        assertThat(new Run(restore.waitFor(), output).requireSuccess()).contains("Loaded " + fileCount + " items");
+    }
+
+    @Test
+    void createsFilesThatOnlyTheirOwnerCanRead() throws IOException {
+        importTable("private", createItems(1));
+        Path backup = Files.createDirectory(directory.resolve("backup"));
+        runBackup(backup, "--table private").requireSuccess();
+        try (Stream<Path> paths = Files.walk(backup)) {
+            assertThat(paths.skip(1))
+                    .isNotEmpty()
+                    .allSatisfy(path -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                            .endsWith("------"));
+        }
+    }
+
+    @Test
+    void waitsForTokensWhateverTheSourcesWallClockSaid() throws Exception {
+        createTable("skewed");
+        runBackup(directory, "--table skewed").requireSuccess();
+        client.callCluster("DeleteTable", Map.of("TableName", "skewed"));
+        Path manifest = directory.resolve("backup.json");
+        Files.writeString(
+                manifest,
+                Files.readString(manifest).replaceAll("Time\":\"\\d{4}-\\d\\d-\\d\\d", "Time\":\"2001-01-01"));
+        Process restore = startRestore(directory, "");
+        try {
+            assertThat(restore.inputReader(UTF_8)
+                            .lines()
+                            .filter(line -> line.startsWith("Waiting"))
+                            .findFirst())
+                    .isPresent();
+            assertThat(listTables()).doesNotContain("skewed");
+        } finally {
+            restore.destroyForcibly().waitFor();
+        }
+    }
+
+    private void putItem(String tableName, String item) {
+        sendRequest("PutItem", Map.of("TableName", tableName, "Item", new RawValue(item)));
+    }
+
+    private void assertCopyIsEqual(Path backup, String name) {
+        runRestore(backup, "--table " + name + ":" + name + "_copy").requireSuccess();
+        assertThat(Arrays.mismatch(
+                        sendRequest("Scan", Map.of("TableName", name + "_copy")),
+                        sendRequest("Scan", Map.of("TableName", name))))
+                .as("offset of the first difference between the scans")
+                .isEqualTo(-1);
+    }
+
+    private byte[] sendRequest(String operation, Object request) {
+        var retrying = new ClusterClient(client);
+        return retrying.sendRequest(operation, request, retrying.getNodes())
+                .requireSuccess()
+                .body();
+    }
+}
