@@ -34,8 +34,12 @@ public final class Gateway {
         var api = new Api(context, database, catalog, region);
         extensions
                 .adminOperations()
-                .forEach((name, operation) -> api.addAdminOperation(name, false, operation::execute));
-        extensions.readOperations().forEach((name, operation) -> api.addAdminOperation(name, true, operation::execute));
+                .forEach(
+                        (name, factory) -> api.addAdminOperation(name, requester -> factory.apply(requester)::execute));
+        extensions.readOperations().forEach((name, operation) -> api.addStatusOperation(name, operation::execute));
+        extensions
+                .snapshotOperations()
+                .forEach((name, operation) -> api.addSnapshotOperation(name, operation::execute));
         admission = new GatewayAdmission(policy, settings);
         dispatcher = new RequestDispatcher(context, catalog, api, region, policy, admission, extensions.pages());
         server = new HttpServer(

@@ -25,6 +25,7 @@ import wold.placement.map.MapGossip;
 import wold.placement.map.MapStatus;
 import wold.placement.map.MetadataClient;
 import wold.placement.map.PlacementSettings;
+import wold.placement.map.Requester;
 import wold.placement.map.Seed;
 import wold.raft.ReplicaStatus;
 import wold.routing.Member;
@@ -89,7 +90,7 @@ public final class PlacementHost implements MessageHandler, Membership {
         ExpressionCompiler compiler = new ExpressionCompiler();
         metadata = new MetadataClient(context, database, compiler);
         dropper = new TableDropper(context, database, metadata);
-        catalog = new MapCatalog(cache, metadata, dropper);
+        catalog = new MapCatalog(context, database, metadata, dropper, null);
         siteClocks = new SiteClocks(context);
         expiry = new ItemExpiry(
                 context,
@@ -139,8 +140,8 @@ public final class PlacementHost implements MessageHandler, Membership {
     }
 
     @Override
-    public void removeNode(String name, Consumer<MapStatus> callback) {
-        metadata.updateMap(map -> MembershipChanges.drainNode(map, name), callback);
+    public void removeNode(@Nullable Requester requester, String name, Consumer<MapStatus> callback) {
+        metadata.updateMap(requester, map -> MembershipChanges.drainNode(map, name), callback);
     }
 
     public void setResourceMeter(ResourceMeter meter) {

@@ -144,6 +144,7 @@ class AdminApiTest {
         assertThat(fixture.call("DeleteTable", ACCOUNTS).getErrorType()).isEqualTo("AccessDeniedException");
         assertThat(fixture.call("CreateAccessKey", "{}").getErrorType()).isEqualTo("AccessDeniedException");
         fixture.accessKey = new AccessKey("ADMIN", "secret", false, true);
+        fixture.catalog.addAccessKey(fixture.accessKey, _ -> {});
         assertThat(fixture.call("Scan", ACCOUNTS).getErrorType()).isEqualTo("AccessDeniedException");
         assertThat(fixture.call("DescribeTable", ACCOUNTS).response().status()).isEqualTo(200);
     }

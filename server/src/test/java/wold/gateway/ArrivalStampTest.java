@@ -13,7 +13,6 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -40,8 +39,7 @@ class ArrivalStampTest {
 
     ArrivalStampTest() {
         fixture.arrivals = new ArrivalContext(clusterClock, 4_000, SocketQueues::countUnreadBytes);
-        gateway = fixture.createGateway(
-                loop, new GatewayExtensions(Map.of(), Map.of(), Map.of()), GatewaySettings.DEFAULT);
+        gateway = fixture.createGateway(loop, GatewayExtensions.NONE, GatewaySettings.DEFAULT);
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         listener = new ClientListener(loop, address, clusterClock, (channel, acceptMillis) -> {
             acceptedChannels.add(channel);

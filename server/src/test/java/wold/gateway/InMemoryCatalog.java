@@ -10,6 +10,7 @@ import wold.item.TableDefinition;
 import wold.placement.catalog.Catalog;
 import wold.placement.map.AccessKey;
 import wold.placement.map.MapStatus;
+import wold.placement.map.Requester;
 
 /** A catalog whose cache follows its stored state only at a refresh or at a change through this instance. */
 final class InMemoryCatalog implements Catalog {
@@ -36,6 +37,21 @@ final class InMemoryCatalog implements Catalog {
                         null,
                         false,
                         table.conflictMode()));
+    }
+
+    @Override
+    public Catalog bindRequester(Requester requester) {
+        return this;
+    }
+
+    @Override
+    public long getVersion() {
+        return 0;
+    }
+
+    @Override
+    public void fenceShards(Consumer<MapStatus> callback) {
+        callback.accept(MapStatus.OK);
     }
 
     @Override
@@ -74,16 +90,18 @@ final class InMemoryCatalog implements Catalog {
     }
 
     @Override
-    public void updateTable(String name, UnaryOperator<TableDefinition> change, Consumer<MapStatus> callback) {
+    public void updateTable(
+            TableDefinition target, UnaryOperator<TableDefinition> change, Consumer<MapStatus> callback) {
         finish(
-                storedTables.computeIfPresent(name, (_, table) -> change.apply(table)) == null
+                storedTables.computeIfPresent(target.name(), (_, table) -> change.apply(table)) == null
                         ? MapStatus.NOT_FOUND
                         : MapStatus.OK,
                 callback);
     }
 
     @Override
-    public void deleteTable(String name, Consumer<MapStatus> callback) {
+    public void deleteTable(TableDefinition target, Consumer<MapStatus> callback) {
+        String name = target.name();
         if (storedTables.get(name).deletionProtected()) {
             finish(MapStatus.PROTECTED, callback);
         } else {

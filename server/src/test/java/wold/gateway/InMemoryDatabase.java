@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import wold.expression.Evaluation;
 import wold.expression.WriteEvaluator;
@@ -93,6 +94,16 @@ class InMemoryDatabase implements Database {
     @Override
     public void cancelTransaction(Digest token, Consumer<Result> callback) {
         answer(callback, Result.Revoked::new);
+    }
+
+    @Override
+    public Database bindMapVersion(LongSupplier mapVersion) {
+        return this;
+    }
+
+    @Override
+    public void fenceMap(long minMapVersion, int shard, Consumer<Result> callback) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

@@ -114,7 +114,7 @@ class RequestPatternsTest {
         repeatRequest(PURCHASE);
         var untrained = new GatewayFixture();
         for (GatewayFixture fixture : List.of(trained, untrained)) {
-            fixture.catalog.deleteTable("accounts", _ -> {});
+            fixture.catalog.deleteTable(fixture.catalog.getTable("accounts"), _ -> {});
             fixture.catalog.createTable(GatewayFixture.defineTable("accounts", "member_id", null), _ -> {});
         }
         assertThat(describeEffect(trained, PURCHASE)).isEqualTo(describeEffect(untrained, PURCHASE));

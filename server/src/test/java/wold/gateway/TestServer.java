@@ -40,8 +40,9 @@ final class TestServer implements AutoCloseable {
         fixture.httpBytes = httpBytes;
         var extensions = new GatewayExtensions(
                 Map.of("/health", callback -> callback.accept(Response.createText(200, "text/plain", "healthy"))),
-                Map.of("Echo", (body, callback) -> callback.accept(Response.createJson(200, body))),
-                Map.of());
+                Map.of("Echo", _ -> (body, callback) -> callback.accept(Response.createJson(200, body))),
+                Map.of(),
+                Map.of("ReadSnapshot", (_, callback) -> callback.accept(Response.EMPTY_JSON)));
         gateway = fixture.createGateway(loop, extensions, settings);
         address = (InetSocketAddress) new ServerBootstrap()
                 .group(loop)

@@ -69,7 +69,7 @@ class NodeTest {
         cluster.startNode(createMember("a", 1));
         waitUntilLeading(4, (SHARD_COUNT + 1) / 2);
         MapStatus status =
-                cluster.awaitAnswer(3, (loop, callback) -> loop.getMembership().removeNode("a0", callback));
+                cluster.awaitAnswer(3, (loop, callback) -> loop.getMembership().removeNode(null, "a0", callback));
         assertThat(status).isEqualTo(MapStatus.OK);
         cluster.waitUntil(() -> cluster.getStatus(1).getState() == NodeEntry.State.REMOVED);
         cluster.waitUntil(() -> cluster.getStatus(1).replicas().isEmpty());

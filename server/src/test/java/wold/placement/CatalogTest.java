@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -175,7 +176,8 @@ class CatalogTest {
     }
 
     private MapStatus deleteTable(String name) {
-        return cluster.awaitStatus(callback -> catalog.deleteTable(name, callback));
+        TableDefinition table = Objects.requireNonNullElse(catalog.getTable(name), createDefinition(name, false, null));
+        return cluster.awaitStatus(callback -> catalog.deleteTable(table, callback));
     }
 
     private MapStatus revokeAccessKey(String id) {

@@ -94,7 +94,7 @@ class ControllerTest {
         cluster.startNode(createMember("a", 3));
         cluster.runFor(40_000);
         assertThat(List.of(countReplicas(7), countReplicas(10))).containsExactly(128L, 128L);
-        cluster.awaitStatus(callback -> cluster.getHost(2).removeNode("a0", callback));
+        cluster.awaitStatus(callback -> cluster.getHost(2).removeNode(null, "a0", callback));
         cluster.runUntil(2_000, () -> getTopology().hasState(1, State.REMOVED));
     }
 
@@ -115,7 +115,7 @@ class ControllerTest {
         Topologies.SITES.forEach(site -> cluster.startNode(createMember(site, 1)));
         cluster.runFor(3_000);
         for (Member founder : Topologies.createMembers(1)) {
-            cluster.awaitStatus(callback -> cluster.getHost(4).removeNode(founder.name(), callback));
+            cluster.awaitStatus(callback -> cluster.getHost(4).removeNode(null, founder.name(), callback));
             cluster.runUntil(
                     40_000,
                     () -> cluster.getHost(founder.id()).getMap().topology().hasState(founder.id(), State.REMOVED));
@@ -129,7 +129,7 @@ class ControllerTest {
     @Test
     void spreadsMapWhoseWriterStoppedBeforeAnnouncingIt() {
         cluster.runFor(5_000);
-        cluster.getHost(6).removeNode("a1", _ -> cluster.stopNode(6));
+        cluster.getHost(6).removeNode(null, "a1", _ -> cluster.stopNode(6));
         cluster.runUntil(12_000, () -> !cluster.getHost(2).getMap().topology().hasState(4, State.ACTIVE));
     }
 

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import wold.expression.Evaluation;
 import wold.expression.WriteEvaluator;
@@ -77,6 +78,16 @@ final class FakeDatabase implements Database {
             onPageRead.accept(rows);
             return new Result.Page(rows, rows.size() < maxRows);
         });
+    }
+
+    @Override
+    public Database bindMapVersion(LongSupplier mapVersion) {
+        return this;
+    }
+
+    @Override
+    public void fenceMap(long minMapVersion, int shard, Consumer<Result> callback) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

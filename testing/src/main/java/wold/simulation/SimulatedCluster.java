@@ -191,8 +191,7 @@ final class SimulatedCluster {
 
     void setConflictMode(TableDefinition table, ConflictMode mode, Runnable callback) {
         callCatalog(
-                (catalog, answer) ->
-                        catalog.updateTable(table.name(), current -> current.withConflictMode(mode), answer),
+                (catalog, answer) -> catalog.updateTable(table, current -> current.withConflictMode(mode), answer),
                 (_, _) -> {
                     scheduler.recordEvent("table.conflictMode." + mode, table.name());
                     callback.run();

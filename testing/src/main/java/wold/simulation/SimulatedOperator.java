@@ -65,7 +65,7 @@ final class SimulatedOperator {
                 POLL_NANOS,
                 ANY_MACHINE,
                 loop -> loop.startCall(
-                        answer -> loop.getNodeLoop().getMembership().removeNode(machine.member.name(), answer),
+                        answer -> loop.getNodeLoop().getMembership().removeNode(null, machine.member.name(), answer),
                         MapStatus.UNAVAILABLE,
                         status -> {
                             scheduler.recordEvent("result.removeNode." + status, machine);

@@ -81,7 +81,7 @@ final class TableChurn {
         scheduler.scheduleTask(
                 scheduler.drawLogUniform(100 * MILLISECOND, 2 * SECOND),
                 () -> cluster.callCatalog(
-                        (catalog, answer) -> catalog.deleteTable(table.name(), answer), (_, _) -> pollDeletion(table)));
+                        (catalog, answer) -> catalog.deleteTable(table, answer), (_, _) -> pollDeletion(table)));
     }
 
     private void pollDeletion(TableDefinition table) {

@@ -5,14 +5,17 @@ import static wold.simulation.Scenario.SITE_A;
 import static wold.simulation.Scheduler.MILLISECOND;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wold.history.Mutation;
 import wold.item.KeyLayout;
+import wold.item.TableDefinition;
 import wold.runtime.KeyRange;
 import wold.simulation.RecordingClient.Write;
 import wold.transaction.protocol.Result;
@@ -24,6 +27,7 @@ class BusyRangeReadTest {
 
     private final Scenario scenario = new Scenario();
     private final Scheduler scheduler = scenario.scheduler;
+    private final TableDefinition table = scenario.simulation.createTable("events");
     private final List<String> keys = createPartitionKeys();
     private final KeyRange partition = scenario.client.model.createPartitionRange(keys.getFirst());
 
@@ -64,15 +68,38 @@ class BusyRangeReadTest {
         startWrites(keys.stream().map(scenario::createTransaction).toList());
 
         assertThat(readPage(partition, false, ROW_COUNT).exhausted()).isTrue();
-        KeyRange table = ItemModel.createTableRange(KeyLayout.getTableId(partition.start()));
-        Result.Page page = readPage(new KeyRange(partition.start(), table.end()), false, ROW_COUNT);
+        Result.Page page = readPage(
+                new KeyRange(
+                        partition.start(),
+                        ItemModel.createTableRange(table.id()).end()),
+                false,
+                ROW_COUNT);
         assertThat(page.exhausted() || page.endsPartition()).isTrue();
     }
 
+    @Test
+    void reachesTheNextPartitionOfTheShardDuringAppends() {
+        String nextKey = Stream.generate(() -> scenario.createKey(table, KeyLayout.getShard(partition.start(), 3)))
+                .filter(key -> Arrays.compareUnsigned(scenario.client.model.getEncodedKey(key), partition.end()) > 0)
+                .findFirst()
+                .orElseThrow();
+        scenario.commitWrite(SITE_A, scenario.createTransaction(nextKey));
+        startWrites(keys.stream().map(scenario::createTransaction).toList());
+
+        Result.Page page = readPage(
+                new KeyRange(
+                        partition.start(),
+                        ItemModel.createTableRange(table.id()).end()),
+                false,
+                ROW_COUNT);
+
+        assertThat(page.rows().getLast().key()).isEqualTo(scenario.client.model.getEncodedKey(nextKey));
+    }
+
     private List<String> createPartitionKeys() {
-        var table = scenario.simulation.createTable("events");
+        String name = scenario.createKey(table, 0).replace("/0", "");
         return IntStream.range(0, ROW_COUNT)
-                .mapToObj(index -> scenario.client.model.addKey(table, "member", ROW_COUNT + index))
+                .mapToObj(index -> scenario.client.model.addKey(table, name, ROW_COUNT + index))
                 .toList();
     }
 

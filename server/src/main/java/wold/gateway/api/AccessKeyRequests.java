@@ -17,10 +17,12 @@ final class AccessKeyRequests {
         boolean dataRights = true;
         boolean adminRights = false;
         boolean readOnly = false;
+        String id = AccessKeys.generateId();
         for (String name; (name = request.nextMember()) != null; ) {
             switch (name) {
                 case "DataRights" -> dataRights = request.readBoolean();
                 case "AdminRights" -> adminRights = request.readBoolean();
+                case "AccessKeyId" -> id = request.readString();
                 case "ReadOnly" -> readOnly = request.readBoolean();
                 default -> throw request.createUnsupportedError();
             }
@@ -31,9 +33,11 @@ final class AccessKeyRequests {
         if (readOnly && adminRights) {
             throw new ValidationException("ReadOnly and AdminRights cannot both be true");
         }
-        AccessKey key =
-                readOnly ? AccessKeys.generateReadOnlyKey() : AccessKeys.generateAccessKey(dataRights, adminRights);
-        return () -> call.getContext().catalog().addAccessKey(key, status -> {
+        if (!id.matches("WOLD[0-9A-F]{16}")) {
+            throw new ValidationException("AccessKeyId must be WOLD followed by 16 upper-case hexadecimal digits");
+        }
+        var key = new AccessKey(id, AccessKeys.generateSecret(), dataRights, adminRights, readOnly);
+        return () -> call.getCatalog().addAccessKey(key, status -> {
             if (status == MapStatus.OK) {
                 call.respondWithObject(
                         json -> writeKey(json, key).writeStringProperty("SecretAccessKey", key.secret()));
@@ -58,12 +62,15 @@ final class AccessKeyRequests {
 
     static Runnable prepareDelete(Call call) {
         String id = Parameters.readOnlyString(call.getJson(), "AccessKeyId");
-        return () -> call.getContext()
-                .catalog()
-                .revokeAccessKey(
-                        id,
-                        status -> call.sendResponse(
-                                status == MapStatus.OK ? Response.EMPTY_JSON : describeFailure(status, id)));
+        return () -> call.getCatalog().revokeAccessKey(id, status -> {
+            Response response = status == MapStatus.OK ? Response.EMPTY_JSON : describeFailure(status, id);
+            // An earlier request may have deleted the key and then failed.
+            if (status == MapStatus.OK || status == MapStatus.NOT_FOUND) {
+                call.fenceShards(() -> call.sendResponse(response));
+            } else {
+                call.sendResponse(response);
+            }
+        });
     }
 
     private static JsonGenerator writeKey(JsonGenerator json, AccessKey key) {

@@ -7,11 +7,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.http.Response;
 import wold.gateway.signature.SignatureHeaders;
 import wold.placement.catalog.Catalog;
 import wold.placement.map.AccessKey;
+import wold.placement.map.Requester;
 import wold.runtime.LoopContext;
 import wold.transaction.client.Database;
 
@@ -26,21 +28,39 @@ public final class Api {
         ApiOperation.listOperations().forEach(this::addOperation);
     }
 
-    /**
-     * Adds an operation for admin keys and, if {@code readOnly}, for read-only keys. {@code handler} gets the body, and
-     * may call back from any thread.
-     */
-    public void addAdminOperation(String name, boolean readOnly, BiConsumer<byte[], Consumer<Response>> handler) {
+    /** Adds an audited operation for admin keys. A handler gets the body, and may call back from any thread. */
+    public void addAdminOperation(
+            String name, Function<Requester, BiConsumer<byte[], Consumer<Response>>> createHandler) {
+        addExtension(
+                name,
+                ApiOperation.Access.ADMINISTER,
+                call -> runHandler(call, createHandler.apply(call.getRequester())));
+    }
+
+    /** Adds a report for admin and read-only keys. The cached keys suffice, so that it works without a majority. */
+    public void addStatusOperation(String name, BiConsumer<byte[], Consumer<Response>> handler) {
+        addExtension(name, ApiOperation.Access.INSPECT, call -> runHandler(call, handler));
+    }
+
+    /** Adds an operation of backups. Its key is checked against the current cluster map. */
+    public void addSnapshotOperation(String name, BiConsumer<byte[], Consumer<Response>> handler) {
+        addExtension(name, ApiOperation.Access.BACK_UP, call -> call.refreshCatalog(() -> runHandler(call, handler)));
+    }
+
+    private void addExtension(String name, ApiOperation.Access access, Consumer<Call> task) {
         extensionTargets.add(AsciiString.of(SignatureHeaders.TARGET_PREFIX + name));
-        var access = readOnly ? ApiOperation.Access.INSPECT : ApiOperation.Access.ADMINISTER;
         addOperation(new ApiOperation(name, access, call -> {
             call.getJson().skipBody();
-            return () -> handler.accept(
-                    call.copyBody(), response -> context.loop().executor().execute(() -> call.sendResponse(response)));
+            return () -> task.accept(call);
         }));
     }
 
-    /** Returns whether {@code target} names an operation of {@link #addAdminOperation}. */
+    private void runHandler(Call call, BiConsumer<byte[], Consumer<Response>> handler) {
+        handler.accept(
+                call.copyBody(), response -> context.loop().executor().execute(() -> call.sendResponse(response)));
+    }
+
+    /** Returns whether {@code target} names an operation that the node has added. */
     public boolean isAdminExtension(@Nullable CharSequence target) {
         return target != null && extensionTargets.contains(AsciiString.of(target));
     }
@@ -52,9 +72,7 @@ public final class Api {
     /** Executes the operation that {@code target} names, and responds exactly once, now or later. */
     public void execute(CharSequence target, AccessKey accessKey, ApiRequest received) {
         ApiOperation operation = operationsByTarget.get(AsciiString.of(target));
-        ApiRequest request = operation != null && operation.access() == ApiOperation.Access.ADMINISTER
-                ? AuditedRequest.startAudit(operation.name(), accessKey.id(), received)
-                : received;
+        ApiRequest request = auditRequest(operation, accessKey, received);
         if (operation == null) {
             request.sendResponse(
                     ApiError.UNKNOWN_OPERATION.toResponse("The operation " + target + " is not supported"));
@@ -63,7 +81,30 @@ public final class Api {
                     "The access key %s is not authorized to perform %s, which needs %s rights"
                             .formatted(accessKey.id(), operation.name(), operation.access().requiredRights)));
         } else {
-            new Call(context, operation, accessKey, request).start();
+            Response syntaxError = request instanceof AuditedRequest ? AuditedRequest.findSyntaxError(request) : null;
+            if (syntaxError == null) {
+                new Call(context, operation, accessKey, request).start();
+            } else {
+                request.sendResponse(syntaxError);
+            }
         }
+    }
+
+    /** Returns whether the audit log records the requests for {@code target}. */
+    public boolean isAudited(@Nullable CharSequence target) {
+        ApiOperation operation = target == null ? null : operationsByTarget.get(AsciiString.of(target));
+        return operation != null && operation.access() == ApiOperation.Access.ADMINISTER;
+    }
+
+    /** Responds with {@code refusal} instead of executing the operation. */
+    public void refuseRequest(CharSequence target, AccessKey accessKey, ApiRequest request, Response refusal) {
+        auditRequest(operationsByTarget.get(AsciiString.of(target)), accessKey, request)
+                .sendResponse(refusal);
+    }
+
+    private static ApiRequest auditRequest(@Nullable ApiOperation operation, AccessKey accessKey, ApiRequest request) {
+        return operation != null && operation.access() == ApiOperation.Access.ADMINISTER
+                ? AuditedRequest.startAudit(operation.name(), accessKey.id(), request)
+                : request;
     }
 }

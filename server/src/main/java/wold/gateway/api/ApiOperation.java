@@ -16,8 +16,9 @@ record ApiOperation(String name, Access access, Function<Call, Runnable> prepare
         READ_ITEMS("read or data"),
         WRITE_ITEMS("data"),
         READ_TABLES("read, data or admin"),
-        /** Status reports and backup snapshots. */
+        /** Status reports. */
         INSPECT("read or admin"),
+        BACK_UP("read or all"),
         LIST_KEYS("admin"),
         /** Changes tables, keys or nodes. {@link AuditedRequest} logs each request. */
         ADMINISTER("admin");
@@ -34,6 +35,7 @@ record ApiOperation(String name, Access access, Function<Call, Runnable> prepare
                 case WRITE_ITEMS -> key.dataRights() && !key.readOnly();
                 case READ_TABLES -> key.dataRights() || key.adminRights();
                 case INSPECT -> key.readOnly() || key.adminRights();
+                case BACK_UP -> key.dataRights() && INSPECT.isGrantedTo(key);
                 case LIST_KEYS, ADMINISTER -> key.adminRights();
             };
         }

@@ -29,6 +29,9 @@ final class AuditedRequest implements ApiRequest {
     /** Logged separately, so that truncation of the body cannot hide them. */
     private static final Set<String> REQUEST_MEMBERS = Set.of("TableName", "AccessKeyId", "Name");
 
+    private static final Set<String> FLAG_MEMBERS =
+            Set.of("DataRights", "AdminRights", "ReadOnly", "DeletionProtectionEnabled");
+
     /** The rest of a response can hold a secret. */
     private static final Set<String> RESPONSE_MEMBERS = Set.of("__type", "AccessKeyId");
 
@@ -46,10 +49,22 @@ final class AuditedRequest implements ApiRequest {
         String description =
                 "operation=" + operation + " caller=" + accessKeyId + formatMembers(body, length, REQUEST_MEMBERS);
         LOG.info(
-                "{} status=received body={}",
+                "{} status=received body={}{}",
                 description,
-                quoteText(new String(body, 0, Math.min(length, MAX_TEXT_LENGTH), UTF_8)));
+                quoteText(new String(body, 0, Math.min(length, MAX_TEXT_LENGTH), UTF_8)),
+                formatMembers(body, length, FLAG_MEMBERS));
         return new AuditedRequest(request, description);
+    }
+
+    /** Returns the error for a body whose members the log cannot name, or null. */
+    static @Nullable Response findSyntaxError(ApiRequest request) {
+        try (JsonParser parser = MAPPER.createParser(request.getBody(), 0, request.getBodyLength())) {
+            parser.nextToken();
+            parser.skipChildren();
+            return null;
+        } catch (JacksonException exception) {
+            return ApiError.SERIALIZATION.toResponse(exception.getOriginalMessage());
+        }
     }
 
     @Override
@@ -97,18 +112,19 @@ final class AuditedRequest implements ApiRequest {
         request.releaseInput();
     }
 
-    /** Formats the top-level string members that {@code names} lists, each with a leading space. */
+    /** Formats the top-level string and Boolean members that {@code names} lists, each with a leading space. */
     private static String formatMembers(byte[] json, int length, Set<String> names) {
         Map<String, String> valueByName = new TreeMap<>();
         try (JsonParser parser = MAPPER.createParser(json, 0, length)) {
             parser.nextToken();
             for (String name; (name = parser.nextName()) != null; parser.skipChildren()) {
-                if (parser.nextToken() == JsonToken.VALUE_STRING && names.contains(name)) {
+                JsonToken token = parser.nextToken();
+                if ((token == JsonToken.VALUE_STRING || token.isBoolean()) && names.contains(name)) {
                     valueByName.put(name, parser.getString());
                 }
             }
         } catch (JacksonException _) {
-            // The operation reports a malformed body to the client.
+            // A request with such a body is refused.
         }
         return valueByName.entrySet().stream()
                 .map(member -> " " + member.getKey() + "=" + quoteText(member.getValue()))

@@ -78,7 +78,7 @@ final class BatchGetRequest implements Runnable {
 
     @Override
     public void run() {
-        call.getContext().database().readItems(keys, true, result -> {
+        call.getDatabase().readItems(keys, true, result -> {
             if (result instanceof Result.Items found) {
                 call.respondWithObject(json -> {
                     writeResponses(json, found);

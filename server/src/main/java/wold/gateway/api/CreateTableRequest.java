@@ -121,7 +121,7 @@ final class CreateTableRequest implements Runnable {
 
     @Override
     public void run() {
-        call.getContext().catalog().createTable(definition, status -> {
+        call.getCatalog().createTable(definition, status -> {
             if (status == MapStatus.OK) {
                 TableRequests.passCachedTable(
                         call,

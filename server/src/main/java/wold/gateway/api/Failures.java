@@ -16,6 +16,10 @@ public final class Failures {
 
     public static final Response CATALOG_UNREADABLE = ApiError.UNAVAILABLE.toResponse(
             NOT_STARTED + "it needs the current tables or access keys, and the metadata group did not answer");
+    public static final Response UNKNOWN_KEY = ApiError.UNRECOGNIZED_CLIENT.toResponse(
+            "The security token included in the request is invalid: the access key id is unknown");
+    static final Response NOT_FENCED = ApiError.INTERNAL.toResponse(
+            "The change is stored, but a shard has not confirmed it. Repeat the request until it succeeds");
     static final Response TABLE_DELETED = ApiError.RESOURCE_NOT_FOUND.toResponse(
             "Requested resource not found: a table was deleted during the request. A transaction needs a new token");
     static final Response UNKNOWN = ApiError.INTERNAL.toResponse(
@@ -53,7 +57,7 @@ public final class Failures {
                     case CAPACITY -> describeRefusal(Objects.requireNonNull(refusal));
                     case NO_MAJORITY -> NO_MAJORITY;
 
-                    case STALE -> STALE;
+                    case STALE, OLD_MAP -> STALE;
                     case TABLE_DELETED -> TABLE_DELETED;
                     case TOO_LARGE -> ApiError.VALIDATION.toResponse(RequestMemory.TRANSACTION_TOO_LARGE);
                 };
@@ -83,6 +87,7 @@ public final class Failures {
             case PROTECTED -> ApiError.VALIDATION.toResponse(subject + " cannot be deleted: " + protection);
             case LIMIT_EXCEEDED ->
                 ApiError.LIMIT_EXCEEDED.toResponse("The cluster's metadata has no room for " + subject);
+            case UNAUTHORIZED -> UNKNOWN_KEY;
             case UNAVAILABLE -> UNKNOWN;
             case OK -> throw Invariants.createViolation("status=%s is not a failure", status);
         };

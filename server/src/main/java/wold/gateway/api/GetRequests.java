@@ -61,7 +61,7 @@ final class GetRequests {
 
     static Runnable prepareGetItem(Call call) {
         ItemRead read = call.getContext().patterns().gets().readObject(call.getContext());
-        return () -> call.getContext().database().readItems(List.of(read.item().key()), false, result -> {
+        return () -> call.getDatabase().readItems(List.of(read.item().key()), false, result -> {
             if (result instanceof Result.Items found) {
                 call.respondWithObject(
                         json -> writeResponse(json, read, found.items().getFirst()));
@@ -110,7 +110,7 @@ final class GetRequests {
         }
         Parameters.requireDistinctKeys(reads, read -> read.item().key(), TransactWriteRequest.DUPLICATE_KEY);
         List<byte[]> keys = reads.stream().map(read -> read.item().key()).toList();
-        return () -> call.getContext().database().readItems(keys, false, result -> {
+        return () -> call.getDatabase().readItems(keys, false, result -> {
             if (result instanceof Result.Items found) {
                 call.respondWithObject(json -> writeResponses(json, reads, found, capacityDetail));
             } else if (result instanceof Result.Cancelled cancelled && !Call.isTableDeleted(result)) {

@@ -78,8 +78,7 @@ final class PublishTablesRequest implements Runnable {
 
     @Override
     public void run() {
-        call.getContext()
-                .catalog()
+        call.getCatalog()
                 .publishTables(
                         changeByStagingName,
                         status -> call.sendResponse(

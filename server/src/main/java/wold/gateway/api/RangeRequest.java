@@ -110,8 +110,7 @@ final class RangeRequest {
         if (Arrays.compareUnsigned(range.start(), range.end()) >= 0) {
             return () -> handleResult(range, new Result.Page(List.of(), true));
         }
-        return () -> call.getContext()
-                .database()
+        return () -> call.getDatabase()
                 .readRange(range, !parameters.scanForward, parameters.limit, result -> handleResult(range, result));
     }
 

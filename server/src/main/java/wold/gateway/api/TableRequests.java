@@ -112,7 +112,7 @@ final class TableRequests {
         return () -> readTable(
                 call,
                 name,
-                table -> call.getContext().catalog().deleteTable(name, status -> {
+                table -> call.getCatalog().deleteTable(table, status -> {
                     if (status == MapStatus.OK) {
                         respondWithTable(call, "TableDescription", table.withState(table.id(), true), null);
                     } else {
@@ -133,13 +133,16 @@ final class TableRequests {
     /** Changes the table and passes its new definition to {@code onUpdated}, or responds with an error. */
     static void updateTable(
             Call call, String name, UnaryOperator<TableDefinition> change, Consumer<TableDefinition> onUpdated) {
-        call.getContext().catalog().updateTable(name, change, status -> {
-            if (status == MapStatus.OK) {
-                passCachedTable(call, name, onUpdated);
-            } else {
-                respondWithFailure(call, status, name);
-            }
-        });
+        readTable(
+                call,
+                name,
+                table -> call.getCatalog().updateTable(table, change, status -> {
+                    if (status == MapStatus.OK) {
+                        passCachedTable(call, name, onUpdated);
+                    } else {
+                        respondWithFailure(call, status, name);
+                    }
+                }));
     }
 
     static void passCachedTable(Call call, String name, Consumer<TableDefinition> onFound) {

@@ -69,7 +69,14 @@ final class TimeToLiveRequests {
                 table -> specification.appliesTo(table)
                         ? table.withSettings(table.deletionProtected(), newAttribute, table.conflictMode())
                         : table,
-                table -> respondToUpdate(call, table, specification));
+                table -> {
+                    Runnable respond = () -> respondToUpdate(call, table, specification);
+                    if (specification.enabled()) {
+                        respond.run();
+                    } else {
+                        call.fenceShards(respond);
+                    }
+                });
     }
 
     private static void respondToUpdate(Call call, TableDefinition table, Specification specification) {

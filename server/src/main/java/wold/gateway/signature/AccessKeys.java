@@ -11,12 +11,15 @@ public final class AccessKeys {
     private AccessKeys() {}
 
     public static AccessKey generateAccessKey(boolean dataRights, boolean adminRights) {
-        return new AccessKey("WOLD" + generateHex(8), generateHex(20), dataRights, adminRights);
+        return new AccessKey(generateId(), generateSecret(), dataRights, adminRights);
     }
 
-    public static AccessKey generateReadOnlyKey() {
-        AccessKey key = generateAccessKey(true, false);
-        return new AccessKey(key.id(), key.secret(), true, false, true);
+    public static String generateId() {
+        return "WOLD" + generateHex(8);
+    }
+
+    public static String generateSecret() {
+        return generateHex(20);
     }
 
     private static String generateHex(int byteCount) {

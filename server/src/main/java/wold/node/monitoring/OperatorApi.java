@@ -14,12 +14,14 @@ import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 import wold.gateway.GatewayExtensions;
 import wold.gateway.api.ApiError;
+import wold.gateway.api.Failures;
 import wold.gateway.http.Response;
 import wold.node.Node;
 import wold.node.NodeLoop;
 import wold.node.ReplicaInventory;
 import wold.node.snapshot.SnapshotApi;
 import wold.placement.Membership;
+import wold.placement.map.Requester;
 
 /** What a node offers to operators on its client port: three unsigned pages, and signed operations. */
 public final class OperatorApi {
@@ -46,11 +48,12 @@ public final class OperatorApi {
     }
 
     public GatewayExtensions createExtensions(Node node, NodeLoop loop) {
-        var readOperations = new HashMap<>(new SnapshotApi(
+        var snapshotOperations = new SnapshotApi(
                         loop.getTransactions().getSnapshots(),
                         loop.getCatalog(),
                         loop.getLoadControl().getPolicy())
-                .createOperations());
+                .createOperations();
+        var readOperations = new HashMap<String, GatewayExtensions.AdminOperation>();
         readOperations.put("DescribeNode", (_, callback) -> renderJson(NodeReport::createFrom, callback));
         readOperations.put(
                 "DescribeCluster",
@@ -68,12 +71,13 @@ public final class OperatorApi {
                         "/metrics", callback -> renderSnapshot(Metrics::renderMetrics, callback)),
                 Map.of(
                         "FoundShards",
-                        new FoundShardsOperation(node),
+                        _ -> new FoundShardsOperation(node),
                         "ResetShards",
-                        new ResetShardsOperation(node),
+                        _ -> new ResetShardsOperation(node),
                         "RemoveNode",
-                        (body, callback) -> removeNode(loop.getMembership(), body, callback)),
-                readOperations);
+                        requester -> (body, callback) -> removeNode(loop.getMembership(), requester, body, callback)),
+                readOperations,
+                snapshotOperations);
     }
 
     private void renderJson(Function<ProcessSnapshot, Object> createReport, Consumer<Response> callback) {
@@ -100,7 +104,8 @@ public final class OperatorApi {
                 : Response.createText(503, TEXT, reason + "\n");
     }
 
-    private static void removeNode(Membership membership, byte[] body, Consumer<Response> callback) {
+    private static void removeNode(
+            Membership membership, Requester requester, byte[] body, Consumer<Response> callback) {
         String name;
         try {
             name = MAPPER.readTree(body).path("Name").stringValue();
@@ -109,10 +114,12 @@ public final class OperatorApi {
             return;
         }
         membership.removeNode(
+                requester,
                 name,
                 status -> callback.accept(
                         switch (status) {
                             case OK -> Response.EMPTY_JSON;
+                            case UNAUTHORIZED -> Failures.UNKNOWN_KEY;
                             case NOT_FOUND ->
                                 ApiError.RESOURCE_NOT_FOUND.toResponse("The cluster has no node with that name");
                             case PROTECTED ->

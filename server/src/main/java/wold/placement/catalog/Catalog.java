@@ -8,9 +8,19 @@ import org.jspecify.annotations.Nullable;
 import wold.item.TableDefinition;
 import wold.placement.map.AccessKey;
 import wold.placement.map.MapStatus;
+import wold.placement.map.Requester;
 
 /** Tables and access keys as one loop sees them. Getters read the node's cache; callbacks run later on the loop. */
 public interface Catalog {
+    /** Returns a view whose changes answer UNAUTHORIZED once the requester's key is revoked, and never apply once they are stale. */
+    Catalog bindRequester(Requester requester);
+
+    /** Returns the cached map's version. Every later call of a getter sees that version or a newer one. */
+    long getVersion();
+
+    /** Makes every shard refuse the requests that only a map before the cached one authorizes. */
+    void fenceShards(Consumer<MapStatus> callback);
+
     @Nullable
     TableDefinition getTable(String name);
 
@@ -29,10 +39,10 @@ public interface Catalog {
     void createTable(TableDefinition definition, Consumer<MapStatus> callback);
 
     /** Replaces the table's definition with the result of {@code change}, which may run several times. */
-    void updateTable(String name, UnaryOperator<TableDefinition> change, Consumer<MapStatus> callback);
+    void updateTable(TableDefinition table, UnaryOperator<TableDefinition> change, Consumer<MapStatus> callback);
 
-    /** Deletes the table. Its name stays taken, with {@code deleting} set, until every shard rejects its id. */
-    void deleteTable(String name, Consumer<MapStatus> callback);
+    /** Deletes the table, and no other of its name. Its name stays taken, with {@code deleting} set, until every shard rejects its id. */
+    void deleteTable(TableDefinition table, Consumer<MapStatus> callback);
 
     /**
      * Replaces each staging table with the result of its change, which renames it, in one atomic step. Changes nothing if a

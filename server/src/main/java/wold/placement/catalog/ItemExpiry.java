@@ -128,6 +128,7 @@ public final class ItemExpiry {
     }
 
     private void handlePage(Scan scan, Result result) {
+        long mapVersion = context.getMap().version();
         if (!(result instanceof Result.Page page) || !isEnabled(scan)) {
             activePageCount--;
             endScan(scan);
@@ -143,7 +144,7 @@ public final class ItemExpiry {
         }
         int[] remainingCount = {deletes.size()};
         for (Operation delete : deletes) {
-            database.writeItem(null, delete, deleteResult -> {
+            database.bindMapVersion(() -> mapVersion).writeItem(null, delete, deleteResult -> {
                 deletedCount += deleteResult instanceof Result.Written ? 1 : 0;
                 if (--remainingCount[0] == 0) {
                     finishPage(scan, page);

@@ -8,10 +8,13 @@ import org.jspecify.annotations.Nullable;
 import wold.item.TableDefinition;
 import wold.placement.map.AccessKey;
 import wold.placement.map.ClusterMap;
+import wold.placement.map.ControlContext;
 import wold.placement.map.MapCache;
 import wold.placement.map.MapChange.Outcome;
 import wold.placement.map.MapStatus;
 import wold.placement.map.MetadataClient;
+import wold.placement.map.Requester;
+import wold.transaction.client.Database;
 
 /** The catalog as changes of the cluster map. */
 public final class MapCatalog implements Catalog {
@@ -21,11 +24,39 @@ public final class MapCatalog implements Catalog {
     private final MapCache cache;
     private final MetadataClient metadata;
     private final TableDropper dropper;
+    private final ControlContext context;
+    private final Database database;
+    private final @Nullable Requester requester;
 
-    public MapCatalog(MapCache cache, MetadataClient metadata, TableDropper dropper) {
-        this.cache = cache;
+    public MapCatalog(
+            ControlContext context,
+            Database database,
+            MetadataClient metadata,
+            TableDropper dropper,
+            @Nullable Requester requester) {
+        this.context = context;
+        this.database = database;
         this.metadata = metadata;
         this.dropper = dropper;
+        this.requester = requester;
+        cache = context.cache();
+    }
+
+    @Override
+    public Catalog bindRequester(Requester boundRequester) {
+        return new MapCatalog(context, database, metadata, dropper, boundRequester);
+    }
+
+    @Override
+    public long getVersion() {
+        return cache.getMap().version();
+    }
+
+    @Override
+    public void fenceShards(Consumer<MapStatus> callback) {
+        long version = getVersion();
+        new ShardBroadcast(context, (shard, onResult) -> database.fenceMap(version, shard, onResult), callback)
+                .startRequests();
     }
 
     @Override
@@ -56,6 +87,7 @@ public final class MapCatalog implements Catalog {
     @Override
     public void createTable(TableDefinition definition, Consumer<MapStatus> callback) {
         metadata.updateMap(
+                requester,
                 map -> map.tables().containsKey(definition.name())
                         ? new Outcome(map, MapStatus.ALREADY_EXISTS)
                         : Outcome.acceptIfSmallerThan(
@@ -64,11 +96,13 @@ public final class MapCatalog implements Catalog {
     }
 
     @Override
-    public void updateTable(String name, UnaryOperator<TableDefinition> change, Consumer<MapStatus> callback) {
+    public void updateTable(
+            TableDefinition target, UnaryOperator<TableDefinition> change, Consumer<MapStatus> callback) {
         metadata.updateMap(
+                requester,
                 map -> {
-                    TableDefinition table = map.tables().get(name);
-                    if (table == null || table.deleting()) {
+                    TableDefinition table = map.tables().get(target.name());
+                    if (table == null || table.id() != target.id() || table.deleting()) {
                         return new Outcome(map, MapStatus.NOT_FOUND);
                     }
                     TableDefinition changed = change.apply(table);
@@ -81,9 +115,9 @@ public final class MapCatalog implements Catalog {
     }
 
     @Override
-    public void deleteTable(String name, Consumer<MapStatus> callback) {
-        metadata.updateMap(map -> markDeleting(map, name), status -> {
-            TableDefinition table = getTable(name);
+    public void deleteTable(TableDefinition target, Consumer<MapStatus> callback) {
+        metadata.updateMap(requester, map -> markDeleting(map, target), status -> {
+            TableDefinition table = getTable(target.name());
             // Another node may have finished the deletion, and even created a new table of that name.
             if (status == MapStatus.OK && table != null && table.deleting()) {
                 dropper.dropTable(table, callback);
@@ -96,7 +130,7 @@ public final class MapCatalog implements Catalog {
     @Override
     public void publishTables(
             Map<String, UnaryOperator<TableDefinition>> changeByStagingName, Consumer<MapStatus> callback) {
-        metadata.updateMap(map -> renameTables(map, changeByStagingName), callback);
+        metadata.updateMap(requester, map -> renameTables(map, changeByStagingName), callback);
     }
 
     private static Outcome renameTables(ClusterMap map, Map<String, UnaryOperator<TableDefinition>> changeByName) {
@@ -118,6 +152,7 @@ public final class MapCatalog implements Catalog {
     @Override
     public void addAccessKey(AccessKey accessKey, Consumer<MapStatus> callback) {
         metadata.updateMap(
+                requester,
                 map -> map.accessKeys().containsKey(accessKey.id())
                         ? new Outcome(map, MapStatus.ALREADY_EXISTS)
                         : Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withAccessKey(accessKey)),
@@ -127,6 +162,7 @@ public final class MapCatalog implements Catalog {
     @Override
     public void revokeAccessKey(String id, Consumer<MapStatus> callback) {
         metadata.updateMap(
+                requester,
                 map -> {
                     if (!map.accessKeys().containsKey(id)) {
                         return new Outcome(map, MapStatus.NOT_FOUND);
@@ -139,9 +175,9 @@ public final class MapCatalog implements Catalog {
                 callback);
     }
 
-    private static Outcome markDeleting(ClusterMap map, String name) {
-        TableDefinition table = map.tables().get(name);
-        if (table == null) {
+    private static Outcome markDeleting(ClusterMap map, TableDefinition target) {
+        TableDefinition table = map.tables().get(target.name());
+        if (table == null || table.id() != target.id()) {
             return new Outcome(map, MapStatus.NOT_FOUND);
         }
         return table.deletionProtected()

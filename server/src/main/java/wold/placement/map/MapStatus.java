@@ -12,6 +12,8 @@ public enum MapStatus {
     PROTECTED,
     /** Another table, key or node would exceed the size limit of the cluster map. */
     LIMIT_EXCEEDED,
+    /** The map that would have been changed does not have the requester's access key. */
+    UNAUTHORIZED,
     /** The metadata group did not answer; a change may or may not apply. */
     UNAVAILABLE
 }

@@ -5,8 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import wold.expression.ExpressionCompiler;
 import wold.expression.WriteAction;
 import wold.item.ConflictMode;
@@ -40,9 +44,11 @@ public final class MetadataClient {
     private static final String ITEM_ID = "cluster-map";
     private static final byte[] KEY = SCHEMA.encodeKey(Items.encode(Map.of("id", ITEM_ID)));
     private static final long MAX_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+    private static final long NEVER_STALE_MILLIS = Long.MAX_VALUE / 2;
     private static final int MAX_WAITING_UPDATES = 1024;
 
-    private record Update(MapChange change, long deadlineNanos, Consumer<MapStatus> callback) {}
+    private record Update(
+            @Nullable Requester requester, MapChange change, long deadlineNanos, Consumer<MapStatus> callback) {}
 
     /** One conditional write, and the status of each of its updates if it applies. */
     private record Write(
@@ -79,12 +85,17 @@ public final class MetadataClient {
     }
 
     public void updateMap(MapChange change, Consumer<MapStatus> callback) {
+        updateMap(null, change, callback);
+    }
+
+    /** The change of a {@code requester} applies only to a map that has its key, and only until its request is stale. */
+    public void updateMap(@Nullable Requester requester, MapChange change, Consumer<MapStatus> callback) {
         if (waitingUpdates.size() >= MAX_WAITING_UPDATES) {
             context.loop().executor().execute(() -> callback.accept(MapStatus.UNAVAILABLE));
             return;
         }
-        waitingUpdates.add(
-                new Update(change, context.getNanos() + context.settings().updateTimeoutNanos(), callback));
+        waitingUpdates.add(new Update(
+                requester, change, context.getNanos() + context.settings().updateTimeoutNanos(), callback));
         if (!updating) {
             startBatch();
         }
@@ -136,7 +147,7 @@ public final class MetadataClient {
             if (status == MapStatus.OK) {
                 applyBatch(batch);
             } else {
-                retryBatch(batch);
+                retryBatch(batch, _ -> false);
             }
         });
     }
@@ -146,7 +157,11 @@ public final class MetadataClient {
         ClusterMap changedMap = currentMap;
         List<MapStatus> statuses = new ArrayList<>();
         for (Update update : batch) {
-            MapChange.Outcome outcome = update.change().applyTo(changedMap);
+            Requester requester = update.requester();
+            MapChange.Outcome outcome =
+                    requester == null || changedMap.accessKeys().containsValue(requester.accessKey())
+                            ? update.change().applyTo(changedMap)
+                            : new MapChange.Outcome(changedMap, MapStatus.UNAUTHORIZED);
             changedMap = outcome.map();
             statuses.add(outcome.status());
         }
@@ -171,40 +186,49 @@ public final class MetadataClient {
         RandomGenerator random = context.loop().random();
         Digest requestId = new Digest(random.nextLong(), random.nextLong());
         Operation operation = new Operation(KEY, compiler.compileWrite(SCHEMA, action));
-        sendWrite(batch, new Write(requestId, operation, version, encoded, statuses));
+        sendWrite(batch, new Write(requestId, operation, version, encoded, statuses), true);
     }
 
-    private void sendWrite(List<Update> batch, Write write) {
-        database.writeItem(new WriteId(write.requestId(), 0), write.operation(), result -> {
-            if (result instanceof Result.Written) {
-                context.cache().offerMap(write.version(), write.encoded());
-                finishBatch(batch, write.statuses());
-            } else if (result instanceof Result.Cancelled) {
-                retryBatch(batch);
-            } else if (context.getNanos() < batch.getLast().deadlineNanos()) {
-                // The write may have applied, so the changes must not run again: only the same request id is safe.
-                context.scheduleWithJitter(MAX_RETRY_DELAY_NANOS, () -> sendWrite(batch, write));
-            } else {
-                finishBatch(
-                        batch, batch.stream().map(_ -> MapStatus.UNAVAILABLE).toList());
-            }
-        });
+    private void sendWrite(List<Update> batch, Write write, boolean isFirstSend) {
+        OptionalLong arrivalMillis = batch.stream()
+                .map(Update::requester)
+                .filter(Objects::nonNull)
+                .mapToLong(Requester::arrivalMillis)
+                .min();
+        // The cluster's own changes cannot be stale: they are conditional on the version from which they were planned.
+        database.bindArrival(arrivalMillis.orElse(NEVER_STALE_MILLIS))
+                .writeItem(new WriteId(write.requestId(), 0), write.operation(), result -> {
+                    if (result instanceof Result.Written) {
+                        context.cache().offerMap(write.version(), write.encoded());
+                        finishBatch(batch, write.statuses());
+                    } else if (result instanceof Result.Cancelled) {
+                        retryBatch(batch, _ -> false);
+                    } else if (isFirstSend
+                            && result instanceof Result.Refused refused
+                            && refused.cause() == Result.Cause.STALE) {
+                        retryBatch(
+                                batch,
+                                update -> update.requester() != null
+                                        && update.requester().arrivalMillis() == arrivalMillis.orElseThrow());
+                    } else if (context.getNanos() < batch.getLast().deadlineNanos()) {
+                        // The write may have applied, so the changes must not run again: only the same request id is
+                        // safe.
+                        context.scheduleWithJitter(MAX_RETRY_DELAY_NANOS, () -> sendWrite(batch, write, false));
+                    } else {
+                        finishBatch(
+                                batch,
+                                batch.stream().map(_ -> MapStatus.UNAVAILABLE).toList());
+                    }
+                });
     }
 
     /** Retries a batch that has certainly not applied. */
-    private void retryBatch(List<Update> batch) {
+    private void retryBatch(List<Update> batch, Predicate<Update> isStale) {
         long nowNanos = context.getNanos();
-        waitingUpdates.addAll(
-                0,
-                batch.stream()
-                        .filter(update -> update.deadlineNanos() > nowNanos)
-                        .toList());
+        Predicate<Update> hasFailed = isStale.or(update -> update.deadlineNanos() <= nowNanos);
+        waitingUpdates.addAll(0, batch.stream().filter(hasFailed.negate()).toList());
         context.scheduleWithJitter(MAX_RETRY_DELAY_NANOS, this::startBatch);
-        for (Update update : batch) {
-            if (update.deadlineNanos() <= nowNanos) {
-                update.callback().accept(MapStatus.UNAVAILABLE);
-            }
-        }
+        batch.stream().filter(hasFailed).forEach(update -> update.callback().accept(MapStatus.UNAVAILABLE));
     }
 
     private void finishBatch(List<Update> batch, List<MapStatus> statuses) {

@@ -2,6 +2,7 @@ package wold.transaction.client;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.runtime.KeyRange;
@@ -19,6 +20,13 @@ public interface Database {
      * call. A leader starts no write that arrived too long ago.
      */
     Database bindArrival(long arrivalMillis);
+
+    /**
+     * Returns a view whose requests {@link #fenceMap} can stop.
+     *
+     * @param mapVersion returns, for each transmission, the newest version of the cluster map that authorizes the request
+     */
+    Database bindMapVersion(LongSupplier mapVersion);
 
     /**
      * Commits operations on distinct keys atomically, at most once for {@code token}. Answers Committed, Cancelled,
@@ -49,6 +57,9 @@ public interface Database {
 
     /** Revokes a token that has no outcome. Answers Revoked, the earlier Committed or Cancelled, or InProgress. */
     void cancelTransaction(Digest token, Consumer<Result> callback);
+
+    /** Makes one shard start no request with a lower map version. Answers Committed or Unknown. Idempotent. */
+    void fenceMap(long minMapVersion, int shard, Consumer<Result> callback);
 
     /** Makes one shard reject a table permanently and reclaim its rows. Answers Committed or Unknown. Idempotent. */
     void dropTable(int tableId, int shard, Consumer<Result> callback);

@@ -5,12 +5,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import wold.item.KeyLayout;
 import wold.load.Refusal;
 import wold.routing.Router;
 import wold.runtime.PeerStatus;
 import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Reason;
@@ -40,6 +42,7 @@ public final class RequestRouter {
 
         final long deadlineMillis;
         final long clusterMillis;
+        final LongSupplier mapVersion;
         /** Null once the request is answered. */
         @Nullable
         BiConsumer<Result, @Nullable Position> callback;
@@ -67,6 +70,7 @@ public final class RequestRouter {
                 Request request,
                 long deadlineMillis,
                 long clusterMillis,
+                LongSupplier mapVersion,
                 BiConsumer<Result, @Nullable Position> callback) {
             super((int) id);
             this.id = id;
@@ -74,6 +78,7 @@ public final class RequestRouter {
             this.request = request;
             this.deadlineMillis = deadlineMillis;
             this.clusterMillis = clusterMillis;
+            this.mapVersion = mapVersion;
             this.callback = callback;
         }
 
@@ -119,11 +124,22 @@ public final class RequestRouter {
 
     /** Like {@link #sendRequest}; the reply to a first pass also has the position at which it was evaluated. */
     public void startRequest(int shard, Request request, BiConsumer<Result, @Nullable Position> callback) {
-        startRequest(shard, request, services.getClusterMillis(), callback);
+        startRequest(shard, request, Caller.NO_MAP_VERSION, callback);
+    }
+
+    /** Starts a request on behalf of a caller with {@code mapVersion}. */
+    public void startRequest(
+            int shard, Request request, long mapVersion, BiConsumer<Result, @Nullable Position> callback) {
+        startRequest(shard, request, services.getClusterMillis(), () -> mapVersion, callback);
     }
 
     /** {@code arrivalMillis} is the cluster time from which a leader counts the request's age. */
-    void startRequest(int shard, Request request, long arrivalMillis, BiConsumer<Result, @Nullable Position> callback) {
+    void startRequest(
+            int shard,
+            Request request,
+            long arrivalMillis,
+            LongSupplier mapVersion,
+            BiConsumer<Result, @Nullable Position> callback) {
         Result refusal = findRefusal(shard, request);
         if (refusal != null) {
             services.context.executor().execute(() -> callback.accept(refusal, null));
@@ -135,6 +151,7 @@ public final class RequestRouter {
                 request,
                 services.timers.getNowMillis() + services.settings.requestTimeoutMillis(),
                 arrivalMillis,
+                mapVersion,
                 callback);
         requestsById.addEntry(pending);
         transmitRequest(pending);
@@ -147,6 +164,13 @@ public final class RequestRouter {
             return;
         }
         contacts.recordAnswer(pending.shard, senderId, services.timers.getNowMillis());
+        if (result instanceof Result.Refused refused
+                && refused.cause() == Result.Cause.OLD_MAP
+                && !(pending.request instanceof Request.Collect)) {
+            // The next check resends it, with a newer map if that has arrived and still authorizes it.
+            pending.outstanding = false;
+            return;
+        }
         boolean unsettled = result instanceof Result.InProgress || result instanceof Result.Refused;
         if (unsettled && pending.mayHaveStarted && isWrite(pending.request)) {
             // An earlier transmission of this request is running or may yet arrive, so this is not its answer.
@@ -338,6 +362,7 @@ public final class RequestRouter {
                         services.context.loopIndex(),
                         timeoutMillis,
                         pending.clusterMillis,
+                        pending.mapVersion.getAsLong(),
                         Objects.requireNonNull(pending.request)));
         pending.outstanding = pending.targetId != PeerStatus.NO_NODE;
     }
@@ -402,7 +427,7 @@ public final class RequestRouter {
     private static boolean isWrite(@Nullable Request request) {
         return switch (request) {
             case null -> false;
-            case Request.Submit _, Request.Revoke _, Request.Write _, Request.DropTable _ -> true;
+            case Request.Submit _, Request.Revoke _, Request.Write _, Request.DropTable _, Request.FenceMap _ -> true;
             case Request.Describe _,
                     Request.Read _,
                     Request.Collect _,

@@ -8,6 +8,7 @@ import wold.item.Digest;
 import wold.item.KeyLayout;
 import wold.runtime.KeyRange;
 import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
@@ -20,20 +21,28 @@ public final class RoutedDatabase implements Database {
     private final LoopServices services;
     private final RequestRouter requests;
     private final LongSupplier arrivalMillis;
+    private final LongSupplier mapVersion;
 
     public RoutedDatabase(LoopServices services, RequestRouter requests) {
-        this(services, requests, services::getClusterMillis);
+        this(services, requests, services::getClusterMillis, () -> Caller.NO_MAP_VERSION);
     }
 
-    private RoutedDatabase(LoopServices services, RequestRouter requests, LongSupplier arrivalMillis) {
+    private RoutedDatabase(
+            LoopServices services, RequestRouter requests, LongSupplier arrivalMillis, LongSupplier mapVersion) {
         this.services = services;
         this.requests = requests;
         this.arrivalMillis = arrivalMillis;
+        this.mapVersion = mapVersion;
     }
 
     @Override
     public Database bindArrival(long boundMillis) {
-        return new RoutedDatabase(services, requests, () -> boundMillis);
+        return new RoutedDatabase(services, requests, () -> boundMillis, mapVersion);
+    }
+
+    @Override
+    public Database bindMapVersion(LongSupplier boundVersion) {
+        return new RoutedDatabase(services, requests, arrivalMillis, boundVersion);
     }
 
     @Override
@@ -87,8 +96,14 @@ public final class RoutedDatabase implements Database {
         sendRequest(shard, new Request.DropTable(tableId), callback);
     }
 
+    @Override
+    public void fenceMap(long minMapVersion, int shard, Consumer<Result> callback) {
+        sendRequest(shard, new Request.FenceMap(minMapVersion), callback);
+    }
+
     private void sendRequest(int shard, Request request, Consumer<Result> callback) {
-        requests.startRequest(shard, request, arrivalMillis.getAsLong(), (result, _) -> callback.accept(result));
+        requests.startRequest(
+                shard, request, arrivalMillis.getAsLong(), mapVersion, (result, _) -> callback.accept(result));
     }
 
     private int getKeyShard(byte[] key) {

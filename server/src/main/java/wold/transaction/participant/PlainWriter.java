@@ -104,6 +104,12 @@ public final class PlainWriter {
         leader.replyAfterCommit(caller, Outcome.Final.COMMITTED.result());
     }
 
+    public void handleFenceMap(ShardLeader leader, Caller caller, long minMapVersion) {
+        leader.appendCommand(new Command.FenceMap(minMapVersion), true);
+        leader.fenceMap(minMapVersion);
+        leader.replyAfterCommit(caller, Outcome.Final.COMMITTED.result());
+    }
+
     /** The leader's term has ended, so its writes will not be seen to commit. */
     public void discardWrites(ShardLeader leader) {
         releaseWrites(leader, leader.uncommittedWriteCount);
@@ -135,13 +141,13 @@ public final class PlainWriter {
         if (refusal != null) {
             leader.sendReply(caller, refusal);
         }
-        return refusal == null;
+        // A fence can arrive while the write waits for admission or for its item.
+        return refusal == null && !leader.refuseOldMap(caller);
     }
 
     private @Nullable Result findRefusal(ShardLeader leader, Caller caller) {
-        // An operator must be able to add nodes to an overloaded or full cluster. A write of the map is conditional on
-        // the map's version, so a stale one cannot apply twice.
-        if (leader.shard == services.router.getShardCount()) {
+        // An operator must be able to add nodes to an overloaded or full cluster.
+        if (leader.shard == services.router.getShardCount() && !services.isStale(caller)) {
             return null;
         }
         return services.admission.findRefusal(caller);

@@ -41,6 +41,8 @@ public sealed interface Command {
 
     record DropTable(int tableId) implements Command {}
 
+    record FenceMap(long minMapVersion) implements Command {}
+
     record SetSnapshot(SnapshotState state) implements Command {}
 
     /** The state of a vote. It leaves PENDING once. */

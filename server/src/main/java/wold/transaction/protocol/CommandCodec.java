@@ -22,7 +22,8 @@ public final class CommandCodec {
         DROP_TABLE,
         DROP_VOTES,
         SET_CLOCK_OFFSET,
-        SET_SNAPSHOT
+        SET_SNAPSHOT,
+        FENCE_MAP
     }
 
     private static final Type[] TYPES = Type.values();
@@ -78,6 +79,7 @@ public final class CommandCodec {
             case Command.SetClockOffset offset ->
                 writeType(writer, Type.SET_CLOCK_OFFSET).writeVarint(offset.offsetMillis());
             case Command.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
+            case Command.FenceMap fence -> writeType(writer, Type.FENCE_MAP).writeVarint(fence.minMapVersion());
             case Command.SetSnapshot snapshot -> snapshot.state().writeTo(writeType(writer, Type.SET_SNAPSHOT));
         }
     }

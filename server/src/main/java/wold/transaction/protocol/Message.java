@@ -29,7 +29,14 @@ public sealed interface Message {
      * The {@code sendCount}th transmission of a request from loop {@code loopIndex} of the sender, which
      * received it no earlier than {@code clusterMillis}.
      */
-    record Call(long requestId, int sendCount, int loopIndex, int timeoutMillis, long clusterMillis, Request request)
+    record Call(
+            long requestId,
+            int sendCount,
+            int loopIndex,
+            int timeoutMillis,
+            long clusterMillis,
+            long mapVersion,
+            Request request)
             implements LeaderMessage {}
 
     record Reply(long requestId, Result result) implements Message {}

@@ -74,7 +74,8 @@ public final class MessageCodec {
                                 .writeVarint(call.sendCount())
                                 .writeVarint(call.loopIndex())
                                 .writeVarint(call.timeoutMillis())
-                                .writeVarint(call.clusterMillis()),
+                                .writeVarint(call.clusterMillis())
+                                .writeVarint(call.mapVersion() + 1),
                         call.request());
             case Message.Reply reply ->
                 ResultCodec.writeResult(
@@ -202,6 +203,7 @@ public final class MessageCodec {
                         reader.readVarint(),
                         reader.readVarint(),
                         reader.readVarlong(),
+                        reader.readVarlong() - 1,
                         RequestCodec.readRequest(reader));
             case REPLY -> new Message.Reply(reader.readLong(), ResultCodec.readResult(reader));
             case NOTICE ->

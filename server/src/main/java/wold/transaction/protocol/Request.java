@@ -20,6 +20,9 @@ public sealed interface Request {
 
     record DropTable(int tableId) implements Request {}
 
+    /** Makes the shard refuse every request that a cluster map before {@code minMapVersion} has authorized. */
+    record FenceMap(long minMapVersion) implements Request {}
+
     /** A complete read of one shard. */
     record Read(Selection selection) implements Request {}
 

@@ -17,6 +17,7 @@ final class RequestCodec {
         REVOKE,
         WRITE,
         DROP_TABLE,
+        FENCE_MAP,
         READ,
         COLLECT,
         VALIDATE,
@@ -49,6 +50,7 @@ final class RequestCodec {
                 writer.writeVarint(write.roundTripMillis());
             }
             case Request.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
+            case Request.FenceMap fence -> writeType(writer, Type.FENCE_MAP).writeVarint(fence.minMapVersion());
             case Request.Read read -> writeSelection(writeType(writer, Type.READ), read.selection());
             case Request.Collect collect -> {
                 writeSelection(writeType(writer, Type.COLLECT).writeLong(collect.readId()), collect.selection());
@@ -85,6 +87,7 @@ final class RequestCodec {
                         FieldCodec.readOperation(reader),
                         reader.readVarint());
             case DROP_TABLE -> new Request.DropTable(reader.readVarint());
+            case FENCE_MAP -> new Request.FenceMap(reader.readVarlong());
             case READ -> new Request.Read(readSelection(reader));
             case COLLECT ->
                 new Request.Collect(

@@ -120,6 +120,8 @@ public sealed interface Result {
         /** The items of an atomic read exceed the limit of a transaction. */
         TOO_LARGE,
         /** The request is too old for the ledger to prove that it has not applied. */
-        STALE
+        STALE,
+        /** Between nodes only: the cluster map that authorized the request is older than the shard's fence. */
+        OLD_MAP
     }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import wold.item.KeyLayout;
 import wold.transaction.client.RequestRouter;
 import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.ItemVersions;
 import wold.transaction.protocol.PayloadSizes;
@@ -39,6 +40,7 @@ final class MultiShardKeyRead {
     /** The last known length of each item, or 0. */
     private final int[] itemBytes;
 
+    private final long mapVersion;
     private final long lastRoundMillis;
     private final Map<Integer, List<Integer>> keyIndexesByShard = new TreeMap<>();
     private int roundCount;
@@ -49,17 +51,18 @@ final class MultiShardKeyRead {
             LoopServices services,
             RequestRouter requests,
             Request.Keys selection,
-            long deadlineMillis,
+            Caller caller,
             ReadReservation reservation) {
         this.services = services;
         this.requests = requests;
         this.selection = selection;
         this.reservation = reservation;
+        mapVersion = caller.mapVersion();
         itemBytes = new int[selection.keys().size()];
 
         // A subset is a useful answer and a conflict is not, so a read without subsets tries for longer.
         long retryMillis = (selection.allowSubset() ? 1L : 3L) * services.settings.markWaitMillis();
-        lastRoundMillis = Math.min(deadlineMillis, services.timers.getNowMillis() + retryMillis);
+        lastRoundMillis = Math.min(caller.deadlineMillis(), services.timers.getNowMillis() + retryMillis);
     }
 
     void startRound() {
@@ -116,7 +119,7 @@ final class MultiShardKeyRead {
 
     private void collectRound() {
         List<ReadRound.Part> parts = createParts();
-        ReadRound round = new ReadRound(services, requests, roundCount++ >= ROUNDS_WITH_REPORTS);
+        ReadRound round = new ReadRound(services, requests, mapVersion, roundCount++ >= ROUNDS_WITH_REPORTS);
         round.collectParts(parts, refusal -> {
             if (refusal != null) {
                 reservation.finishRead(refusal);

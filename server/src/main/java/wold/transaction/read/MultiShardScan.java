@@ -7,6 +7,7 @@ import wold.runtime.Row;
 import wold.transaction.client.RangeShards;
 import wold.transaction.client.RequestRouter;
 import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
 
@@ -27,7 +28,7 @@ public final class MultiShardScan {
     private final RequestRouter requests;
     private final Request.Range selection;
     private final RangeShards shards;
-    private final long deadlineMillis;
+    private final Caller caller;
     private final ReadReservation reservation;
     private final List<ReadRound.Part> parts = new ArrayList<>();
     /** The index of the part that is collected alone. At first the second, since the previous page has often exhausted the first. */
@@ -41,12 +42,12 @@ public final class MultiShardScan {
             LoopServices services,
             RequestRouter requests,
             Request.Range selection,
-            long deadlineMillis,
+            Caller caller,
             ReadReservation reservation) {
         this.services = services;
         this.requests = requests;
         this.selection = selection;
-        this.deadlineMillis = deadlineMillis;
+        this.caller = caller;
         this.reservation = reservation;
         shards = new RangeShards(selection.range(), services.router.getShardCount());
     }
@@ -64,7 +65,8 @@ public final class MultiShardScan {
         byteCount = 0;
         // The shares of a window add up to twice the page, and its last rows to less than another.
         reservation.reserveBytes(
-                3L * selection.maxBytes(), () -> collectWindow(new ReadRound(services, requests, false)));
+                3L * selection.maxBytes(),
+                () -> collectWindow(new ReadRound(services, requests, caller.mapVersion(), false)));
     }
 
     private void collectWindow(ReadRound round) {
@@ -149,7 +151,7 @@ public final class MultiShardScan {
             reservation.finishRead(new Result.Page(rows, exhausted));
             return;
         }
-        Refusal refusal = services.policy.checkScanRetry(deadlineMillis - services.timers.getNowMillis());
+        Refusal refusal = services.policy.checkScanRetry(caller.deadlineMillis() - services.timers.getNowMillis());
         if (refusal != null) {
             reservation.finishRead(new Result.Refused(refusal));
         } else {

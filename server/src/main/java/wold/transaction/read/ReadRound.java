@@ -38,11 +38,13 @@ final class ReadRound {
     }
 
     private final RequestRouter requests;
+    private final long mapVersion;
     private final long readId;
     private final boolean omitsReports;
     private int outstandingCount;
 
-    ReadRound(LoopServices services, RequestRouter requests, boolean omitsReports) {
+    ReadRound(LoopServices services, RequestRouter requests, long mapVersion, boolean omitsReports) {
+        this.mapVersion = mapVersion;
         this.omitsReports = omitsReports;
         this.requests = requests;
         readId = services.context.random().nextLong();
@@ -55,6 +57,7 @@ final class ReadRound {
             requests.startRequest(
                     part.shard,
                     new Request.Collect(readId, part.selection, omitsReports, part.allowedBytes),
+                    mapVersion,
                     (result, position) -> {
                         part.result = result;
                         part.position = position;

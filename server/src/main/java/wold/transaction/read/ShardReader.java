@@ -94,12 +94,7 @@ public final class ShardReader {
     public void readInRounds(ShardLeader leader, Caller caller, Request.Selection selection) {
         switch (selection) {
             case Request.Keys keys ->
-                new MultiShardKeyRead(
-                                services,
-                                requests,
-                                keys,
-                                caller.deadlineMillis(),
-                                createReservation(leader, caller, keys))
+                new MultiShardKeyRead(services, requests, keys, caller, createReservation(leader, caller, keys))
                         .startRound();
             case Request.Range range -> scanShards(leader, caller, range);
         }
@@ -113,15 +108,11 @@ public final class ShardReader {
             Result.Page page = (Result.Page) result;
             if (page.exhausted() && isGrowing(leader, page.rows(), firstKeys)) {
                 leader.replyAfterConfirmation(caller, new Result.Page(page.rows(), false, true));
-            } else if (MultiShardScan.isSufficient(range, page)) {
+            } else if (MultiShardScan.isSufficient(range, page)
+                    || (!page.rows().isEmpty() && hasWriteMark(leader, firstKeys))) {
                 leader.replyAfterConfirmation(caller, new Result.Page(page.rows(), false));
             } else {
-                new MultiShardScan(
-                                services,
-                                requests,
-                                range,
-                                caller.deadlineMillis(),
-                                createReservation(leader, caller, range))
+                new MultiShardScan(services, requests, range, caller, createReservation(leader, caller, range))
                         .startRound();
             }
         });
@@ -289,10 +280,12 @@ public final class ShardReader {
                         .anyMatch(key -> items.findWriteMark(leader, key) instanceof Vote vote
                                 && !read.returnedMarks.contains(vote)
                                 && vote.isDisclosed());
-            case Request.Range range ->
-                items.listDifferences(leader, range.range()).stream()
-                        .anyMatch(difference -> difference.writeMark() != null);
+            case Request.Range range -> hasWriteMark(leader, range.range());
         };
+    }
+
+    private boolean hasWriteMark(ShardLeader leader, KeyRange keys) {
+        return items.listDifferences(leader, keys).stream().anyMatch(difference -> difference.writeMark() != null);
     }
 
     private void evaluateRead(Read read, Request.Range range) {

@@ -16,9 +16,11 @@ import wold.transaction.loop.LoopServices;
 import wold.transaction.participant.CollectedReads;
 import wold.transaction.participant.Mark;
 import wold.transaction.participant.Vote;
+import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.CommandCodec;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Position;
+import wold.transaction.protocol.Result;
 import wold.transaction.support.SweepList;
 
 /**
@@ -55,6 +57,7 @@ public final class ShardLeader extends LeaderLog {
     private final Long2LongHashMap fenceTermsByShard = new Long2LongHashMap(0);
     private final IntHashSet droppedTableIds = new IntHashSet();
     private final Consumer<ShardLeader> scheduleSweep;
+    private long minMapVersion;
     private long highestFenceTerm;
     private int highestDroppedTableId;
 
@@ -67,6 +70,7 @@ public final class ShardLeader extends LeaderLog {
         snapshot = new LeaderSnapshot(this, services, state.getSnapshot());
         state.getFenceTermsByShard()
                 .forEachLong((coordinatorShard, fenceTerm) -> addFence((int) coordinatorShard, fenceTerm));
+        minMapVersion = state.getMinMapVersion();
         state.getDroppedTableIds().forEachInt(this::dropTable);
     }
 
@@ -141,6 +145,19 @@ public final class ShardLeader extends LeaderLog {
 
     public boolean isFenced(int coordinatorShard, long senderTerm) {
         return senderTerm < highestFenceTerm && senderTerm < fenceTermsByShard.get(coordinatorShard);
+    }
+
+    public void fenceMap(long version) {
+        minMapVersion = Math.max(minMapVersion, version);
+    }
+
+    /** Returns whether the request was refused, because a newer cluster map may no longer authorize it. */
+    public boolean refuseOldMap(Caller caller) {
+        boolean isOld = caller.mapVersion() != Caller.NO_MAP_VERSION && caller.mapVersion() < minMapVersion;
+        if (isOld) {
+            sendReply(caller, new Result.Refused(Result.Cause.OLD_MAP));
+        }
+        return isOld;
     }
 
     public void dropTable(int tableId) {

@@ -20,7 +20,8 @@ import wold.transaction.protocol.ItemChange;
 
 /** A shard's state after its committed commands, the same on every replica. */
 public final class ShardState {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
+    private static final int MIN_FORMAT_VERSION = 2;
     private static final int MIN_PREFETCHED_BATCH_ENTRIES = 64;
     private static final byte[] STATE_KEY = {0, 0, 0, 0, 1};
 
@@ -43,6 +44,7 @@ public final class ShardState {
     private final RetainedEntries entries = new RetainedEntries();
     private final Long2LongHashMap fenceTermsByShard = new Long2LongHashMap(0);
     private final IntHashSet droppedTableIds = new IntHashSet();
+    private long minMapVersion;
     private int attemptCount;
     private int voteCount;
     private long decidedIndex;
@@ -125,6 +127,10 @@ public final class ShardState {
         return fenceTermsByShard;
     }
 
+    long getMinMapVersion() {
+        return minMapVersion;
+    }
+
     public IntHashSet getDroppedTableIds() {
         return droppedTableIds;
     }
@@ -179,6 +185,7 @@ public final class ShardState {
             case ADVANCE_CLOCK -> ledger.advanceClock(command.readVarlong());
             case SET_CLOCK_OFFSET -> ledger.setClockOffsetMillis(command.readVarlong());
             case DROP_TABLE -> dropTable(command.readVarint());
+            case FENCE_MAP -> minMapVersion = Math.max(minMapVersion, command.readVarlong());
             case SET_SNAPSHOT -> snapshot.applyState(command);
         }
     }
@@ -199,6 +206,7 @@ public final class ShardState {
         fenceTermsByShard.forEachLong((shard, term) -> writer.writeVarint(shard).writeVarint(term));
         writer.writeVarint(droppedTableIds.size());
         droppedTableIds.forEachInt(writer::writeVarint);
+        writer.writeVarint(minMapVersion);
         store.put(STATE_KEY, writer.toByteArray());
     }
 
@@ -227,7 +235,7 @@ public final class ShardState {
 
     private void readState(ByteReader reader, Runnable onLoaded) {
         int version = reader.readByte();
-        if (version != FORMAT_VERSION) {
+        if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
             throw new DecodingException("shard state has version=" + version + ", expected " + FORMAT_VERSION);
         }
         long ledgerHeadOffset = reader.readVarlong();
@@ -244,6 +252,7 @@ public final class ShardState {
         for (int count = reader.readCount(); count > 0; count--) {
             dropTable(reader.readVarint());
         }
+        minMapVersion = version == MIN_FORMAT_VERSION ? 0 : reader.readVarlong();
         ledger.loadChunks(ledgerHeadOffset, clockMillis, onLoaded);
     }
 

@@ -35,6 +35,7 @@ class CodecTest {
             createCall(new Request.Write(new WriteId(TOKEN, -7), OPERATION, 43)),
             createCall(new Request.Write(null, OPERATION, 0)),
             createCall(new Request.DropTable(4)),
+            createCall(new Request.FenceMap(1L << 40)),
             createCall(new Request.Read(KEYS)),
             createCall(new Request.Collect(8, RANGE, true, 4096)),
             createCall(new Request.Inspect(ATTEMPT, Request.Inspect.Awaited.OUTCOME)),
@@ -160,6 +161,7 @@ class CodecTest {
                 new Command.AdvanceClock(5),
                 new Command.SetClockOffset(1L << 36),
                 new Command.SetSnapshot(new SnapshotState(TOKEN, 7, SnapshotState.Phase.CUT, 8, 9)),
+                new Command.FenceMap(1L << 40),
                 new Command.DropTable(6));
         for (Command command : commands) {
             ByteWriter writer = new ByteWriter(1);
@@ -185,12 +187,13 @@ class CodecTest {
             case SET_CLOCK_OFFSET -> new Command.SetClockOffset(reader.readVarlong());
             case ADVANCE_CLOCK -> new Command.AdvanceClock(reader.readVarlong());
             case SET_SNAPSHOT -> new Command.SetSnapshot(SnapshotState.readFrom(reader));
+            case FENCE_MAP -> new Command.FenceMap(reader.readVarlong());
             case DROP_TABLE -> new Command.DropTable(reader.readVarint());
         };
     }
 
     private static Message createCall(Request request) {
-        return new Message.Call(-5, 2, 3, 2000, 1L << 36, request);
+        return new Message.Call(-5, 2, 3, 2000, 1L << 36, 12, request);
     }
 
     private static RecordingOutbox encode(Message message) {

@@ -5,6 +5,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import wold.gateway.signature.AccessKeys;
 import wold.tools.cluster.ClusterFileOption;
 import wold.tools.cluster.CommandException;
 
@@ -27,15 +28,34 @@ public final class KeyCommand {
                             description =
                                     "read: reads, backups and status. data: reads and writes (default). admin: tables, keys and nodes.")
                     Rights rights) {
-        cluster.printResponse(
-                "CreateAccessKey",
-                Map.of(
-                        "DataRights",
-                        rights != Rights.ADMIN,
-                        "AdminRights",
-                        rights == Rights.ADMIN || rights == Rights.ALL,
-                        "ReadOnly",
-                        rights == Rights.READ));
+        // With a fixed id, a resend after a lost response cannot create a second key.
+        String id = AccessKeys.generateId();
+        try {
+            cluster.printResponse(
+                    "CreateAccessKey",
+                    Map.of(
+                            "AccessKeyId",
+                            id,
+                            "DataRights",
+                            rights != Rights.ADMIN,
+                            "AdminRights",
+                            rights == Rights.ADMIN || rights == Rights.ALL,
+                            "ReadOnly",
+                            rights == Rights.READ));
+        } catch (CommandException exception) {
+            if (hasMessagePrefix(exception, "ResourceInUseException")) {
+                deleteKey(cluster, id);
+                throw new CommandException(
+                        "the response with the secret was lost, so key " + id + " was revoked; repeat the command",
+                        exception);
+            }
+            if (hasMessagePrefix(exception, "no node answered")) {
+                throw new CommandException(
+                        exception.getMessage() + "\nKey " + id + " may exist with an unknown secret; revoke it.",
+                        exception);
+            }
+            throw exception;
+        }
     }
 
     @Command(name = "list", description = "Print the id and rights of every key, as JSON.")
@@ -49,7 +69,25 @@ public final class KeyCommand {
             throw new CommandException(
                     cluster.path + " uses key " + id + "; first put another key with admin rights into that file");
         }
-        cluster.callCluster("DeleteAccessKey", Map.of("AccessKeyId", id));
+        deleteKey(cluster, id);
         System.out.println("Revoked " + id + ".");
+    }
+
+    private static void deleteKey(ClusterFileOption cluster, String id) {
+        boolean existed = cluster.callCluster("ListAccessKeys", Map.of())
+                .findValuesAsString("AccessKeyId")
+                .contains(id);
+        try {
+            cluster.callCluster("DeleteAccessKey", Map.of("AccessKeyId", id));
+        } catch (CommandException exception) {
+            // A resend finds no key if the first request has applied.
+            if (!existed || !hasMessagePrefix(exception, "ResourceNotFoundException")) {
+                throw exception;
+            }
+        }
+    }
+
+    private static boolean hasMessagePrefix(CommandException exception, String prefix) {
+        return String.valueOf(exception.getMessage()).startsWith(prefix);
     }
 }

@@ -33,17 +33,7 @@ class AccessKeyClusterTest {
                  "AttributeDefinitions": [{"AttributeName": "id", "AttributeType": "N"}]}""").requireSuccess();
         sendRequest(file, "PutItem", """
                 {"TableName": "accounts", "Item": {"id": {"N": "1"}}}""").requireSuccess();
-        JsonNode key = sendRequest(file, "CreateAccessKey", "{\"ReadOnly\": true}")
-                .requireSuccess()
-                .parseBody();
-        readerFile = new ClusterFile(
-                key.get("AccessKeyId").asString(),
-                key.get("SecretAccessKey").asString(),
-                file.region(),
-                file.caFile(),
-                null,
-                file.nodes(),
-                List.of());
+        readerFile = createKey("{\"ReadOnly\": true}");
     }
 
     @AfterAll
@@ -91,6 +81,50 @@ class AccessKeyClusterTest {
         assertThat(Files.readString(cluster.getLogFile("a0")))
                 .contains("Name=\"x\\\"\\nforged\\u001B\\u2028\" status=400")
                 .doesNotContain("\nforged");
+    }
+
+    @Test
+    void executesNoRequestWhoseTargetTheLogCannotName() throws IOException {
+        String body = "{\"TableName\": \"other\", \"" + "x".repeat(60_000)
+                + "\": null, \"TableName\": \"accounts\", \"DeletionProtectionEnabled\": false}";
+        assertThat(sendRequest(cluster.getClusterFile(), "UpdateTable", body).getErrorType())
+                .isEqualTo("SerializationException");
+    }
+
+    @Test
+    void logsRightsThatFollowTheTruncatedBody() throws IOException {
+        createKey("{" + " ".repeat(2000) + "\"AdminRights\": true, \"ReadOnly\": false}");
+        assertThat(Files.readString(cluster.getLogFile("a0"))).contains("AdminRights=\"true\" ReadOnly=\"false\"");
+    }
+
+    @Test
+    void deniesSnapshotsToAKeyThatCannotReadItems() throws IOException {
+        ClusterFile adminFile = createKey("{\"AdminRights\": true, \"DataRights\": false}");
+        assertThat(sendRequest(adminFile, "DescribeNode", "{}").isSuccess()).isTrue();
+        assertThat(sendRequest(adminFile, "ReadSnapshot", "{}").getErrorType()).isEqualTo("AccessDeniedException");
+    }
+
+    @Test
+    void createsOneKeyForAResentRequest() throws IOException {
+        String body = "{\"AccessKeyId\": \"WOLD0123456789ABCDEF\"}";
+        createKey(body);
+        assertThat(sendRequest(cluster.getClusterFile(), "CreateAccessKey", body)
+                        .getErrorType())
+                .isEqualTo("ResourceInUseException");
+    }
+
+    private static ClusterFile createKey(String body) throws IOException {
+        ClusterFile file = cluster.getClusterFile();
+        JsonNode key =
+                sendRequest(file, "CreateAccessKey", body).requireSuccess().parseBody();
+        return new ClusterFile(
+                key.get("AccessKeyId").asString(),
+                key.get("SecretAccessKey").asString(),
+                file.region(),
+                file.caFile(),
+                null,
+                file.nodes(),
+                List.of());
     }
 
     private static AdminClient.Response sendRequest(ClusterFile file, String operation, String body)
