@@ -47,7 +47,7 @@ final class JoinProtocol {
             }
             switch (status) {
                 case OK -> context.sendMessage(member.id(), context.cache().getEncodedMap(List.of()));
-                case UNAVAILABLE -> {}
+                case UNAUTHORIZED, UNAVAILABLE -> {}
                 case ALREADY_EXISTS, NOT_FOUND, PROTECTED, LIMIT_EXCEEDED -> refuseJoin(member);
             }
         });
