@@ -41,6 +41,7 @@ final class Replies {
         return switch (body.required("Status").asString()) {
             case "COMMITTED" -> Status.COMMITTED;
             case "CANCELLED" -> decodeCancellation(body);
+            case "UNKNOWN" -> Status.REVOKED;
             case "IN_PROGRESS" -> Status.UNKNOWN;
             case "NOT_FOUND" -> Status.ABSENT;
             default -> throw new IllegalArgumentException("unknown Status");

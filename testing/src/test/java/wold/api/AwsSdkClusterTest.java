@@ -232,7 +232,7 @@ class AwsSdkClusterTest {
     void neverAppliesCancelledToken() throws Exception {
         openAccount("revoked");
         assertThat(callWithToken("DescribeTransaction", "token-4")).isEqualTo("NOT_FOUND");
-        assertThat(callWithToken("CancelTransaction", "token-4")).isEqualTo("CANCELLED");
+        assertThat(callWithToken("CancelTransaction", "token-4")).isEqualTo("UNKNOWN");
         assertThatThrownBy(() -> siteA.transactWriteItems(createPurchase("revoked", 30, "token-4")))
                 .isInstanceOf(TransactionCanceledException.class)
                 .hasMessageContaining("CancelTransaction");

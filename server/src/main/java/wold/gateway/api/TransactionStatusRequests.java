@@ -31,7 +31,7 @@ final class TransactionStatusRequests {
             case Result.InProgress _ -> respondWithStatus(call, "IN_PROGRESS");
             case Result.Absent _ -> respondWithStatus(call, "NOT_FOUND");
             case Result.Revoked _ ->
-                call.respondWithObject(json -> json.writeStringProperty("Status", "CANCELLED")
+                call.respondWithObject(json -> json.writeStringProperty("Status", "UNKNOWN")
                         .writeBooleanProperty("Revoked", true)
                         .writeStringProperty("Message", REVOKED_MESSAGE));
             case Result.Cancelled cancelled ->

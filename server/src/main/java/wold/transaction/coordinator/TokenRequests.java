@@ -68,16 +68,58 @@ public final class TokenRequests {
         }
     }
 
+    /** Any answer that says the token cannot apply holds for a whole retention period from this request. */
     public void handleRevoke(ShardLeader leader, Caller caller, Digest token) {
-        if (!answerIfKnown(leader, caller, token)) {
-            Result result = services.admission.findRefusal(caller);
-            if (result == null) {
-                result = new Result.Revoked();
-                coordinator.forgetAbandonedAttempt(leader, token);
-                tokens.appendResult(leader, token, TailTokens.NO_PAYLOAD, result, ItemChange.NO_CHANGES);
+        Attempt attempt = coordinator.findAttempt(leader, token);
+        if (attempt != null && !attempt.isAbandoned()) {
+            if (attempt.outcome instanceof Outcome.Final(Result.Cancelled cancelled)) {
+                recordCancellation(leader, caller, token, attempt.getPayload(), cancelled);
+            } else {
+                coordinator.addCaller(attempt, caller);
             }
-            tokens.replyFromEntry(leader, caller, token, result);
+            return;
         }
+        LedgerEntry entry = tokens.findEntry(leader, token);
+        Outcome outcome = entry == null ? null : decodeInlineOutcome(entry);
+        if (entry == null || outcome instanceof Outcome.Abandoned) {
+            recordCancellation(leader, caller, token, TailTokens.NO_PAYLOAD, new Result.Revoked());
+        } else if (outcome == null) {
+            renewSpilledCancellation(leader, caller, token, entry);
+        } else if (outcome instanceof Outcome.Final(Result result) && !outcome.isCommitted()) {
+            recordCancellation(leader, caller, token, entry.payload(), result);
+        } else {
+            tokens.replayEntry(leader, caller, token, entry);
+        }
+    }
+
+    /** A commit is never spilled. */
+    private void renewSpilledCancellation(ShardLeader leader, Caller caller, Digest token, LedgerEntry entry) {
+        Refusal refusal = services.policy.checkSpilledOutcome(
+                entry.outcomeLength(), services.ledgerPages.getSpilledBytes(), services.settings.maxLedgerBytes());
+        if (refusal != null) {
+            leader.sendReply(caller, new Result.Refused(refusal));
+            return;
+        }
+        tokens.readSpilledResult(leader, caller, token, entry, result -> {
+            if (leader.isServing() && entry.equals(tokens.findEntry(leader, token))) {
+                recordCancellation(leader, caller, token, entry.payload(), result);
+            } else {
+                // The term ended, or the entry expired or was replaced, during the read.
+                leader.requestRetry(caller, false);
+            }
+        });
+    }
+
+    /** Appends a new record even if the ledger has {@code result}, because the old record may be about to expire. */
+    private void recordCancellation(ShardLeader leader, Caller caller, Digest token, Digest payload, Result result) {
+        Result refusal = services.admission.findRefusal(caller);
+        if (refusal != null) {
+            leader.sendReply(caller, refusal);
+            return;
+        }
+        coordinator.forgetAbandonedAttempt(leader, token);
+        tokens.appendResult(leader, token, payload, result, ItemChange.NO_CHANGES);
+        tokens.replyFromEntry(leader, caller, token, result);
     }
 
     /** An entry that version 0.1.0 stored has the digest of the encoded operations. */

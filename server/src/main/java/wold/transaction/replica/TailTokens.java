@@ -3,6 +3,7 @@ package wold.transaction.replica;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.ledger.LedgerEntry;
@@ -66,8 +67,14 @@ public final class TailTokens {
     public void replayEntry(ShardLeader leader, Caller caller, Digest token, LedgerEntry entry) {
         if (entry.outcome() != null) {
             replyFromEntry(leader, caller, token, decodeResult(entry.outcome()));
-            return;
+        } else {
+            readSpilledResult(leader, caller, token, entry, result -> leader.sendReply(caller, result));
         }
+    }
+
+    /** Reads the outcome that {@code entry} omits, or sends a refusal to {@code caller}. */
+    public void readSpilledResult(
+            ShardLeader leader, Caller caller, Digest token, LedgerEntry entry, Consumer<Result> onRead) {
         Refusal refusal = policy.checkOutcomeRead(loadingBytes);
         if (refusal != null) {
             leader.sendReply(caller, new Result.Refused(refusal));
@@ -77,7 +84,7 @@ public final class TailTokens {
             timers.scheduleTask(LOAD_TIMEOUT_MILLIS, () -> finishLoad(caller));
             leader.ledger.readSpilledOutcome(token, outcome -> {
                 finishLoad(caller);
-                leader.sendReply(caller, decodeResult(outcome));
+                onRead.accept(decodeResult(outcome));
             });
         }
     }

@@ -35,7 +35,7 @@ class LocalClusterTest {
     @Test
     void keepsOutcomeThroughIsolationDrainRestartAndReplacement() throws IOException {
         try (LocalCluster cluster = LocalCluster.start(directory, OPTIONS.withBasePort(FreePorts.findRange(8)))) {
-            assertThat(callCluster(cluster, "CancelTransaction")).isEqualTo("CANCELLED");
+            assertThat(callCluster(cluster, "CancelTransaction")).isEqualTo("UNKNOWN");
 
             cluster.isolateNodes("a");
             waitForStatus(
@@ -58,7 +58,7 @@ class LocalClusterTest {
             assertThat(cluster.getClusterFile().nodes())
                     .extracting(ClusterFile.Node::name)
                     .containsExactly("a0", "c0", "b1");
-            assertThat(callCluster(cluster, "DescribeTransaction")).isEqualTo("CANCELLED");
+            assertThat(callCluster(cluster, "DescribeTransaction")).isEqualTo("UNKNOWN");
             assertThat(Files.readString(cluster.getLogFile("c0")))
                     .doesNotContain(cluster.getClusterFile().secretAccessKey());
         }

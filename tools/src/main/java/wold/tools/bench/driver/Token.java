@@ -85,7 +85,8 @@ final class Token {
                 : "";
         if (status.equals("COMMITTED")) {
             recordOutcome(Outcome.COMMITTED);
-        } else if (status.equals("CANCELLED")) {
+        } else if (status.equals("CANCELLED") || status.equals("UNKNOWN")) {
+            // The token is too recent to have expired, so a revocation proves that it never applied.
             recordOutcome(Outcome.CANCELLED);
         }
     }

@@ -23,7 +23,7 @@ final class TransactionCall extends ScheduledCall {
     private static final int MAX_DUPLICATE_DELAY_MILLIS = 2000;
     private static final int MAX_SETTLEMENT_BACKOFF_MILLIS = 1000;
 
-    /** Later the ledger may have forgotten the token, and CancelTransaction would call a commit cancelled. */
+    /** Later the ledger may have forgotten the token, and CancelTransaction would not find its commit. */
     private static final long SETTLEMENT_LIMIT_NANOS = MINUTES.toNanos(9);
 
     private final Transaction transaction;
