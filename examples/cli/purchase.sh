@@ -15,14 +15,39 @@ if ca_file=$(jq -er .ca_file "$cluster_file"); then
   export AWS_CA_BUNDLE=$ca_file
 fi
 
-call_api() {
-  aws dynamodb --endpoint-url "$endpoint" "$@"
+# The CLI resends the same token after a timeout, a 5xx status or "in progress".
+export AWS_RETRY_MODE=standard AWS_MAX_ATTEMPTS=2
+readonly max_attempts=20
+error_file=$(mktemp)
+trap 'rm -f "$error_file"' EXIT
+# The code of a truncated response is empty or its HTTP status.
+readonly retryable_errors='TransactionConflict|TransactionInProgress|Throttling|RequestTimeout|InternalServerError|ServiceUnavailable|'\
+'An error occurred \(([0-9]*|Unknown)\)|endpoint URL|reading from response stream|SSL validation failed'
+
+# Repeats an idempotent call, and sets $response to its output or error. Returns 1 after max_attempts attempts, and
+# exits after a permanent error unless the first argument names it. The CLI gives each attempt a random token.
+call_with_retries() {
+  local attempt_index
+  for ((attempt_index = 0; attempt_index < max_attempts; attempt_index++)); do
+    if response=$(aws dynamodb --endpoint-url "$endpoint" --output json --cli-connect-timeout 2 --cli-read-timeout 2 \
+      "${@:2}" 2>"$error_file"); then
+      # Every item that this script reads exists, so an empty response to get-item was truncated.
+      [[ $2 == get-item && -z $response ]] || return 0
+    else
+      response=$(<"$error_file")
+      if [[ ! $response =~ $retryable_errors ]]; then
+        [[ $response == *"($1)"* ]] && return 0
+        echo "$response" >&2 && exit 1
+      fi
+    fi
+    sleep "0.$((RANDOM % 3))$((RANDOM % 10))"
+  done
+  echo "$response" >&2
+  return 1
 }
 
-# Calls the API with the arguments after the first, which names an error to ignore.
 call_ignoring() {
-  local output
-  output=$(call_api "${@:2}" 2>&1) || [[ $output == *"$1"* ]] || { echo "$output" >&2 && exit 1; }
+  call_with_retries "$@" || { echo "$order_id: unresolved; run again with the same order id" && exit 1; }
 }
 
 create_table() {
@@ -39,7 +64,7 @@ call_ignoring ConditionalCheckFailedException put-item --table-name example_acco
 debit='{"TableName": "example_accounts", "Key": {"member_id": {"S": "cli-member"}},
         "UpdateExpression": "SET balance = balance - :amount", "ConditionExpression": "balance >= :amount",
         "ExpressionAttributeValues": {":amount": {"N": "30"}}}'
-# After the token's ten minutes, the payment row prevents a second payment, and its digest identifies the purchase.
+# A commit, a decline and a cancellation each insert the payment row, so only the first counts.
 digest=$(jq -cS . <<<"$debit" | sha256sum | cut -c1-64)
 payment_key=$(jq -n --arg order_id "$order_id" '{idempotency_key: {S: $order_id}}')
 items=$(jq -n --argjson debit "$debit" --argjson key "$payment_key" --arg digest "$digest" '[
@@ -47,26 +72,27 @@ items=$(jq -n --argjson debit "$debit" --argjson key "$payment_key" --arg digest
   {Put: {TableName: "example_payments", Item: ($key + {payload_digest: {S: $digest}}),
          ConditionExpression: "attribute_not_exists(idempotency_key)"}}]')
 
-readonly refused="refused, because another purchase has this order id"
-outcome="unresolved; run again with the same order id"
-for token_index in {0..19}; do
-  token=$(printf '%s/%d' "$order_id" "$token_index" | sha256sum | cut -c1-36)
-  error=$(call_api transact-write-items --client-request-token "$token" --transact-items "$items" 2>&1) &&
-    outcome=committed && break
-  case $error in
-    *", ConditionalCheckFailed]"*)
-      stored_digest=$(call_api get-item --table-name example_payments --key "$payment_key" \
-        --query Item.payload_digest.S --output text)
-      if [[ $stored_digest == "$digest" ]]; then outcome=committed; else outcome=$refused; fi
-      break
-      ;;
-    *IdempotentParameterMismatchException*) outcome=$refused && break ;;
-    *TransactionConflict*) sleep "0.$((RANDOM % 3))$((RANDOM % 10))" ;;
-    *TransactionCanceledException*) outcome=declined && break ;;
-    *) echo "$error" >&2 && exit 1 ;;
-  esac
-done
+outcome=committed
+call_ignoring TransactionCanceledException transact-write-items --transact-items "$items"
+if [[ $response == *TransactionCanceledException* ]]; then
+  debit_code=None
+  [[ ! $response =~ \[([A-Za-z]+), ]] || debit_code=${BASH_REMATCH[1]}
+  decline=$(jq --arg digest "$digest" --arg code "$debit_code" '. + {key_status: {S: "DECLINED"},
+    declined_digest: {S: $digest}, declined_reasons: {L: [{M: {Code: {S: $code}}}]}}' <<<"$payment_key")
+  [[ $response == *", ConditionalCheckFailed]"* ]] ||
+    call_ignoring ConditionalCheckFailedException put-item --table-name example_payments --item "$decline" \
+      --condition-expression 'attribute_not_exists(idempotency_key)'
+  call_ignoring None get-item --table-name example_payments --key "$payment_key"
+  outcome=$(jq -r --arg digest "$digest" '.Item |
+    if .payload_digest.S == $digest then "committed"
+    elif .declined_digest.S == $digest or .key_status.S == "CANCELLED" then "declined"
+    else "refused, because another purchase has this order id" end' <<<"$response")
+fi
 
-balance=$(call_api get-item --table-name example_accounts --key '{"member_id": {"S": "cli-member"}}' \
-  --query Item.balance.N --output text)
-echo "$order_id: $outcome, balance $balance"
+# The outcome is printed first, so that a failed read cannot hide it.
+printf '%s: %s' "$order_id" "$outcome"
+balance=unknown
+if call_with_retries None get-item --table-name example_accounts --key '{"member_id": {"S": "cli-member"}}'; then
+  balance=$(jq -r .Item.balance.N <<<"$response")
+fi
+echo ", balance $balance"

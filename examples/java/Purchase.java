@@ -2,6 +2,7 @@
 import javax.net.ssl.TrustManagerFactory;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.dynamodb.DynamoDbClient;
@@ -14,8 +15,10 @@ import wold.client.RetryPolicy;
 import wold.client.WoldClient;
 
 static final AttributeValue MEMBER_ID = AttributeValue.fromS("java-member");
+static final int MAX_SETUP_ATTEMPTS = 20;
+static final String UNRESOLVED = "unresolved; run again with the same order id";
 
-void main(String[] arguments) throws IOException, GeneralSecurityException {
+void main(String[] arguments) throws IOException, GeneralSecurityException, InterruptedException {
     if (arguments.length != 2) {
         System.err.println("usage: Purchase.java CLUSTER_JSON ORDER_ID");
         System.exit(2);
@@ -38,13 +41,9 @@ void main(String[] arguments) throws IOException, GeneralSecurityException {
             .credentialsProvider(StaticCredentialsProvider.create(AwsBasicCredentials.create(
                     cluster.get("access_key_id").asString(), cluster.get("secret_access_key").asString())));
 
-    try (var sdk = builderFactory.get().endpointOverride(sites.getFirst().getFirst()).build()) {
-        createTable(sdk, "example_accounts", "member_id");
-        createTable(sdk, "example_payments", WoldClient.KEY_ATTRIBUTE);
-        sdk.updateItem(request -> request.tableName("example_accounts")
-                .key(Map.of("member_id", MEMBER_ID))
-                .updateExpression("SET balance = if_not_exists(balance, :opening)")
-                .expressionAttributeValues(Map.of(":opening", AttributeValue.fromN("100"))));
+    if (!setUpWithFailover(sites, builderFactory)) {
+        IO.println(orderId + ": " + UNRESOLVED);
+        System.exit(1);
     }
 
     var settings = new WoldClient.Settings(sites, "example_payments", RetryPolicy.DEFAULT);
@@ -60,11 +59,58 @@ void main(String[] arguments) throws IOException, GeneralSecurityException {
             case Outcome.Committed _ -> "committed";
             case Outcome.Declined _ -> "declined";
             case Outcome.KeyReused _ -> "refused, because another purchase has this order id";
-            case Outcome.Unresolved _ -> "unresolved; run again with the same order id";
+            case Outcome.Unresolved _ -> UNRESOLVED;
         };
+        if (outcome.equals(UNRESOLVED)) {
+            IO.println(orderId + ": " + UNRESOLVED);
+            System.exit(1);
+        }
+        // The outcome is printed first, so that a failed read cannot hide it.
+        IO.print(orderId + ": " + outcome);
         var read = GetItemRequest.builder().tableName("example_accounts").key(Map.of("member_id", MEMBER_ID)).build();
-        IO.println(orderId + ": " + outcome + ", balance " + client.getItem(read).item().get("balance").n());
+        try {
+            IO.println(", balance " + client.getItem(read).item().get("balance").n());
+        } catch (SdkException error) {
+            IO.println(", balance unknown");
+            System.err.println(error.getMessage());
+        }
     }
+}
+
+/** Creates the tables and the account. Both steps are idempotent, so they are repeated at the next site after a failure. */
+boolean setUpWithFailover(List<List<URI>> sites, Supplier<DynamoDbClientBuilder> builderFactory)
+        throws InterruptedException {
+    for (int attemptIndex = 0; attemptIndex < MAX_SETUP_ATTEMPTS; attemptIndex++) {
+        List<URI> site = sites.get(attemptIndex % sites.size());
+        try (var sdk = builderFactory.get()
+                .endpointOverride(site.get(attemptIndex / sites.size() % site.size()))
+                .overrideConfiguration(override -> override.apiCallTimeout(Duration.ofSeconds(3)))
+                .build()) {
+            createTable(sdk, "example_accounts", "member_id");
+            createTable(sdk, "example_payments", WoldClient.KEY_ATTRIBUTE);
+            sdk.updateItem(request -> request.tableName("example_accounts")
+                    .key(Map.of("member_id", MEMBER_ID))
+                    .updateExpression("SET balance = if_not_exists(balance, :opening)")
+                    .expressionAttributeValues(Map.of(":opening", AttributeValue.fromN("100"))));
+            return true;
+        } catch (SdkException error) {
+            if (isPermanent(error)) {
+                throw error;
+            }
+            System.err.println(error.getMessage());
+            Thread.sleep(ThreadLocalRandom.current().nextInt(300));
+        }
+    }
+    return false;
+}
+
+/** A truncated response has no error code. */
+boolean isPermanent(SdkException error) {
+    return error instanceof DynamoDbException response
+            && response.statusCode() == 400
+            && response.awsErrorDetails().errorCode() != null
+            && !response.isThrottlingException()
+            && !(response instanceof TransactionConflictException);
 }
 
 KeyStore loadAuthorities(Path caFile) throws IOException, GeneralSecurityException {

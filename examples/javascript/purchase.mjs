@@ -1,12 +1,17 @@
 // Pays 30 points for an order, at most once. Usage: node purchase.mjs CLUSTER_JSON ORDER_ID
-import { createHash, randomInt } from "node:crypto";
+import { createHash, randomInt, randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { dirname, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { DynamoDB } from "@aws-sdk/client-dynamodb";
+import { DynamoDB, DynamoDBServiceException } from "@aws-sdk/client-dynamodb";
 
 const MEMBER_KEY = { member_id: { S: "javascript-member" } };
-const MAX_TOKENS = 20;
+const MAX_ATTEMPTS = 20;
+// "Unknown" is the SDK's name for an error response without a body.
+const RETRYABLE_CODES = new Set([
+  "RequestTimeoutException", "ThrottlingError", "ThrottlingException",
+  "TransactionConflict", "TransactionConflictException", "TransactionInProgressException", "Unknown",
+]);
 const REFUSED = "refused, because another purchase has this order id";
 
 function createClient(clusterFile) {
@@ -27,6 +32,28 @@ function ignoreError(name) {
   };
 }
 
+function listReasonCodes(error) {
+  return (error.CancellationReasons ?? []).map((reason) => reason.Code);
+}
+
+// Repeats the idempotent operation until it returns a result. Returns undefined after MAX_ATTEMPTS attempts.
+async function callWithRetries(operation) {
+  for (let attemptIndex = 0; attemptIndex < MAX_ATTEMPTS; attemptIndex++) {
+    try {
+      const result = await operation();
+      if (result) return result;
+    } catch (error) {
+      if (error instanceof DynamoDBServiceException) {
+        const isRetryable = [error.name, ...listReasonCodes(error)].some((code) => RETRYABLE_CODES.has(code));
+        if (error.$metadata.httpStatusCode < 500 && !isRetryable) throw error;
+      } else {
+        console.error(String(error));
+      }
+      await sleep(Number(error.$response?.headers["x-amz-retry-after"] ?? randomInt(300)));
+    }
+  }
+}
+
 async function createTables(client) {
   for (const [tableName, keyName] of [["example_accounts", "member_id"], ["example_payments", "idempotency_key"]]) {
     await client.createTable({
@@ -41,8 +68,10 @@ async function createTables(client) {
     Item: { ...MEMBER_KEY, balance: { N: "100" } },
     ConditionExpression: "attribute_not_exists(member_id)",
   }).catch(ignoreError("ConditionalCheckFailedException"));
+  return true;
 }
 
+// Makes one attempt. A commit, a decline and a cancellation each insert the payment row, so only the first counts.
 async function payOrder(client, orderId, amount) {
   const debit = {
     TableName: "example_accounts",
@@ -51,31 +80,29 @@ async function payOrder(client, orderId, amount) {
     ConditionExpression: "balance >= :amount",
     ExpressionAttributeValues: { ":amount": { N: String(amount) } },
   };
-  // After the token's ten minutes, this row prevents a second payment, and its digest identifies the purchase.
   const digest = createHash("sha256").update(JSON.stringify(debit)).digest("hex");
-  const payment = {
-    TableName: "example_payments",
-    Item: { idempotency_key: { S: orderId }, payload_digest: { S: digest } },
-    ConditionExpression: "attribute_not_exists(idempotency_key)",
-    ReturnValuesOnConditionCheckFailure: "ALL_OLD",
-  };
-  for (let tokenIndex = 0; tokenIndex < MAX_TOKENS; tokenIndex++) {
-    const token = createHash("sha256").update(`${orderId}/${tokenIndex}`).digest("hex").slice(0, 36);
-    try {
-      await client.transactWriteItems({ ClientRequestToken: token, TransactItems: [{ Update: debit }, { Put: payment }] });
-      return "committed";
-    } catch (error) {
-      if (error.name === "IdempotentParameterMismatchException") return REFUSED;
-      if (error.name !== "TransactionCanceledException") throw error;
-      const codes = error.CancellationReasons.map((reason) => reason.Code);
-      if (codes.at(-1) === "ConditionalCheckFailed") {
-        return error.CancellationReasons.at(-1).Item.payload_digest?.S === digest ? "committed" : REFUSED;
-      }
-      if (!codes.includes("TransactionConflict")) return "declined";
-      await sleep(Number(error.$response.headers["x-amz-retry-after"] ?? randomInt(100)));
+  const key = { idempotency_key: { S: orderId } };
+  const insert = { TableName: "example_payments", ConditionExpression: "attribute_not_exists(idempotency_key)" };
+  try {
+    await client.transactWriteItems({
+      ClientRequestToken: randomUUID(),
+      TransactItems: [{ Update: debit }, { Put: { ...insert, Item: { ...key, payload_digest: { S: digest } } } }],
+    });
+    return "committed";
+  } catch (error) {
+    if (error.name !== "TransactionCanceledException") throw error;
+    const codes = listReasonCodes(error);
+    if (codes.at(-1) !== "ConditionalCheckFailed") {
+      if (codes.some((code) => RETRYABLE_CODES.has(code))) throw error;
+      const reasons = { L: codes.slice(0, -1).map((code) => ({ M: { Code: { S: code } } })) };
+      const decline = { key_status: { S: "DECLINED" }, declined_digest: { S: digest }, declined_reasons: reasons };
+      await client.putItem({ ...insert, Item: { ...key, ...decline } }).catch(ignoreError("ConditionalCheckFailedException"));
     }
   }
-  return "unresolved; run again with the same order id";
+  const { Item: payment } = await client.getItem({ TableName: "example_payments", Key: key });
+  if (!payment) return undefined;
+  if (payment.payload_digest?.S === digest) return "committed";
+  return payment.declined_digest?.S === digest || payment.key_status?.S === "CANCELLED" ? "declined" : REFUSED;
 }
 
 const [clusterFile, orderId] = process.argv.slice(2);
@@ -84,7 +111,14 @@ if (!orderId) {
   process.exit(2);
 }
 const client = createClient(clusterFile);
-await createTables(client);
-const outcome = await payOrder(client, orderId, 30);
-const account = await client.getItem({ TableName: "example_accounts", Key: MEMBER_KEY });
-console.log(`${orderId}: ${outcome}, balance ${account.Item.balance.N}`);
+const hasTables = await callWithRetries(() => createTables(client));
+const outcome = hasTables && await callWithRetries(() => payOrder(client, orderId, 30));
+if (outcome) {
+  // The outcome is printed first, so that a failed read cannot hide it.
+  process.stdout.write(`${orderId}: ${outcome}`);
+  const account = await callWithRetries(() => client.getItem({ TableName: "example_accounts", Key: MEMBER_KEY }));
+  console.log(`, balance ${account?.Item?.balance.N ?? "unknown"}`);
+} else {
+  console.log(`${orderId}: unresolved; run again with the same order id`);
+  process.exitCode = 1;
+}

@@ -7,13 +7,20 @@ import pathlib
 import random
 import sys
 import time
+import uuid
 
 import boto3
+import botocore.exceptions
 from botocore.config import Config
 
 MEMBER_KEY = {"member_id": {"S": "python-member"}}
-MAX_TOKENS = 20
+MAX_ATTEMPTS = 20
+RETRYABLE_CODES = {
+    "RequestTimeoutException", "ThrottlingError", "ThrottlingException",
+    "TransactionConflict", "TransactionConflictException", "TransactionInProgressException",
+}
 REFUSED = "refused, because another purchase has this order id"
+UNRESOLVED = "unresolved; run again with the same order id"
 
 
 def create_client(cluster_file):
@@ -26,8 +33,33 @@ def create_client(cluster_file):
         aws_access_key_id=cluster["access_key_id"],
         aws_secret_access_key=cluster["secret_access_key"],
         # boto3 resends the same token after a timeout, a 5xx status or "in progress".
-        config=Config(connect_timeout=1, read_timeout=1, retries={"mode": "standard", "max_attempts": 5}),
+        config=Config(connect_timeout=1, read_timeout=1, retries={"mode": "standard", "total_max_attempts": 2}),
     )
+
+
+def list_reason_codes(error):
+    return [reason["Code"] for reason in error.response.get("CancellationReasons", [])]
+
+
+def call_with_retries(operation):
+    """Repeats the idempotent operation until it returns a result. Returns None after MAX_ATTEMPTS attempts."""
+    for _ in range(MAX_ATTEMPTS):
+        delay_millis = random.randrange(300)
+        try:
+            if result := operation():
+                return result
+        except botocore.exceptions.ClientError as error:
+            metadata = error.response["ResponseMetadata"]
+            codes = [error.response["Error"].get("Code"), *list_reason_codes(error)]
+            # The code of a truncated response is empty or its HTTP status.
+            is_truncated = not codes[0] or codes[0].isdigit()
+            if metadata["HTTPStatusCode"] < 500 and not is_truncated and RETRYABLE_CODES.isdisjoint(codes):
+                raise
+            delay_millis = int(metadata["HTTPHeaders"].get("x-amz-retry-after", delay_millis))
+        except (botocore.exceptions.ConnectionError, botocore.exceptions.HTTPClientError) as error:
+            print(error, file=sys.stderr)
+        time.sleep(delay_millis / 1000)
+    return None
 
 
 def create_tables(client):
@@ -45,9 +77,11 @@ def create_tables(client):
             Item={**MEMBER_KEY, "balance": {"N": "100"}},
             ConditionExpression="attribute_not_exists(member_id)",
         )
+    return True
 
 
 def pay_order(client, order_id, amount):
+    """Makes one attempt. A commit, a decline and a cancellation each insert the payment row, so only the first counts."""
     debit = {
         "TableName": "example_accounts",
         "Key": MEMBER_KEY,
@@ -55,41 +89,46 @@ def pay_order(client, order_id, amount):
         "ConditionExpression": "balance >= :amount",
         "ExpressionAttributeValues": {":amount": {"N": str(amount)}},
     }
-    # After the token's ten minutes, this row prevents a second payment, and its digest identifies the purchase.
     digest = {"S": hashlib.sha256(json.dumps(debit, sort_keys=True).encode()).hexdigest()}
-    payment = {
-        "TableName": "example_payments",
-        "Item": {"idempotency_key": {"S": order_id}, "payload_digest": digest},
-        "ConditionExpression": "attribute_not_exists(idempotency_key)",
-        "ReturnValuesOnConditionCheckFailure": "ALL_OLD",
-    }
-    for token_index in range(MAX_TOKENS):
-        token = hashlib.sha256(f"{order_id}/{token_index}".encode()).hexdigest()[:36]
-        try:
-            client.transact_write_items(ClientRequestToken=token, TransactItems=[{"Update": debit}, {"Put": payment}])
-            return "committed"
-        except client.exceptions.IdempotentParameterMismatchException:
-            return REFUSED
-        except client.exceptions.TransactionCanceledException as error:
-            reasons = error.response["CancellationReasons"]
-            codes = [reason["Code"] for reason in reasons]
-            if codes[-1] == "ConditionalCheckFailed":
-                return "committed" if reasons[-1]["Item"].get("payload_digest") == digest else REFUSED
-            if "TransactionConflict" not in codes:
-                return "declined"
-            headers = error.response["ResponseMetadata"]["HTTPHeaders"]
-            time.sleep(int(headers.get("x-amz-retry-after", random.randrange(100))) / 1000)
-    return "unresolved; run again with the same order id"
+    key = {"idempotency_key": {"S": order_id}}
+    insert = {"TableName": "example_payments", "ConditionExpression": "attribute_not_exists(idempotency_key)"}
+    try:
+        client.transact_write_items(
+            ClientRequestToken=str(uuid.uuid4()),
+            TransactItems=[{"Update": debit}, {"Put": {**insert, "Item": {**key, "payload_digest": digest}}}],
+        )
+        return "committed"
+    except client.exceptions.TransactionCanceledException as error:
+        codes = list_reason_codes(error)
+        if codes[-1] != "ConditionalCheckFailed":
+            if not RETRYABLE_CODES.isdisjoint(codes):
+                raise
+            reasons = {"L": [{"M": {"Code": {"S": code}}} for code in codes[:-1]]}
+            decline = {"key_status": {"S": "DECLINED"}, "declined_digest": digest, "declined_reasons": reasons}
+            with contextlib.suppress(client.exceptions.ConditionalCheckFailedException):
+                client.put_item(**insert, Item={**key, **decline})
+    payment = client.get_item(TableName="example_payments", Key=key).get("Item")
+    if payment is None:
+        return None
+    if payment.get("payload_digest") == digest:
+        return "committed"
+    is_declined = payment.get("declined_digest") == digest or payment.get("key_status") == {"S": "CANCELLED"}
+    return "declined" if is_declined else REFUSED
 
 
 def main():
     if len(sys.argv) != 3:
         sys.exit(__doc__)
     client, order_id = create_client(sys.argv[1]), sys.argv[2]
-    create_tables(client)
-    outcome = pay_order(client, order_id, 30)
-    balance = client.get_item(TableName="example_accounts", Key=MEMBER_KEY)["Item"]["balance"]["N"]
-    print(f"{order_id}: {outcome}, balance {balance}")
+    has_tables = call_with_retries(lambda: create_tables(client))
+    outcome = has_tables and call_with_retries(lambda: pay_order(client, order_id, 30))
+    if not outcome:
+        print(f"{order_id}: {UNRESOLVED}")
+        sys.exit(1)
+    # The outcome is printed first, so that a failed read cannot hide it.
+    print(f"{order_id}: {outcome}", end="", flush=True)
+    account = call_with_retries(lambda: client.get_item(TableName="example_accounts", Key=MEMBER_KEY).get("Item"))
+    print(f", balance {account['balance']['N'] if account else 'unknown'}")
 
 
 if __name__ == "__main__":

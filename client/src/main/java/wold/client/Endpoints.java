@@ -54,6 +54,20 @@ final class Endpoints implements AutoCloseable {
         return site.get(offset % site.size());
     }
 
+    boolean canFailOver() {
+        return sites.size() > 1 || sites.get(0).size() > 1;
+    }
+
+    /** Avoids every node in the site of {@code endpoint}, if there is another site. */
+    void recordSiteFailure(Endpoint endpoint) {
+        if (sites.size() > 1) {
+            sites.stream()
+                    .filter(site -> site.contains(endpoint))
+                    .flatMap(List::stream)
+                    .forEach(Endpoint::recordFailure);
+        }
+    }
+
     @Override
     public void close() {
         sites.forEach(site -> site.forEach(endpoint -> endpoint.client.close()));

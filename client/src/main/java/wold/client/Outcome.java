@@ -10,10 +10,10 @@ public sealed interface Outcome {
     record Committed() implements Outcome {}
 
     /**
-     * Nothing was applied, because a condition was false or an update was invalid for the stored item. Calls with the
-     * same key repeat this outcome for ten minutes; after that they evaluate the transaction again.
+     * Nothing was applied, because a condition was false, an update was invalid for the stored item, or the key was
+     * cancelled. Calls with the same key repeat this outcome for as long as its idempotency item exists.
      *
-     * @param reasons one for each of the caller's items, in order
+     * @param reasons one for each of the caller's items, in order; after a cancellation every code is {@code None}
      */
     record Declined(List<CancellationReason> reasons) implements Outcome {}
 

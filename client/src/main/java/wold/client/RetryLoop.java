@@ -1,22 +1,30 @@
 package wold.client;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.AbortedException;
+import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.dynamodb.DynamoDbClient;
+import software.amazon.awssdk.services.dynamodb.model.TransactionCanceledException;
 import software.amazon.awssdk.services.dynamodb.model.TransactionInProgressException;
 import wold.client.RetryPolicy.Failure;
 
 /** The deadline, backoff and failover state of one call. */
 final class RetryLoop {
+    /** A healthy node answers within this time, so the request timeout is never lowered further. */
+    private static final int MIN_LOWERED_TIMEOUT_MILLIS = 400;
+
     private final Endpoints endpoints;
+    private final int requestTimeoutMillis;
     private final RetryPolicy policy;
     private final long startNanos = System.nanoTime();
     private int retryCount;
@@ -37,6 +45,11 @@ final class RetryLoop {
     RetryLoop(Endpoints endpoints, RetryPolicy policy) {
         this.endpoints = endpoints;
         this.policy = policy;
+        requestTimeoutMillis = endpoints.canFailOver()
+                ? Math.min(
+                        policy.requestTimeoutMillis(),
+                        Math.max(policy.deadlineMillis() / 2, MIN_LOWERED_TIMEOUT_MILLIS))
+                : policy.requestTimeoutMillis();
     }
 
     /** Repeats one idempotent request until it succeeds. Throws any error that a resend would not change. */
@@ -45,7 +58,7 @@ final class RetryLoop {
         while (true) {
             Endpoints.Endpoint endpoint = endpoints.selectEndpoint(failoverCount);
             long timeoutMillis =
-                    Math.max(1, Math.min(policy.deadlineMillis() - getElapsedMillis(), policy.requestTimeoutMillis()));
+                    Math.max(1, Math.min(policy.deadlineMillis() - getElapsedMillis(), requestTimeoutMillis));
             try {
                 return request.apply(
                         endpoint.client,
@@ -53,17 +66,29 @@ final class RetryLoop {
                                 .apiCallTimeout(Duration.ofMillis(timeoutMillis))
                                 .build());
             } catch (SdkException e) {
-                Failure failure = classifyError(e);
-                if (failure == Failure.UNAVAILABLE) {
-                    failoverCount++;
-                    // A timeout that the deadline shortened says nothing about the node.
-                    if (timeoutMillis == policy.requestTimeoutMillis()) {
-                        endpoint.recordFailure();
-                    }
-                }
-                waitBeforeRetry(failure, e);
+                handleError(endpoint, timeoutMillis, e);
+            } catch (UncheckedIOException e) {
+                handleError(endpoint, timeoutMillis, SdkClientException.create("cannot read the response", e));
             }
         }
+    }
+
+    private void handleError(Endpoints.Endpoint endpoint, long timeoutMillis, SdkException error)
+            throws DeadlineException {
+        Failure failure = classifyError(error);
+        if (failure == Failure.UNAVAILABLE) {
+            failoverCount++;
+            // A timeout that earlier requests of this call shortened says nothing about the node.
+            if (!(error instanceof ApiCallTimeoutException)
+                    || timeoutMillis >= Math.min(requestTimeoutMillis, policy.deadlineMillis() / 2)) {
+                endpoint.recordFailure();
+                if (failoverCount == 1 && timeoutMillis > policy.deadlineMillis() / 2) {
+                    // This call may have no time left for the next site, so later calls must start there.
+                    endpoints.recordSiteFailure(endpoint);
+                }
+            }
+        }
+        waitBeforeRetry(failure, error);
     }
 
     /** Rethrows {@code error} if it is permanent. */
@@ -75,7 +100,7 @@ final class RetryLoop {
             return Failure.IN_PROGRESS;
         }
         if (error instanceof AwsServiceException service) {
-            if (service.statusCode() >= 500 || isClockSkew(service)) {
+            if (service.statusCode() >= 500 || isTransportFailure(service) || isClockSkew(service)) {
                 return Failure.UNAVAILABLE;
             }
             if (service.isThrottlingException()) {
@@ -83,6 +108,20 @@ final class RetryLoop {
             }
         }
         throw error;
+    }
+
+    /** The SDK reports a truncated error body as a service exception that lacks the members of that body. */
+    private static boolean isTransportFailure(AwsServiceException error) {
+        String code = getErrorCode(error);
+        return code.isEmpty()
+                || code.equals("RequestTimeoutException")
+                || (error instanceof TransactionCanceledException cancellation
+                        && !cancellation.hasCancellationReasons());
+    }
+
+    /** Returns an empty string if the response has no error code. */
+    static String getErrorCode(AwsServiceException error) {
+        return Objects.requireNonNullElse(error.awsErrorDetails().errorCode(), "");
     }
 
     /** The wrong clock may be this node's alone. A wrong secret has the same error code and another message. */

@@ -5,7 +5,8 @@ import java.util.random.RandomGenerator;
 /**
  * Decides whether, when and under which token a transaction is sent again. Performs no I/O and uses no SDK type.
  *
- * @param requestTimeoutMillis how long one request waits for its reply
+ * @param requestTimeoutMillis how long one request waits for its reply. With several endpoints, {@link WoldClient}
+ *     lowers it to half of {@code deadlineMillis}, but not below 400, so that a call has time to fail over
  * @param deadlineMillis the time from the first request after which no retry starts
  * @param usesBackoff if false, a conflict is retried at once and every hint is ignored; that is for load tests, since
  *     contending clients then collide repeatedly

@@ -1,37 +1,25 @@
 package wold.client;
 
 import java.net.URI;
+import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.services.dynamodb.DynamoDbClient;
 import software.amazon.awssdk.services.dynamodb.DynamoDbClientBuilder;
-import software.amazon.awssdk.services.dynamodb.model.AttributeValue;
-import software.amazon.awssdk.services.dynamodb.model.CancellationReason;
 import software.amazon.awssdk.services.dynamodb.model.GetItemRequest;
 import software.amazon.awssdk.services.dynamodb.model.GetItemResponse;
-import software.amazon.awssdk.services.dynamodb.model.IdempotentParameterMismatchException;
-import software.amazon.awssdk.services.dynamodb.model.ReturnValuesOnConditionCheckFailure;
 import software.amazon.awssdk.services.dynamodb.model.TransactWriteItem;
-import software.amazon.awssdk.services.dynamodb.model.TransactWriteItemsRequest;
-import software.amazon.awssdk.services.dynamodb.model.TransactionCanceledException;
 
 /**
  * Applies transactions at most once for each idempotency key, with retries and failover under one deadline.
  *
- * <p>The tokens of a key form a chain, and the next one is used only after the previous one was cancelled by a
- * conflict. So at most one token of a key is undecided, and a restarted caller reaches that same token. The ledger
- * forgets tokens after ten minutes, so each transaction also inserts an idempotency item, on condition that it is
- * absent. Thread-safe.
+ * <p>A key's outcome is its {@link IdempotencyItem}. A commit, a decline and a cancellation each insert that item on
+ * condition that it is absent, so only one of them succeeds, and every caller reports that one. Tokens are random and
+ * only identify the resends of one request. Thread-safe.
  */
 public final class WoldClient implements AutoCloseable {
     /** The partition key (a string) of the idempotency table, which has no sort key. */
@@ -40,23 +28,11 @@ public final class WoldClient implements AutoCloseable {
     /** The attribute to name in UpdateTimeToLive for the idempotency table. */
     public static final String EXPIRY_ATTRIBUTE = "expires_at";
 
-    private static final String DIGEST_ATTRIBUTE = "payload_digest";
     private static final int MAX_CALLER_ITEMS = 99;
-    private static final int MAX_REMEMBERED_KEYS = 10_000;
+    private static final Duration MIN_KEY_RETENTION = Duration.ofMinutes(10);
 
     private final Endpoints endpoints;
     private final Settings settings;
-
-    /**
-     * For keys whose last call was unresolved, the chain index at which it stopped. Otherwise every later call could
-     * spend its whole deadline on the replays of the same old conflicts.
-     */
-    private final Map<String, Integer> resumeIndexByKey = Collections.synchronizedMap(new LinkedHashMap<>() {
-        @Override
-        protected boolean removeEldestEntry(Map.Entry<String, Integer> eldest) {
-            return size() > MAX_REMEMBERED_KEYS;
-        }
-    });
 
     /**
      * Where and how a client sends its requests.
@@ -94,7 +70,13 @@ public final class WoldClient implements AutoCloseable {
         });
     }
 
-    /** Returns the ClientRequestToken that {@code idempotencyKey} uses after {@code tokenIndex} conflicts. */
+    /**
+     * Returns the ClientRequestToken that clients up to 0.2.0 send for {@code idempotencyKey} after {@code tokenIndex}
+     * conflicts.
+     *
+     * @deprecated This client never sends these tokens, so cancelling one does not stop it. Cancel the key instead.
+     */
+    @Deprecated
     public static String deriveToken(String idempotencyTable, String idempotencyKey, int tokenIndex) {
         return Digests.deriveToken(idempotencyTable, idempotencyKey, tokenIndex);
     }
@@ -109,80 +91,29 @@ public final class WoldClient implements AutoCloseable {
      * must pass equal arguments, so none may contain the current time or a random value. Errors that no retry can cure,
      * such as an invalid request, are thrown as the SDK's exceptions.
      *
-     * @param keyExpiry when the idempotency item may be deleted, after which the key could apply again
+     * @param keyExpiry when the idempotency item may be deleted, after which the key could apply again. It is
+     *     raised to ten minutes after the deadline of this call.
      */
     public Outcome writeTransaction(String idempotencyKey, List<TransactWriteItem> items, @Nullable Instant keyExpiry) {
         if (idempotencyKey.isEmpty() || items.isEmpty() || items.size() > MAX_CALLER_ITEMS) {
             throw new IllegalArgumentException("expected a non-empty idempotencyKey and 1 to %d items, got '%s' and %d"
                     .formatted(MAX_CALLER_ITEMS, idempotencyKey, items.size()));
         }
-        String digest = Digests.digestItems(items);
-        List<TransactWriteItem> allItems = new ArrayList<>(items);
-        allItems.add(createIdempotencyItem(idempotencyKey, digest, keyExpiry));
-        var loop = new RetryLoop(endpoints, settings.policy());
-        int tokenIndex = Objects.requireNonNullElse(resumeIndexByKey.remove(idempotencyKey), 0);
+        Instant minExpiry = Instant.now()
+                .plus(MIN_KEY_RETENTION)
+                .plusMillis(settings.policy().deadlineMillis());
+        var keyItem = new IdempotencyItem(
+                idempotencyKey,
+                Digests.digestItems(items),
+                items.size(),
+                keyExpiry != null && keyExpiry.isBefore(minExpiry) ? minExpiry : keyExpiry);
         try {
-            while (true) {
-                TransactWriteItemsRequest.Builder request = TransactWriteItemsRequest.builder()
-                        .transactItems(allItems)
-                        .clientRequestToken(
-                                Digests.deriveToken(settings.idempotencyTable(), idempotencyKey, tokenIndex));
-                try {
-                    loop.sendRequest((client, timeout) -> client.transactWriteItems(
-                            request.overrideConfiguration(timeout).build()));
-                    return new Outcome.Committed();
-                } catch (TransactionCanceledException e) {
-                    Outcome outcome = interpretCancellation(e.cancellationReasons(), digest);
-                    if (outcome != null) {
-                        return outcome;
-                    }
-                    tokenIndex++;
-                    loop.waitBeforeRetry(RetryPolicy.Failure.CONFLICT, e);
-                }
-            }
-        } catch (IdempotentParameterMismatchException e) {
-            return new Outcome.KeyReused();
+            return new IdempotentWrite(
+                            new RetryLoop(endpoints, settings.policy()), settings.idempotencyTable(), keyItem)
+                    .resolveOutcome(items);
         } catch (RetryLoop.DeadlineException e) {
-            resumeIndexByKey.put(idempotencyKey, tokenIndex);
             return new Outcome.Unresolved(e.error);
         }
-    }
-
-    private TransactWriteItem createIdempotencyItem(String idempotencyKey, String digest, @Nullable Instant expiry) {
-        Map<String, AttributeValue> item = new HashMap<>();
-        item.put(KEY_ATTRIBUTE, AttributeValue.fromS(idempotencyKey));
-        item.put(DIGEST_ATTRIBUTE, AttributeValue.fromS(digest));
-        if (expiry != null) {
-            item.put(EXPIRY_ATTRIBUTE, AttributeValue.fromN(Long.toString(expiry.getEpochSecond())));
-        }
-        return TransactWriteItem.builder()
-                .put(put -> put.tableName(settings.idempotencyTable())
-                        .item(item)
-                        .conditionExpression("attribute_not_exists(" + KEY_ATTRIBUTE + ")")
-                        .returnValuesOnConditionCheckFailure(ReturnValuesOnConditionCheckFailure.ALL_OLD))
-                .build();
-    }
-
-    /** Returns null if the next token must be tried. The last reason is the idempotency item's. */
-    private static @Nullable Outcome interpretCancellation(List<CancellationReason> reasons, String digest) {
-        CancellationReason keyReason = reasons.get(reasons.size() - 1);
-        if (keyReason.code().equals("ConditionalCheckFailed")) {
-            // The other reasons are irrelevant: the earlier commit may itself have made their conditions false.
-            return AttributeValue.fromS(digest).equals(keyReason.item().get(DIGEST_ATTRIBUTE))
-                    ? new Outcome.Committed()
-                    : new Outcome.KeyReused();
-        }
-        // Beside a conflict, a false condition is not final: the conflicting writer may be committing this very key.
-        if (reasons.stream()
-                .anyMatch(reason -> reason.code().equals("TransactionConflict")
-                        || reason.code().equals("ThrottlingError"))) {
-            return null;
-        }
-        if (!keyReason.code().equals("None")) {
-            throw new IllegalStateException(
-                    "the idempotency item was rejected with %s: %s".formatted(keyReason.code(), keyReason.message()));
-        }
-        return new Outcome.Declined(List.copyOf(reasons.subList(0, reasons.size() - 1)));
     }
 
     /** Reads one item, with the same failover and deadline. Throws the last error if the deadline passes. */

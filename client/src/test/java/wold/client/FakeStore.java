@@ -1,6 +1,7 @@
 package wold.client;
 
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,14 +9,21 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.dynamodb.DynamoDbClient;
 import software.amazon.awssdk.services.dynamodb.model.AttributeValue;
 import software.amazon.awssdk.services.dynamodb.model.CancellationReason;
+import software.amazon.awssdk.services.dynamodb.model.ConditionalCheckFailedException;
 import software.amazon.awssdk.services.dynamodb.model.DynamoDbException;
+import software.amazon.awssdk.services.dynamodb.model.GetItemRequest;
+import software.amazon.awssdk.services.dynamodb.model.GetItemResponse;
 import software.amazon.awssdk.services.dynamodb.model.IdempotentParameterMismatchException;
+import software.amazon.awssdk.services.dynamodb.model.PutItemRequest;
+import software.amazon.awssdk.services.dynamodb.model.PutItemResponse;
 import software.amazon.awssdk.services.dynamodb.model.TransactWriteItem;
 import software.amazon.awssdk.services.dynamodb.model.TransactWriteItemsRequest;
 import software.amazon.awssdk.services.dynamodb.model.TransactWriteItemsResponse;
@@ -39,6 +47,9 @@ final class FakeStore {
 
     final ArrayDeque<Fault> faults = new ArrayDeque<>();
     final Set<String> silentHosts = new HashSet<>();
+    /** Unlike {@link #silentHosts}, these use up the request's whole timeout. */
+    final Set<String> pausedHosts = new HashSet<>();
+
     final Map<String, String> signatureErrorByHost = new HashMap<>();
     final List<String> receivedTokens = new ArrayList<>();
     final List<String> contactedHosts = new ArrayList<>();
@@ -56,6 +67,16 @@ final class FakeStore {
             @Override
             public TransactWriteItemsResponse transactWriteItems(TransactWriteItemsRequest request) {
                 contactedHosts.add(uri.getHost());
+                if (pausedHosts.contains(uri.getHost())) {
+                    Duration timeout = request.overrideConfiguration()
+                            .orElseThrow()
+                            .apiCallTimeout()
+                            .orElseThrow();
+                    new CompletableFuture<>()
+                            .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS)
+                            .join();
+                    throw ApiCallTimeoutException.create(timeout.toMillis());
+                }
                 if (silentHosts.contains(uri.getHost())) {
                     throw ApiCallTimeoutException.create(1000);
                 }
@@ -69,6 +90,26 @@ final class FakeStore {
                 }
                 handleRequest(request);
                 return TransactWriteItemsResponse.builder().build();
+            }
+
+            @Override
+            public PutItemResponse putItem(PutItemRequest request) {
+                if (idempotencyItems.putIfAbsent(
+                                request.item().get(WoldClient.KEY_ATTRIBUTE).s(), request.item())
+                        != null) {
+                    throw ConditionalCheckFailedException.builder()
+                            .awsErrorDetails(describeError("ConditionalCheckFailedException", 0))
+                            .build();
+                }
+                return PutItemResponse.builder().build();
+            }
+
+            @Override
+            public GetItemResponse getItem(GetItemRequest request) {
+                return GetItemResponse.builder()
+                        .item(idempotencyItems.get(
+                                request.key().get(WoldClient.KEY_ATTRIBUTE).s()))
+                        .build();
             }
 
             @Override

@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.services.dynamodb.model.AttributeValue;
 import software.amazon.awssdk.services.dynamodb.model.CancellationReason;
@@ -31,10 +30,13 @@ class WoldClientTest {
 
     /** A new client is a restarted caller: it shares nothing with earlier ones. */
     private WoldClient startClient() {
+        return startClient(new RetryPolicy(1000, 60_000, true));
+    }
+
+    private WoldClient startClient(RetryPolicy policy) {
         List<List<URI>> sites =
                 List.of(List.of(URI.create("fake://a0"), URI.create("fake://a1")), List.of(URI.create("fake://b0")));
-        return new WoldClient(
-                new WoldClient.Settings(sites, "payments", new RetryPolicy(1000, 60_000, true)), store::connectClient);
+        return new WoldClient(new WoldClient.Settings(sites, "payments", policy), store::connectClient);
     }
 
     private void injectFaults(Fault... faults) {
@@ -50,14 +52,79 @@ class WoldClientTest {
     }
 
     @Test
-    void walksTheSameChainAfterARestart() {
+    void findsACommitWithOneRequestAfterARestart() {
         injectFaults(Fault.CONFLICT, Fault.CONFLICT);
         assertThat(startClient().writeTransaction("order-1", DEBIT)).isEqualTo(COMMITTED);
-        List<String> chain = List.copyOf(store.receivedTokens);
-        store.receivedTokens.clear();
+        assertThat(store.receivedTokens).hasSize(3);
         assertThat(startClient().writeTransaction("order-1", DEBIT)).isEqualTo(COMMITTED);
-        assertThat(store.receivedTokens).hasSize(3).doesNotHaveDuplicates().isEqualTo(chain);
+        assertThat(store.receivedTokens).hasSize(4).doesNotHaveDuplicates();
         assertThat(store.balance).isEqualTo(9);
+    }
+
+    @Test
+    void resolvesAKeyWithOneRequestAfterManyConflicts() {
+        for (int conflictCount = 0; conflictCount < 90; conflictCount++) {
+            injectFaults(Fault.CONFLICT_WITH_LATE_SLOT);
+            assertThat(startClient().writeTransaction("order-1", DEBIT)).isInstanceOf(Outcome.Unresolved.class);
+        }
+        assertThat(startClient().writeTransaction("order-1", DEBIT)).isEqualTo(COMMITTED);
+        assertThat(store.receivedTokens).hasSize(91);
+    }
+
+    @Test
+    void reportsAPaidKeyWhoseRequestHasBecomeInvalid() {
+        startClient().writeTransaction("order-1", DEBIT);
+        store.expireTokens();
+        injectFaults(Fault.INVALID);
+        assertThat(startClient().writeTransaction("order-1", DEBIT)).isEqualTo(COMMITTED);
+    }
+
+    @Test
+    void readsTheIdempotencyItemOfEarlierReleases() {
+        store.idempotencyItems.put(
+                "order-1",
+                Map.of(
+                        "idempotency_key",
+                        AttributeValue.fromS("order-1"),
+                        "payload_digest",
+                        AttributeValue.fromS("b048999aa643c55ad61023f283ea0e90261e1a15ea978bf081c1ca3eaca4f2c3")));
+        assertThat(startClient().writeTransaction("order-1", DEBIT)).isEqualTo(COMMITTED);
+        assertThat(store.balance).isEqualTo(10);
+    }
+
+    @Test
+    void recordsADeclineThatEarlierReleasesCannotReadAsACommit() {
+        store.balance = 0;
+        startClient().writeTransaction("order-1", DEBIT);
+        assertThat(store.idempotencyItems.get("order-1")).doesNotContainKey("payload_digest");
+    }
+
+    @Test
+    void keepsTheIdempotencyItemForTenMinutesDespiteAnEarlierExpiry() {
+        long minExpirySeconds = Instant.now().getEpochSecond() + 600;
+        startClient().writeTransaction("order-1", DEBIT, Instant.now());
+        assertThat(Long.parseLong(store.idempotencyItems
+                        .get("order-1")
+                        .get(WoldClient.EXPIRY_ATTRIBUTE)
+                        .n()))
+                .isGreaterThanOrEqualTo(minExpirySeconds);
+    }
+
+    @Test
+    void failsOverWithinACallWhoseDeadlineIsBelowTheRequestTimeout() {
+        Collections.addAll(store.pausedHosts, "a0", "a1");
+        assertThat(startClient(new RetryPolicy(5000, 4000, true)).writeTransaction("order-1", DEBIT))
+                .isEqualTo(COMMITTED);
+    }
+
+    @Test
+    void leavesASilentSiteInTheNextCallIfTheDeadlineAllowsOneRequest() {
+        // Loads the classes, which could otherwise use up the deadline.
+        startClient().writeTransaction("order-0", DEBIT);
+        Collections.addAll(store.pausedHosts, "a0", "a1");
+        WoldClient client = startClient(new RetryPolicy(1000, 400, true));
+        assertThat(client.writeTransaction("order-1", DEBIT)).isInstanceOf(Outcome.Unresolved.class);
+        assertThat(client.writeTransaction("order-1", DEBIT)).isEqualTo(COMMITTED);
     }
 
     @Test
@@ -89,7 +156,7 @@ class WoldClientTest {
     }
 
     @Test
-    void repeatsADeclineUntilTheLedgerForgets() {
+    void repeatsADeclineAfterTheLedgerForgets() {
         store.balance = 0;
         var declined = new Outcome.Declined(List.of(
                 CancellationReason.builder().code("ConditionalCheckFailed").build()));
@@ -97,19 +164,8 @@ class WoldClientTest {
         store.balance = 5;
         assertThat(startClient().writeTransaction("order-1", DEBIT)).isEqualTo(declined);
         store.expireTokens();
-        assertThat(startClient().writeTransaction("order-1", DEBIT)).isEqualTo(COMMITTED);
-    }
-
-    @Test
-    void advancesThroughReplayedConflictsThatEachExhaustTheDeadline() {
-        injectFaults(Fault.CONFLICT_WITH_LATE_SLOT, Fault.CONFLICT_WITH_LATE_SLOT);
-        for (WoldClient client : List.of(startClient(), startClient())) {
-            assertThat(client.writeTransaction("order-1", DEBIT)).isInstanceOf(Outcome.Unresolved.class);
-            assertThat(client.writeTransaction("order-1", DEBIT)).isInstanceOf(Outcome.Unresolved.class);
-            assertThat(client.writeTransaction("order-1", DEBIT)).isEqualTo(COMMITTED);
-        }
-        assertThat(Set.copyOf(store.receivedTokens)).hasSize(3);
-        assertThat(store.balance).isEqualTo(9);
+        assertThat(startClient().writeTransaction("order-1", DEBIT)).isEqualTo(declined);
+        assertThat(store.balance).isEqualTo(5);
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -167,6 +168,7 @@ class ReplayClusterTest {
     }
 
     @Test
+    @SuppressWarnings("deprecation")
     void revokesUnrecordedIdWithoutClaimingThatItNeverApplied() {
         assertThat(cancelTransaction("unrecorded")).isEqualTo("UNKNOWN");
         for (String token : List.of("unrecorded", WoldClient.deriveToken("payments", "unrecorded", 0))) {
@@ -178,7 +180,7 @@ class ReplayClusterTest {
     @Test
     void reportsPaidIdempotencyKeyWhoseTokenIsNotInTheLedger() {
         sendRequest("PutItem", "{'TableName':'payments','Item':{'idempotency_key':{'S':'paid'}}}");
-        assertThat(cancelTransaction("paid")).isEqualTo("COMMITTED");
+        assertThat(cancelTransaction("--idempotency-table=payments", "paid")).isEqualTo("COMMITTED");
     }
 
     @Test
@@ -201,14 +203,16 @@ class ReplayClusterTest {
         return new String(process.getInputStream().readAllBytes(), UTF_8);
     }
 
-    private static String cancelTransaction(String id) {
+    private static String cancelTransaction(String... selector) {
+        String[] arguments = Stream.concat(
+                        Stream.of("transaction", "cancel", "--cluster=" + cluster.getClusterFilePath()),
+                        Stream.of(selector))
+                .toArray(String[]::new);
         PrintStream standardOutput = System.out;
         var output = new ByteArrayOutputStream();
         System.setOut(new PrintStream(output, true, UTF_8));
         try {
-            assertThat(Main.createCommandLine()
-                            .execute("transaction", "cancel", "--cluster=" + cluster.getClusterFilePath(), id))
-                    .isZero();
+            assertThat(Main.createCommandLine().execute(arguments)).isZero();
         } finally {
             System.setOut(standardOutput);
         }

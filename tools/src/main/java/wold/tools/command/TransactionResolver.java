@@ -1,19 +1,28 @@
 package wold.tools.command;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
+import wold.client.IdempotencyItem;
 import wold.client.WoldClient;
 import wold.gateway.api.RequestDigests;
 import wold.tools.cluster.CommandException;
 
 /** Describes or cancels the transaction of a client request token, or of an idempotency key of {@link WoldClient}. */
 final class TransactionResolver {
+    private static final int MAX_INSERT_ATTEMPTS = 50;
+
     private final BiFunction<String, Map<String, ?>, JsonNode> api;
     private final String id;
 
@@ -23,75 +32,163 @@ final class TransactionResolver {
         this.id = id;
     }
 
-    /** Without {@code idempotencyTable}, looks for the id as a token and in every idempotency table. */
+    /** Without {@code idempotencyTable}, treats the id as a token and as a key of every idempotency table. */
     JsonNode resolveTransaction(@Nullable String idempotencyTable, boolean cancels) {
         if (idempotencyTable != null) {
-            JsonNode status = resolveKey(idempotencyTable, cancels);
-            return hasTransaction(status) ? status : describeAbsence(isRevoked(status));
+            return resolveKey(idempotencyTable, cancels);
         }
         List<String> tables = listIdempotencyTables();
-        List<String> matchingTables = tables.stream()
-                .filter(table -> hasTransaction(resolveKey(table, false)))
-                .toList();
-        boolean isValidToken = id.codePointCount(0, id.length()) <= RequestDigests.MAX_TOKEN_CHARS;
-        if (matchingTables.size() > 1) {
-            throw new CommandException(
-                    "key=%s is in the tables %s; select one with --idempotency-table".formatted(id, matchingTables));
+        if (tables.isEmpty() && !isValidToken()) {
+            throw new CommandException("id=%s exceeds the %d characters of a token, and there is no idempotency table"
+                    .formatted(id, RequestDigests.MAX_TOKEN_CHARS));
         }
-        if (matchingTables.size() == 1) {
-            return resolveKey(matchingTables.getFirst(), cancels);
+        // The first pass only reads, so that an id that is already ambiguous cancels nothing.
+        JsonNode status = selectStatus(resolveCandidates(tables, false), cancels);
+        return cancels ? selectStatus(resolveCandidates(tables, true), true) : status;
+    }
+
+    ObjectNode resolveToken(boolean cancels) {
+        ObjectNode status = callWithToken(cancels ? "CancelTransaction" : "DescribeTransaction", id);
+        if (!hasTransaction(status)) {
+            status.put(
+                    "Message",
+                    "The token has no recorded outcome. If it committed earlier, that record expired after ten minutes."
+                            + (cancels ? " It cannot apply in the next ten minutes." : ""));
         }
-        JsonNode tokenStatus = isValidToken ? resolveToken(id, cancels) : createStatus("NOT_FOUND");
-        if (hasTransaction(tokenStatus)) {
-            return tokenStatus;
+        return status;
+    }
+
+    private boolean isValidToken() {
+        return id.codePointCount(0, id.length()) <= RequestDigests.MAX_TOKEN_CHARS;
+    }
+
+    /** Returns the status of each transaction that the id can denote. */
+    private List<ObjectNode> resolveCandidates(List<String> tables, boolean cancels) {
+        List<ObjectNode> statuses = new ArrayList<>();
+        if (isValidToken()) {
+            statuses.add(resolveToken(cancels));
         }
-        // The key's first request may still be in the network, for any of the tables.
-        boolean isRevoked = isRevoked(tokenStatus);
-        for (String table : tables) {
-            JsonNode keyStatus = resolveKey(table, cancels);
-            if (hasTransaction(keyStatus)) {
-                return keyStatus;
+        tables.forEach(table -> statuses.add(resolveKey(table, cancels)));
+        return statuses;
+    }
+
+    private JsonNode selectStatus(List<ObjectNode> candidates, boolean cancels) {
+        List<ObjectNode> recorded =
+                candidates.stream().filter(TransactionResolver::hasTransaction).toList();
+        // The transaction to cancel may be another candidate, whose first request is still in the network.
+        boolean mayHideCandidate = cancels
+                && candidates.size() > 1
+                && recorded.stream().anyMatch(status -> hasStatus(status, "COMMITTED"));
+        if (recorded.size() > 1 || mayHideCandidate) {
+            throw new CommandException("id=%s is ambiguous: %s. Select one with --token or --idempotency-table"
+                    .formatted(
+                            id,
+                            candidates.stream()
+                                    .map(TransactionResolver::describeCandidate)
+                                    .collect(joining(", "))));
+        }
+        if (!recorded.isEmpty()) {
+            return recorded.getFirst();
+        }
+        ObjectNode status = candidates.stream().allMatch(TransactionResolver::isRevoked)
+                ? createStatus("UNKNOWN").put("Revoked", true)
+                : createStatus("NOT_FOUND");
+        return status.put(
+                "Message",
+                candidates.stream()
+                        .map(candidate -> candidate.path("Message").asString())
+                        .collect(joining(" ")));
+    }
+
+    private static String describeCandidate(JsonNode status) {
+        return status.path("Status").asString()
+                + (status.has("IdempotencyTable")
+                        ? " as a key of table="
+                                + status.path("IdempotencyTable").asString()
+                        : " as a token");
+    }
+
+    private ObjectNode resolveKey(String table, boolean cancels) {
+        JsonNode item = readIdempotencyItem(table);
+        for (int attemptCount = 1; cancels && item.isMissingNode(); attemptCount++) {
+            item = insertCancellation(table, attemptCount);
+        }
+        ObjectNode status = describeItem(table, item).put("IdempotencyTable", table);
+        if (cancels && isRevoked(status)) {
+            revokeDerivedTokens(table);
+        }
+        return status;
+    }
+
+    /** Returns the key's item, whoever wrote it, or a missing node if the insertion must be repeated. */
+    private JsonNode insertCancellation(String table, int attemptCount) {
+        ObjectNode item = JsonNodeFactory.instance.objectNode();
+        item.putObject(WoldClient.KEY_ATTRIBUTE).put("S", id);
+        item.putObject(IdempotencyItem.STATUS_ATTRIBUTE).put("S", IdempotencyItem.CANCELLED);
+        try {
+            var _ = api.apply(
+                    "PutItem",
+                    Map.of("TableName", table, "Item", item, "ConditionExpression", IdempotencyItem.ABSENCE_CONDITION));
+            return item;
+        } catch (CommandException exception) {
+            String message = String.valueOf(exception.getMessage());
+            if (attemptCount == MAX_INSERT_ATTEMPTS
+                    || !(message.startsWith("ConditionalCheckFailedException")
+                            || message.startsWith("TransactionConflictException"))) {
+                throw exception;
             }
-            isRevoked |= isRevoked(keyStatus);
+            LockSupport.parkNanos(
+                    TimeUnit.MILLISECONDS.toNanos(ThreadLocalRandom.current().nextInt(5 * attemptCount)));
+            return readIdempotencyItem(table);
         }
-        return describeAbsence(isRevoked);
     }
 
-    /** Tokens expire, and idempotency items can, so an absence does not prove that nothing applied. */
-    private static JsonNode describeAbsence(boolean isRevoked) {
-        String history = "Nothing was recorded for it in the last ten minutes. It may have committed before that.";
-        return isRevoked
-                ? createStatus("UNKNOWN")
+    /** An idempotency item can expire, so its absence does not prove that nothing applied. */
+    private static ObjectNode describeItem(String table, JsonNode item) {
+        String history = " If it committed earlier, that item has expired or was deleted.";
+        if (item.isMissingNode()) {
+            return createStatus("NOT_FOUND").put("Message", "The key has no item in table=" + table + "." + history);
+        }
+        return switch (item.path(IdempotencyItem.STATUS_ATTRIBUTE).path("S").asString("")) {
+            case IdempotencyItem.CANCELLED ->
+                createStatus("UNKNOWN")
                         .put("Revoked", true)
-                        .put("Message", history + " It cannot apply for ten minutes after its revocation.")
-                : createStatus("NOT_FOUND").put("Message", history);
+                        .put("Message", "The key is cancelled in table=" + table + " and cannot apply." + history);
+            case IdempotencyItem.DECLINED -> describeDecline(item);
+            default -> createStatus("COMMITTED");
+        };
     }
 
-    /** Follows the key's tokens past their conflicts. Its idempotency item proves a commit of any age. */
-    private JsonNode resolveKey(String table, boolean cancels) {
-        int tokenIndex = 0;
-        ObjectNode status;
-        do {
-            // A revocation would make the client library report a paid key as declined, so the item is read first.
-            status = hasIdempotencyItem(table)
-                    ? createStatus("COMMITTED")
-                    : resolveToken(WoldClient.deriveToken(table, id, tokenIndex++), cancels);
-        } while (hasConflict(status));
-        if (!status.path("Status").asString().equals("COMMITTED") && hasIdempotencyItem(table)) {
-            status = createStatus("COMMITTED");
+    private static ObjectNode describeDecline(JsonNode item) {
+        ObjectNode status = createStatus("CANCELLED");
+        ArrayNode reasons = status.putArray("CancellationReasons");
+        for (JsonNode storedReason :
+                item.path(IdempotencyItem.REASONS_ATTRIBUTE).path("L")) {
+            ObjectNode reason = reasons.addObject();
+            storedReason
+                    .path("M")
+                    .forEachEntry((name, value) -> reason.set(name, value.path(value.has("S") ? "S" : "M")));
         }
-        return status.put("IdempotencyTable", table);
+        return status;
     }
 
-    private ObjectNode resolveToken(String token, boolean cancels) {
-        return (ObjectNode)
-                api.apply(cancels ? "CancelTransaction" : "DescribeTransaction", Map.of("ClientRequestToken", token));
+    /** A client up to 0.2.0 reports a revoked token as Declined, but the item of a cancellation as KeyReused. */
+    @SuppressWarnings("deprecation")
+    private void revokeDerivedTokens(String table) {
+        int tokenIndex = 0;
+        while (hasConflict(callWithToken("CancelTransaction", WoldClient.deriveToken(table, id, tokenIndex)))) {
+            tokenIndex++;
+        }
     }
 
-    private boolean hasIdempotencyItem(String table) {
+    private ObjectNode callWithToken(String operation, String token) {
+        return (ObjectNode) api.apply(operation, Map.of("ClientRequestToken", token));
+    }
+
+    private JsonNode readIdempotencyItem(String table) {
         return api.apply(
                         "GetItem", Map.of("TableName", table, "Key", Map.of(WoldClient.KEY_ATTRIBUTE, Map.of("S", id))))
-                .has("Item");
+                .path("Item");
     }
 
     private List<String> listIdempotencyTables() {
@@ -121,7 +218,11 @@ final class TransactionResolver {
     }
 
     private static boolean hasTransaction(JsonNode status) {
-        return !status.path("Status").asString().equals("NOT_FOUND") && !isRevoked(status);
+        return !hasStatus(status, "NOT_FOUND") && !isRevoked(status);
+    }
+
+    private static boolean hasStatus(JsonNode status, String expectedName) {
+        return status.path("Status").asString().equals(expectedName);
     }
 
     private static boolean isRevoked(JsonNode status) {

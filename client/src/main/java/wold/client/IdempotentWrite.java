@@ -1,0 +1,124 @@
+package wold.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.services.dynamodb.model.AttributeValue;
+import software.amazon.awssdk.services.dynamodb.model.CancellationReason;
+import software.amazon.awssdk.services.dynamodb.model.ConditionalCheckFailedException;
+import software.amazon.awssdk.services.dynamodb.model.DynamoDbException;
+import software.amazon.awssdk.services.dynamodb.model.ResourceNotFoundException;
+import software.amazon.awssdk.services.dynamodb.model.ReturnValuesOnConditionCheckFailure;
+import software.amazon.awssdk.services.dynamodb.model.TransactWriteItem;
+import software.amazon.awssdk.services.dynamodb.model.TransactionCanceledException;
+import software.amazon.awssdk.services.dynamodb.model.TransactionConflictException;
+import wold.client.RetryLoop.DeadlineException;
+
+/** One call of {@link WoldClient#writeTransaction}. It returns only an outcome that the idempotency item holds. */
+final class IdempotentWrite {
+    private static final Set<String> RETRYABLE_CODES = Set.of("TransactionConflict", "ThrottlingError");
+
+    private final RetryLoop loop;
+    private final String tableName;
+    private final IdempotencyItem keyItem;
+
+    IdempotentWrite(RetryLoop loop, String tableName, IdempotencyItem keyItem) {
+        this.loop = loop;
+        this.tableName = tableName;
+        this.keyItem = keyItem;
+    }
+
+    Outcome resolveOutcome(List<TransactWriteItem> items) throws DeadlineException {
+        List<TransactWriteItem> allItems = new ArrayList<>(items);
+        allItems.add(TransactWriteItem.builder()
+                .put(put -> put.tableName(tableName)
+                        .item(keyItem.encodeCommit())
+                        .conditionExpression(IdempotencyItem.ABSENCE_CONDITION)
+                        .returnValuesOnConditionCheckFailure(ReturnValuesOnConditionCheckFailure.ALL_OLD))
+                .build());
+        while (true) {
+            String token = UUID.randomUUID().toString();
+            try {
+                loop.sendRequest(
+                        (client, timeout) -> client.transactWriteItems(request -> request.transactItems(allItems)
+                                .clientRequestToken(token)
+                                .overrideConfiguration(timeout)));
+                return new Outcome.Committed();
+            } catch (TransactionCanceledException e) {
+                Outcome outcome = resolveCancellation(e.cancellationReasons());
+                if (outcome != null) {
+                    return outcome;
+                }
+                loop.waitBeforeRetry(RetryPolicy.Failure.CONFLICT, e);
+            } catch (DynamoDbException e) {
+                // The request may have been valid for the tables of an earlier call.
+                Outcome outcome = isInvalidRequest(e) || e instanceof ResourceNotFoundException ? readOutcome() : null;
+                if (outcome == null) {
+                    throw e;
+                }
+                return outcome;
+            }
+        }
+    }
+
+    /** Returns null if the transaction must run again. The last reason is the idempotency item's. */
+    private @Nullable Outcome resolveCancellation(List<CancellationReason> reasons) throws DeadlineException {
+        CancellationReason keyReason = reasons.get(reasons.size() - 1);
+        if (keyReason.hasItem()) {
+            // The other reasons are irrelevant: an earlier commit may itself have made their conditions false.
+            return keyItem.decodeOutcome(keyReason.item());
+        }
+        if (keyReason.code().equals("ConditionalCheckFailed")
+                || keyReason.code().equals("ThrottlingError")) {
+            // The item exists, but the store did not return it.
+            return readOutcome();
+        }
+        if (reasons.stream().anyMatch(reason -> RETRYABLE_CODES.contains(reason.code()))) {
+            return null;
+        }
+        List<CancellationReason> callerReasons = List.copyOf(reasons.subList(0, reasons.size() - 1));
+        try {
+            return recordDecline(callerReasons, true);
+        } catch (DynamoDbException e) {
+            if (!isInvalidRequest(e) || callerReasons.stream().noneMatch(CancellationReason::hasItem)) {
+                throw e;
+            }
+            // Together, the returned items exceed the size or nesting limit of one item.
+            return recordDecline(callerReasons, false);
+        }
+    }
+
+    /** Inserts the decline, unless the key has an outcome, and returns the key's outcome. */
+    private @Nullable Outcome recordDecline(List<CancellationReason> reasons, boolean includesItems)
+            throws DeadlineException {
+        Map<String, AttributeValue> decline = keyItem.encodeDecline(reasons, includesItems);
+        while (true) {
+            try {
+                loop.sendRequest((client, timeout) -> client.putItem(request -> request.tableName(tableName)
+                        .item(decline)
+                        .conditionExpression(IdempotencyItem.ABSENCE_CONDITION)
+                        .overrideConfiguration(timeout)));
+                return new Outcome.Declined(reasons);
+            } catch (ConditionalCheckFailedException e) {
+                return readOutcome();
+            } catch (TransactionConflictException e) {
+                loop.waitBeforeRetry(RetryPolicy.Failure.CONFLICT, e);
+            }
+        }
+    }
+
+    private static boolean isInvalidRequest(DynamoDbException error) {
+        return RetryLoop.getErrorCode(error).equals("ValidationException");
+    }
+
+    /** Returns null if the key has no item. */
+    private @Nullable Outcome readOutcome() throws DeadlineException {
+        Map<String, AttributeValue> storedItem = loop.sendRequest((client, timeout) -> client.getItem(request ->
+                        request.tableName(tableName).key(keyItem.encodeKey()).overrideConfiguration(timeout)))
+                .item();
+        return storedItem.isEmpty() ? null : keyItem.decodeOutcome(storedItem);
+    }
+}

@@ -1,0 +1,224 @@
+package wold.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wold.api.SmallCluster;
+import wold.tools.cluster.AdminClient;
+import wold.tools.cluster.AdminClient.Response;
+import wold.tools.cluster.LocalCluster;
+
+/** Runs the four purchase examples against three real nodes, through a proxy that injects faults. */
+@Timeout(300)
+class ExamplesClusterTest {
+    private static final String CONFLICT = "{'__type':'TransactionConflictException','message':'ongoing'}";
+
+    /**
+     * Answers the next request of {@code operation}.
+     *
+     * @param error the body of a 400 response, with single quotes; null truncates the node's own response
+     */
+    private record Fault(String operation, String error) {}
+
+    private static LocalCluster cluster;
+    private static AdminClient admin;
+
+    private final Queue<Fault> faults = new ConcurrentLinkedQueue<>();
+    private HttpServer proxy;
+    private Path proxyFile;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) {
+        cluster = LocalCluster.start(directory, SmallCluster.createOptions());
+        admin = new AdminClient(cluster.getClusterFile());
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+        admin.close();
+    }
+
+    @BeforeEach
+    void startProxy(@TempDir Path directory) throws IOException {
+        proxy = HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::forwardRequest);
+        proxy.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        proxy.start();
+        proxyFile = directory.resolve("cluster.json");
+    }
+
+    private void routeThroughProxy(String... nodeNames) throws IOException {
+        String json = Files.readString(cluster.getClusterFilePath());
+        for (String name : nodeNames) {
+            json = json.replace(
+                    cluster.getClusterFile().getNode(name).endpoint(),
+                    "http://127.0.0.1:" + proxy.getAddress().getPort());
+        }
+        Files.writeString(proxyFile, json);
+    }
+
+    @AfterEach
+    void stopProxy() {
+        proxy.stop(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cli", "python", "javascript", "java"})
+    void givesEachOrderOneOutcome(String language) throws Exception {
+        routeThroughProxy("a0", "b0", "c0");
+        faults.add(new Fault(language.equals("java") ? "UpdateItem" : "PutItem", CONFLICT));
+        faults.add(createCancellation("TransactionConflict", "None"));
+        faults.add(new Fault("TransactWriteItems", null));
+        assertThat(runExample(language, language + "-paid")).isEqualTo("committed, balance 70");
+        assertThat(runCommand("describe", language + "-paid")).contains("COMMITTED");
+
+        // The last reply is a decline that another caller's commit has overtaken.
+        faults.add(new Fault("TransactWriteItems", null));
+        faults.add(createCancellation("ConditionalCheckFailed", "None"));
+        assertThat(runExample(language, language + "-paid")).isEqualTo("committed, balance 70");
+        faults.add(createCancellation("None", "ThrottlingError"));
+        faults.add(new Fault("GetItem", null));
+        assertThat(runExample(language, language + "-paid")).isEqualTo("committed, balance 70");
+
+        assertThat(runCommand("cancel", language + "-cancelled")).contains("UNKNOWN");
+        assertThat(runExample(language, language + "-cancelled")).isEqualTo("declined, balance 70");
+
+        admin.callCluster(
+                "PutItem",
+                Map.of(
+                        "TableName",
+                        "example_payments",
+                        "Item",
+                        Map.of(
+                                "idempotency_key",
+                                Map.of("S", language + "-reused"),
+                                "payload_digest",
+                                Map.of("S", "other"))));
+        assertThat(runExample(language, language + "-reused"))
+                .startsWith("refused")
+                .endsWith("balance 70");
+
+        setBalance(language, "0");
+        assertThat(runExample(language, language + "-declined")).isEqualTo("declined, balance 0");
+        setBalance(language, "100");
+        assertThat(runExample(language, language + "-declined")).isEqualTo("declined, balance 100");
+        assertThat(runCommand("describe", language + "-declined")).contains("CANCELLED", "ConditionalCheckFailed");
+    }
+
+    @Test
+    void failsOverInJavaExampleWhileFirstNodeIsDown() throws Exception {
+        routeThroughProxy("a0");
+        proxy.stop(0);
+        assertThat(runExample("java", "failover")).isEqualTo("committed, balance 70");
+        setBalance("java", "100");
+    }
+
+    private static Fault createCancellation(String debitCode, String keyCode) {
+        return new Fault(
+                "TransactWriteItems",
+                "{'__type':'TransactionCanceledException','Message':'[%1$s, %2$s]','CancellationReasons':[{'Code':'%1$s'},{'Code':'%2$s'}]}"
+                        .formatted(debitCode, keyCode));
+    }
+
+    private void forwardRequest(HttpExchange exchange) throws IOException {
+        String operation = exchange.getRequestHeaders().getFirst("X-Amz-Target").replaceFirst(".*\\.", "");
+        byte[] request = exchange.getRequestBody().readAllBytes();
+        Fault nextFault = faults.peek();
+        Fault fault = nextFault != null && nextFault.operation.equals(operation) ? faults.poll() : null;
+        Response response = fault != null && fault.error != null
+                ? new Response(400, fault.error.replace('\'', '"').getBytes(UTF_8))
+                : admin.sendRequest(
+                        cluster.getClusterFile().getNode("a0"), operation, request, AdminClient.OPERATION_TIMEOUT);
+        byte[] body = response.body();
+        exchange.sendResponseHeaders(response.statusCode(), body.length);
+        if (fault != null && fault.error == null) {
+            exchange.getResponseBody().write(body, 0, body.length / 2);
+            exchange.getResponseBody().flush();
+            throw new IOException("closes the connection inside the response body");
+        }
+        exchange.getResponseBody().write(body);
+        exchange.close();
+    }
+
+    private static void setBalance(String language, String balance) {
+        admin.callCluster(
+                "PutItem",
+                Map.of(
+                        "TableName",
+                        "example_accounts",
+                        "Item",
+                        Map.of("member_id", Map.of("S", language + "-member"), "balance", Map.of("N", balance))));
+    }
+
+    /** Returns what the example prints after the order id. */
+    private String runExample(String language, String orderId) throws Exception {
+        List<String> program = switch (language) {
+            case "cli" -> List.of("../examples/cli/purchase.sh");
+            case "python" -> List.of("python3", "../examples/python/purchase.py");
+            case "javascript" -> List.of("node", "../examples/javascript/purchase.mjs");
+            default -> createJavaCommand("../examples/java/Purchase.java");
+        };
+        String output = runProgram(program, proxyFile.toString(), orderId);
+        assertThat(faults)
+                .as("faults that no request met, with output=%s", output)
+                .isEmpty();
+        assertThat(output).startsWith(orderId + ": ");
+        return output.substring(orderId.length() + 2).strip();
+    }
+
+    private String runCommand(String verb, String orderId) throws Exception {
+        return runProgram(
+                createJavaCommand("wold.tools.Main"),
+                "transaction",
+                verb,
+                "--cluster=" + cluster.getClusterFilePath(),
+                orderId);
+    }
+
+    private static List<String> createJavaCommand(String program) {
+        return List.of(
+                System.getProperty("java.home") + "/bin/java",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "-cp",
+                System.getProperty("java.class.path"),
+                program);
+    }
+
+    private String runProgram(List<String> program, String... arguments) throws Exception {
+        List<String> command = new ArrayList<>(program);
+        Collections.addAll(command, arguments);
+        Path errorFile = proxyFile.resolveSibling("stderr.txt");
+        Process process =
+                new ProcessBuilder(command).redirectError(errorFile.toFile()).start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.waitFor())
+                .as("exit status after %s%s", output, Files.readString(errorFile))
+                .isZero();
+        return output;
+    }
+}
