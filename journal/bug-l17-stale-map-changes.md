@@ -1,0 +1,14 @@
+# L17: a DeleteTable that waited in a paused node deleted a newer table
+
+- **Found by** the model tester of the commit protocol (`commit/paused_delete_table`).
+- **Symptom.** A node paused after it had received `DeleteTable`. The client repeated the call elsewhere, created the table again
+  and wrote to it. The resumed node deleted the new table.
+- **Cause.** A change of the cluster map took a new deadline at each step, selected its table by name, and was exempt from the
+  leader's check for stale requests.
+- **Fix.** Each client's change carries a `Requester` with the request's arrival stamp, and the metadata group's leader refuses it
+  after 4 s, like any write. That covers tables, keys and `RemoveNode`. `DeleteTable`, `UpdateTable` and `UpdateTimeToLive` act on the
+  table id that they read. A batch of changes has its oldest stamp; after a refusal the younger ones are retried.
+  A deadline on the gateway's own clock was rejected, because a suspended machine's clock omits the wait.
+- **Tests.** `MapFenceTest.refusesAChangeThatHasWaitedForOverFourSeconds` and `deletesNoNewerTableOfTheSameName` fail with either
+  check removed. The script passes.
+- **Cost.** `UpdateTable` and `UpdateTimeToLive` take one more round trip. A change is retried for 4 s instead of 5.
