@@ -2,6 +2,7 @@ package wold.raft;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wold.raft.election.Recovery;
 import wold.raft.log.Configuration;
 import wold.raft.log.GroupStorage;
 import wold.raft.log.GroupStorage.AppliedState;
@@ -80,6 +81,18 @@ public final class Lifecycle {
         }
         if (!group.isRemoved()) {
             group.startRecovery();
+        }
+    }
+
+    /**
+     * The leader's log contradicts an entry that counts as committed here. A restored process can have completed that
+     * commit with a sync that the lost execution never made. A leader of the adopted term has every real commit, so the
+     * replica is erased, and the next append creates it again.
+     */
+    public void discardDivergedReplica() {
+        Recovery recovery = group.getRecovery();
+        if (loop.rollbackDetector.getRollbackCount() > 0 && recovery != null && recovery.hasAdoptedTerm()) {
+            removeReplica(group.storage.getHardState().removalConfiguration());
         }
     }
 

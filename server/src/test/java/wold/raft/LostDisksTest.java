@@ -2,6 +2,7 @@ package wold.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -282,6 +283,35 @@ class LostDisksTest {
         assertThat(cluster.getNode(1).getStatus(0)).isNotNull();
         assertThat(cluster.getNode(1).getStatus(0).waitReason()).isEqualTo(WaitReason.OBSOLETE_DISK);
         assertThat(cluster.getNode(1).getStatus(0).lastIndex()).isGreaterThan(COMMAND_COUNT);
+    }
+
+    /** Node 2 has received an entry when the snapshot is taken, and crashes before its sync. */
+    @Test
+    void restoredReplicaDiscardsAnAppliedEntryThatTheOthersHaveReplaced() {
+        TestNode restoredNode = cluster.getNode(2);
+        cluster.runFor(3_000);
+        var appends = new ArrayList<TestCluster.Envelope>();
+        cluster.isLost = envelope -> envelope.senderId() == 1 && (envelope.targetId() != 2 || appends.add(envelope));
+        cluster.appendCommands(1);
+        cluster.runFor(20);
+        Runnable restoreSnapshot = restoredNode.takeSnapshot();
+        cluster.getNode(1).crash();
+        cluster.isLost = _ -> false;
+        restoredNode.crash();
+        restoredNode.start();
+        cluster.runFor(5_000);
+
+        cluster.isLost = envelope -> envelope.targetId() == 2 || envelope.senderId() == 2;
+        cluster.runFor(100);
+        restoreSnapshot.run();
+        cluster.runFor(20);
+        appends.forEach(restoredNode::deliverMessage);
+        cluster.runFor(500);
+        assertThat(restoredNode.stateMachines.get(0).commandCount).isEqualTo(1);
+        cluster.getHistory(0).hashByIndex.clear();
+        cluster.isLost = _ -> false;
+        cluster.getNode(1).start();
+        assertConvergesWith(0);
     }
 
     private void assertRefusal(int nodeId, ResetOrder order, ResetResult expectedResult) {

@@ -102,14 +102,6 @@ final class ClusterInspector {
                 && findUnsettledShard(false).isEmpty();
     }
 
-    /** Returns whether every running replica has recorded a position in its machine's witness. */
-    boolean isEveryShardWitnessed() {
-        return IntStream.rangeClosed(0, cluster.settings.shardCount())
-                .allMatch(shard -> listReplicas(shard).stream()
-                        .allMatch(replica ->
-                                replica.getMachine().witness.getPosition(shard).term() > 0));
-    }
-
     /** Describes a shard that does not serve with all its members, or with {@code applied}, whose members lag. */
     Optional<String> findUnsettledShard(boolean applied) {
         for (int shard = 0; shard <= cluster.settings.shardCount(); shard++) {

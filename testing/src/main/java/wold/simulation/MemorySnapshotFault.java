@@ -20,7 +20,7 @@ final class MemorySnapshotFault {
     /** Each pair of voters exchanges clock stamps in both directions within this time. */
     private static final long STAMP_EXCHANGE_NANOS = 3 * SECOND;
 
-    private static final long SYNC_NANOS = 50 * MILLISECOND;
+    
     private static final long BACKLOG_TIMEOUT_NANOS = 240 * SECOND;
 
     private MemorySnapshotFault() {}
@@ -52,10 +52,7 @@ final class MemorySnapshotFault {
         long ageNanos = scheduler.random.nextLong(MIN_AGE_NANOS, 2 * MIN_AGE_NANOS);
         scheduler.recordEvent("fault.MEMORY_SNAPSHOT", machine + " for " + ageNanos / MILLISECOND + " ms");
 
-        // The lost execution is a new process. It must have every entry that this one would have gone on to sync.
-        Runnable reconnectMachine = cluster.addPartition((_, receiver) -> receiver.equals(machine));
-        scheduler.runFor(SYNC_NANOS);
-        reconnectMachine.run();
+        
 
         Runnable reconnectStaleSite = cluster.isolateSite((machine.site + siteOffset) % Topology.SITE_COUNT);
         machine.restoreMemorySnapshotAfter(ageNanos);

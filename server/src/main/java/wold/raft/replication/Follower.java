@@ -78,7 +78,7 @@ public final class Follower {
         int epoch = body.readVarint();
         round = Math.max(round, body.readVarlong());
         long commitIndex = body.readVarlong();
-        retainedIndex = body.readVarlong();
+        long leaderRetainedIndex = body.readVarlong();
         long leaderBatch = body.readVarlong();
         if (leaderBatch != 0) {
             leaderNonce = body.readLong();
@@ -88,6 +88,9 @@ public final class Follower {
         long previousTerm = body.readVarlong();
         if (!log.hasPosition(previousTerm, previousIndex)) {
             rejectAppend(epoch, previousTerm, previousIndex);
+            if (previousIndex >= log.getBaseIndex() && previousIndex <= group.getCommitIndex()) {
+                group.lifecycle.discardDivergedReplica();
+            }
             return;
         }
         if (body.hasRemaining()
@@ -107,8 +110,11 @@ public final class Follower {
                         "append conflicts with committed entries: shard=%d, term=%d, previousIndex=%d, commitIndex=%d",
                         group.shard, group.getTerm(), previousIndex, group.getCommitIndex());
             }
+            group.lifecycle.discardDivergedReplica();
             return;
         }
+        // Compaction of a log that does not match yet would hide a conflict.
+        retainedIndex = leaderRetainedIndex;
         if (log.compareEnd(oldLastTerm, oldLastIndex) != 0) {
             group.storage.writeSpan(body.getArray(), spanOffset, body.getPosition() - spanOffset);
             if (log.pollConfigurationChange()) {

@@ -1,0 +1,60 @@
+package wold.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import wold.runtime.CommitWitness;
+import wold.runtime.DiskTrust;
+
+/** Nodes 1 and 2 commit while node 3 is away, and node 2 then returns to a state that nothing contradicts. */
+class UndetectedRollbackTest {
+    private final TestCluster cluster = TestCluster.startCluster(3, 3, 1, RaftSettings.DEFAULT);
+    private final TestNode restoredNode = cluster.getNode(2);
+
+    @Test
+    @ExpectedToFail("L2: an old copy with its witness counts as complete")
+    void oldCopyWithItsWitnessAndAnEmptyDiskElectNoLeader() {
+        commitAndRollBack();
+        restoredNode.replaceDisk(restoredNode.disk);
+        cluster.getNode(1).replaceDisk(new FakeStorage.Disk());
+        cluster.getNode(1).start();
+        assertNoLeaderAfterRestart();
+    }
+
+    @Test
+    @ExpectedToFail("L3: a memory snapshot without a running process restores a valid marker")
+    void machineThatIsRestoredWithItsMarkerDoesNotVote() {
+        commitAndRollBack();
+        assertNoLeaderAfterRestart();
+    }
+
+    @Test
+    @ExpectedToFail("L12: --trust-disk makes an old copy current")
+    void trustedOldCopyDoesNotVote() {
+        commitAndRollBack();
+        restoredNode.replaceDisk(restoredNode.disk);
+        restoredNode.diskTrust = DiskTrust.TRUSTED;
+        assertNoLeaderAfterRestart();
+    }
+
+    private void commitAndRollBack() {
+        cluster.getNode(3).crash();
+        FakeStorage.Disk oldDisk = restoredNode.disk.copy();
+        oldDisk.identity = restoredNode.disk.identity;
+        byte[] oldWitness = restoredNode.witness.encodeRecords();
+        cluster.appendCommands(1);
+        cluster.runFor(1_000);
+        cluster.nodes.forEach(TestNode::crash);
+        cluster.runFor(1_000);
+        restoredNode.disk = oldDisk;
+        restoredNode.witness = CommitWitness.decodeRecords(1, oldWitness);
+    }
+
+    private void assertNoLeaderAfterRestart() {
+        restoredNode.start();
+        cluster.getNode(3).start();
+        cluster.runFor(20_000);
+        assertThat(cluster.findLeader(0)).isNull();
+    }
+}
