@@ -244,11 +244,13 @@ final class FaultDriver {
         if (plan.losesMachines() || hasUnmountedDisks || !inspector.isEveryReplicaCurrent()) {
             return;
         }
-        boolean includesEverySite =  scheduler.random.nextBoolean();
+        boolean includesEverySite = scheduler.random.nextBoolean();
         hasUnmountedDisks = true;
         scheduler.recordEvent("disk.unmount", includesEverySite ? "all sites" : "two sites");
-        if (scheduler.random.nextBoolean()) { cluster.machines.forEach(other -> other.witness = new CommitWitness(cluster.settings.shardCount() + 1)); }
-List<Runnable> mounts = cluster.listMachines(other -> includesEverySite || other.site != machine.site).stream()
+        if (scheduler.random.nextBoolean()) {
+            cluster.machines.forEach(other -> other.witness = new CommitWitness(cluster.settings.shardCount() + 1));
+        }
+        List<Runnable> mounts = cluster.listMachines(other -> includesEverySite || other.site != machine.site).stream()
                 .map(other -> other.unmountDisk(scheduler.random.nextBoolean(), drawDowntime(durationNanos) / 4))
                 .toList();
         scheduleRepair(durationNanos, () -> {

@@ -20,7 +20,6 @@ final class MemorySnapshotFault {
     /** Each pair of voters exchanges clock stamps in both directions within this time. */
     private static final long STAMP_EXCHANGE_NANOS = 3 * SECOND;
 
-    
     private static final long BACKLOG_TIMEOUT_NANOS = 240 * SECOND;
 
     private MemorySnapshotFault() {}
@@ -51,8 +50,6 @@ final class MemorySnapshotFault {
         int siteOffset = scheduler.random.nextInt(1, Topology.SITE_COUNT);
         long ageNanos = scheduler.random.nextLong(MIN_AGE_NANOS, 2 * MIN_AGE_NANOS);
         scheduler.recordEvent("fault.MEMORY_SNAPSHOT", machine + " for " + ageNanos / MILLISECOND + " ms");
-
-        
 
         Runnable reconnectStaleSite = cluster.isolateSite((machine.site + siteOffset) % Topology.SITE_COUNT);
         machine.restoreMemorySnapshotAfter(ageNanos);

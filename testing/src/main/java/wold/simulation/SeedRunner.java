@@ -82,7 +82,9 @@ final class SeedRunner {
         simulation.firstFaultNanos = faults.getFirstFaultNanos();
         boolean hasMemorySnapshot = !plan.losesMachines() && !plan.changesMembers() && scheduler.drawChance(0.15);
         if (hasMemorySnapshot) {
-            MemorySnapshotFault.injectFault(cluster, simulation.inspector); } else if (!plan.losesMachines() && !plan.changesMembers() && scheduler.drawChance(0.15)) { SpareMachineFault.injectFault(cluster, simulation.inspector);
+            MemorySnapshotFault.injectFault(cluster, simulation.inspector);
+        } else if (!plan.losesMachines() && !plan.changesMembers() && scheduler.drawChance(0.15)) {
+            SpareMachineFault.injectFault(cluster, simulation.inspector);
         }
         workload.stopClients();
         conflictModes.stopChanges();

@@ -132,23 +132,23 @@ final class SimulatedMachine {
     }
 
     /** Restarts the node without disk, marker and witness, and returns the action that restarts it with the present ones. */
-Runnable moveToSpareMachine() {
-  killProcess(UNTIL_STARTED);
-  CommitWitness savedWitness = witness;
-  Runnable restoreDisk = disk.saveContents();
-  Runnable restoreMarker = saveMarker();
-  cutPower(0);
-  disk.eraseContents();
-  witness = new CommitWitness(cluster.settings.shardCount() + 1);
-  return () -> {
-    killProcess(0);
-    restoreDisk.run();
-    restoreMarker.run();
-    witness = savedWitness;
-  };
-}
+    Runnable moveToSpareMachine() {
+        killProcess(UNTIL_STARTED);
+        CommitWitness savedWitness = witness;
+        Runnable restoreDisk = disk.saveContents();
+        Runnable restoreMarker = saveMarker();
+        cutPower(0);
+        disk.eraseContents();
+        witness = new CommitWitness(cluster.settings.shardCount() + 1);
+        return () -> {
+            killProcess(0);
+            restoreDisk.run();
+            restoreMarker.run();
+            witness = savedWitness;
+        };
+    }
 
-/** Returns the action that copies the present marker file back, with its seal. */
+    /** Returns the action that copies the present marker file back, with its seal. */
     Runnable copyMarker() {
         Runnable restoreMarker = saveMarker();
         return () -> {

@@ -1,10 +1,8 @@
 package wold.simulation;
 
-import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 import static wold.simulation.SimulatedCluster.ANY_MACHINE;
-import java.util.Collections;
-import java.util.List;
+
 import wold.routing.Topology;
 
 /**
