@@ -47,6 +47,11 @@ public final class Node implements AutoCloseable {
         MapFiles files =
                 new MapFiles(environment.storage().disk(), environment.storage().maintenanceExecutor());
         cache = new MapCache(foundingMap, identity.seeds(), files, environment.network());
+        // The operator of a new node needs its status most when it reaches no peer.
+        if (IntStream.rangeClosed(0, identity.shardCount())
+                .allMatch(shard -> environment.witness().getPosition(shard).index() == 0)) {
+            cache.confirmFoundingMap();
+        }
         leaderIdByShard = new AtomicIntegerArray(identity.shardCount() + 1);
         var memory = new RequestMemory(settings.transaction().maxRequestBytes());
         var watermarks = new Watermarks(identity.shardCount() + 1);

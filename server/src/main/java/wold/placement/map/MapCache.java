@@ -47,8 +47,8 @@ public final class MapCache {
         return map.version() > 0 || isFoundingMapConfirmed;
     }
 
-    /** Records that the metadata group or another node has no newer map than the founding map. */
-    void confirmFoundingMap() {
+    /** Records that the metadata group, another node or this node's witness knows of no newer map. */
+    public void confirmFoundingMap() {
         isFoundingMapConfirmed = true;
     }
 
