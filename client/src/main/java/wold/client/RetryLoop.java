@@ -78,14 +78,14 @@ final class RetryLoop {
         Failure failure = classifyError(error);
         if (failure == Failure.UNAVAILABLE) {
             failoverCount++;
+            boolean isTimeout = error instanceof ApiCallTimeoutException;
             // A timeout that earlier requests of this call shortened says nothing about the node.
-            if (!(error instanceof ApiCallTimeoutException)
-                    || timeoutMillis >= Math.min(requestTimeoutMillis, policy.deadlineMillis() / 2)) {
+            if (!isTimeout || timeoutMillis >= Math.min(requestTimeoutMillis, policy.deadlineMillis() / 2)) {
                 endpoint.recordFailure();
-                if (failoverCount == 1 && timeoutMillis > policy.deadlineMillis() / 2) {
-                    // This call may have no time left for the next site, so later calls must start there.
-                    endpoints.recordSiteFailure(endpoint);
-                }
+            }
+            // This call may have no time left for the next site, so later calls must start there.
+            if (isTimeout && timeoutMillis > policy.deadlineMillis() / 2) {
+                endpoints.recordSiteFailure(endpoint);
             }
         }
         waitBeforeRetry(failure, error);
