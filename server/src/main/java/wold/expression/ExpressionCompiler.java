@@ -53,6 +53,22 @@ public final class ExpressionCompiler {
         return getTemplate(createSource(action), action.names, action.values).checksValueContent();
     }
 
+    /** Returns what release 0.1.0 answered for UPDATED_OLD or UPDATED_NEW of {@code action}, given the whole {@code item}. */
+    public static byte[] projectUpdatedAttributes(WriteAction action, byte[] item) {
+        PathTree targets = action.update == null
+                ? new PathTree()
+                : new Parser(
+                                ExpressionKind.UPDATE,
+                                action.update,
+                                new Placeholders(wrapNames(action.names)),
+                                action.dialect)
+                        .parseUpdate();
+        if (action.returnValues == ReturnValues.UPDATED_NEW) {
+            targets.discardRemovals();
+        }
+        return targets.projectItem(item);
+    }
+
     /** Throws the errors of {@link #compileRead} that do not depend on the table. */
     public void checkRead(ReadExpressions read) {
         getReadTemplate(read).bindValues(read.values());

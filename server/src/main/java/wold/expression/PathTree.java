@@ -1,5 +1,7 @@
 package wold.expression;
 
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -85,6 +87,14 @@ final class PathTree {
         node.firstPath = path;
         node.leaf = true;
         node.action = pathAction;
+    }
+
+    /** Discards the paths whose action is REMOVE. */
+    void discardRemovals() {
+        for (Collection<PathTree> children : List.of(members.values(), elements.values())) {
+            children.removeIf(child -> child.action != null && child.action.opcode() == Opcode.REMOVE);
+            children.forEach(PathTree::discardRemovals);
+        }
     }
 
     /** Returns the parts of {@code item} at these paths. */

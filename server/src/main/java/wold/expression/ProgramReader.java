@@ -10,7 +10,7 @@ import wold.runtime.ByteReader;
  *
  * <ol>
  *   <li>one byte of flags (see {@link WritePrograms})
- *   <li>one byte with the count of actions in the request, which share its work limit
+ *   <li>one byte with another flag and the count of actions in the request, which share its work limit
  *   <li>the varint counts of names and of values, then the names and the values, each encoded once however often it is
  *       used
  *   <li>for a put, the item; for an update, the key attributes, from which a missing item is created
@@ -38,8 +38,8 @@ final class ProgramReader {
         if (item != null) {
             resolver.open(item);
         }
-        code.wrap(program, 1, program.length - 1);
-        meter.reset(code.readByte(), item == null ? 0 : item.length);
+        setPosition(WritePrograms.HEADER_BYTES);
+        meter.reset(WritePrograms.getActionCount(program), item == null ? 0 : item.length);
         nameCount = code.readCount();
         int constantCount = nameCount + code.readCount();
         if (constantCount > constantOffsets.length) {

@@ -85,7 +85,7 @@ public final class WriteAction {
         return this;
     }
 
-    /** Sets the number of actions in the request, from 1 to 255, which share its work limit. */
+    /** Sets the number of actions in the request, from 1 to 127, which share its work limit. */
     public WriteAction setActionCount(int newActionCount) {
         actionCount = newActionCount;
         return this;

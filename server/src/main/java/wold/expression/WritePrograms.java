@@ -16,6 +16,9 @@ public final class WritePrograms {
     static final int RETURNS_OLD_ITEM_ON_FAILURE = 0x40;
     static final int RETURNS_TARGETS_ONLY = 0x80;
 
+    /** In the second byte, above the count of actions. */
+    private static final int MEASURES_OLD_ITEM = 0x80;
+
     /** The flags and the count of actions. */
     static final int HEADER_BYTES = 2;
 
@@ -30,7 +33,9 @@ public final class WritePrograms {
 
     /** Returns false if neither the evaluation nor the response depends on the stored item. */
     public static boolean readsItem(byte[] program) {
-        return getKind(program) == Kind.UPDATE || hasFlag(program, HAS_CONDITION | RETURNS_OLD_ITEM);
+        return getKind(program) == Kind.UPDATE
+                || hasFlag(program, HAS_CONDITION | RETURNS_OLD_ITEM)
+                || (program[1] & MEASURES_OLD_ITEM) != 0;
     }
 
     /** Returns the capacity units of a write. {@code oldItem} counts only if the program reads it. */
@@ -40,12 +45,18 @@ public final class WritePrograms {
 
     /** Returns the item that a put stores, or null for another kind of program. */
     public static byte @Nullable [] findPutItem(byte[] program) {
-        if (getKind(program) != Kind.PUT) {
-            return null;
-        }
+        return isPut(program) ? getAttributes(program).toByteArray() : null;
+    }
+
+    public static boolean isPut(byte[] program) {
+        return getKind(program) == Kind.PUT;
+    }
+
+    /** Returns the item or the key attributes of a program that {@link #hasAttributes}. */
+    public static Value getAttributes(byte[] program) {
         ProgramReader reader = new ProgramReader(new WorkMeter());
         reader.open(program, null);
-        return Value.wrap(program, reader.skipValue()).toByteArray();
+        return Value.wrap(program, reader.skipValue());
     }
 
     public static boolean returnsOldItem(byte[] program) {
@@ -56,17 +67,23 @@ public final class WritePrograms {
         return hasFlag(program, RETURNS_NEW_ITEM);
     }
 
-    /** Returns {@code program}, or a copy that returns the whole item instead of the updated attributes. */
-    public static byte[] clearTargetsOnlyFlag(byte[] program) {
-        if (!hasFlag(program, RETURNS_TARGETS_ONLY)) {
+    /** Returns {@code program} as a plain write's digest covers it: without the flags that release 0.1.0 lacked. */
+    public static byte[] clearUndigestedFlags(byte[] program) {
+        if (!hasFlag(program, RETURNS_TARGETS_ONLY) && (program[1] & MEASURES_OLD_ITEM) == 0) {
             return program;
         }
         byte[] copy = program.clone();
         copy[0] = (byte) (copy[0] & ~RETURNS_TARGETS_ONLY);
+        setActionCount(copy, getActionCount(program));
         return copy;
     }
 
-    /** Sets the number of actions in the request, from 1 to 255, in a program that has not been read yet. */
+    /** Makes a program that has not been sent yet read the stored item, so that its capacity units count that item. */
+    public static void requireOldItemSize(byte[] program) {
+        program[1] = (byte) (program[1] | MEASURES_OLD_ITEM);
+    }
+
+    /** Sets the number of actions in the request, from 1 to 127, in a program that has not been read yet. */
     public static void setActionCount(byte[] program, int actionCount) {
         program[1] = (byte) actionCount;
     }
@@ -101,6 +118,6 @@ public final class WritePrograms {
 
     /** Returns the number of actions in the request that the program belongs to. */
     public static int getActionCount(byte[] program) {
-        return program[1] & 0xFF;
+        return program[1] & (MEASURES_OLD_ITEM - 1);
     }
 }

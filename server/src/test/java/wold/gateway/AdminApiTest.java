@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import wold.placement.map.AccessKey;
 import wold.transaction.protocol.Result;
@@ -91,6 +92,22 @@ class AdminApiTest {
         JsonNode table = fixture.call("DescribeTable", ACCOUNTS).getJson().get("Table");
         assertThat(table.get("ItemCount").asLong()).isBetween(itemCount - tolerance, itemCount + tolerance);
         assertThat(table.get("TableSizeBytes").asLong() / 20).isBetween(itemCount - tolerance, itemCount + tolerance);
+    }
+
+    @Test
+    @ExpectedToFail("L13: the sample ends inside the first partition, and says nothing about the rest of it")
+    void estimatesSizeOfTableWithOneLargePartition() {
+        for (int index = 0; index < 5000; index++) {
+            fixture.call(
+                    "PutItem",
+                    "{'TableName':'events','Item':{'member_id':{'S':'m'},'event_id':{'S':'%d'}}}".formatted(index));
+        }
+
+        assertThat(fixture.call("DescribeTable", "{'TableName':'events'}")
+                        .getJson()
+                        .at("/Table/ItemCount")
+                        .asLong())
+                .isBetween(4500L, 5500L);
     }
 
     @Test

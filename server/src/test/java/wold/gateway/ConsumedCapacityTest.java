@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import wold.item.Digest;
 import wold.transaction.protocol.Operation;
@@ -23,9 +24,10 @@ class ConsumedCapacityTest {
     private final List<Digest> payloads = new ArrayList<>();
     private final GatewayFixture fixture = new GatewayFixture(new InMemoryDatabase() {
         @Override
-        public void writeTransaction(Digest token, Digest payload, List<Operation> writes, Consumer<Result> callback) {
+        public void writeTransaction(
+                Digest token, Digest payload, List<Operation> writes, long[] keyLocators, Consumer<Result> callback) {
             payloads.add(payload);
-            super.writeTransaction(token, payload, writes, callback);
+            super.writeTransaction(token, payload, writes, keyLocators, callback);
         }
     });
 
@@ -77,6 +79,30 @@ class ConsumedCapacityTest {
                 {'TableName':'accounts','CapacityUnits':2.0,'WriteCapacityUnits':2.0,'Table':{'CapacityUnits':2.0,'WriteCapacityUnits':2.0}}]}
                 """));
         assertThat(payloads.get(1)).isEqualTo(payloads.get(0));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            PutItem | 'TableName':'events','Item':$A
+            DeleteItem | 'TableName':'events','Key':$A
+            BatchWriteItem | 'RequestItems':{'events':[{'DeleteRequest':{'Key':$A}}]}
+            """)
+    void countsItemThatUnconditionalWriteReplaces(String operation, String members) {
+        fixture.call("PutItem", "{'TableName':'events','Item':" + formatEvent("a", 5000) + "}");
+
+        assertThat(getCapacity(operation, members).findValue("CapacityUnits").asDouble())
+                .isEqualTo(5);
+    }
+
+    @Test
+    @ExpectedToFail("L13: votes carry no item sizes, so a transaction does not count the stored item")
+    void countsStoredItemOfTransaction() {
+        fixture.call("PutItem", "{'TableName':'events','Item':" + formatEvent("a", 5000) + "}");
+
+        assertThat(getCapacity("TransactWriteItems", "'TransactItems':[{'Delete':{'TableName':'events','Key':$A}}]")
+                        .findValue("CapacityUnits")
+                        .asDouble())
+                .isEqualTo(10);
     }
 
     @Test

@@ -65,7 +65,9 @@ class ExpandingRequestTest {
         long startBytes = threads.getCurrentThreadAllocatedBytes();
         GatewayFixture.Reply reply = fixture.call(part == OversizedPart.VALUE_PLACEHOLDERS ? "Scan" : "GetItem", body);
 
-        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(12 << 20);
+        // A request is parsed again after a refresh of the catalog.
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+                .isLessThan((12L << 20) * (1 + fixture.catalog.refreshCount));
         assertThat(reply.getErrorType()).isEqualTo("ValidationException");
     }
 

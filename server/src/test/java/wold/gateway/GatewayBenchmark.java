@@ -38,7 +38,8 @@ final class GatewayBenchmark {
     private final List<Consumer<Result>> callbacks = new ArrayList<>();
     private final GatewayFixture fixture = new GatewayFixture(new InMemoryDatabase() {
         @Override
-        public void writeTransaction(Digest token, Digest payload, List<Operation> writes, Consumer<Result> callback) {
+        public void writeTransaction(
+                Digest token, Digest payload, List<Operation> writes, long[] keyLocators, Consumer<Result> callback) {
             callbacks.add(callback);
         }
     });

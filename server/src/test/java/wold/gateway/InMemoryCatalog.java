@@ -60,6 +60,11 @@ final class InMemoryCatalog implements Catalog {
     }
 
     @Override
+    public TableDefinition findDeletedInheritedTable(String name) {
+        return null;
+    }
+
+    @Override
     public Collection<TableDefinition> getTables() {
         return cachedTables.values();
     }

@@ -44,10 +44,21 @@ class InMemoryDatabase implements Database {
     }
 
     @Override
-    public void writeTransaction(Digest token, Digest payload, List<Operation> writes, Consumer<Result> callback) {
+    public void writeTransaction(
+            Digest token, Digest payload, List<Operation> writes, long[] keyLocators, Consumer<Result> callback) {
         requestIds.add(token);
         operations.addAll(writes);
-        answer(callback, () -> applyWrites(writes));
+        answer(callback, () -> writes.isEmpty() ? new Result.Absent() : applyWrites(writes));
+    }
+
+    @Override
+    public void rejectTransaction(Digest token, Digest payload, List<Reason> reasons, Consumer<Result> callback) {
+        answer(callback, () -> new Result.Cancelled(reasons, -1));
+    }
+
+    @Override
+    public void lookUpWrite(WriteId requestId, Operation operation, Consumer<Result> callback) {
+        answer(callback, Result.Absent::new);
     }
 
     @Override

@@ -234,6 +234,18 @@ class ItemApiTest {
     }
 
     @Test
+    void replaysPlainWriteThatOnlyAnEarlierReleaseAccepts() {
+        String update = "{'TableName':'accounts','Key':" + KEY
+                + ",'UpdateExpression':'SET a = list_append(list_append(a, b), c)'}";
+        fixture.invocationId = "call-1";
+        assertThat(fixture.call("UpdateItem", update).getErrorType()).isEqualTo("ValidationException");
+
+        fixture.database.scriptedResults.add(new Result.Written(null, null));
+        assertThat(fixture.call("UpdateItem", update).getText()).isEqualTo("{}");
+        assertThat(fixture.database.operations).isEmpty();
+    }
+
+    @Test
     void retriesWriteOnceUnderNewIdOfRecreatedTable() {
         var deleted = new Result.Cancelled(List.of(Reason.TABLE_DELETED), -1);
         fixture.catalog.storeTable(GatewayFixture.defineTable("accounts", "member_id", null));

@@ -102,7 +102,18 @@ final class FakeDatabase implements Database {
     }
 
     @Override
-    public void writeTransaction(Digest token, Digest payload, List<Operation> operations, Consumer<Result> callback) {
+    public void rejectTransaction(Digest token, Digest payload, List<Reason> reasons, Consumer<Result> callback) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void lookUpWrite(WriteId requestId, Operation operation, Consumer<Result> callback) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void writeTransaction(
+            Digest token, Digest payload, List<Operation> operations, long[] keyLocators, Consumer<Result> callback) {
         throw new UnsupportedOperationException();
     }
 

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.item.Items;
 import wold.item.KeySchema;
 import wold.placement.catalog.Catalog;
@@ -97,6 +98,18 @@ class ItemExpiryTest {
 
         assertThat(cluster.database.scannedRowCount).isLessThan(120_000);
         assertThat(cluster.getHost(1).getExpiredItemCount()).isOne();
+    }
+
+    @Test
+    @ExpectedToFail("L13: a pass reads 5,000 unexpired items per second, so the lag grows with the table")
+    void deletesExpiredItemsOfALargeTableWithinTwoPassIntervals() {
+        for (int index = 0; index < 120_000; index++) {
+            putItem("item" + index, index % 1000 == 0 ? START_SECONDS : START_SECONDS + 3_600);
+        }
+
+        cluster.runFor(20_000);
+
+        assertThat(cluster.getHost(1).getExpiredItemCount()).isEqualTo(120);
     }
 
     @Test

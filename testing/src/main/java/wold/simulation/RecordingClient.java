@@ -82,7 +82,11 @@ final class RecordingClient {
                         write.operations(),
                         answer);
         callDatabase(loop, write.isPlain() ? "plainWrite" : "transaction", request, call, callback, (start, result) -> {
-            RecordedOutcome outcome = convertWriteResult(start, result);
+            // A dropped table abandons the attempt. TableChurn checks that the request never commits.
+            RecordedOutcome outcome =
+                    !write.isPlain() && result instanceof Result.Cancelled cancelled && cancelled.hasDeletedTable()
+                            ? Status.UNKNOWN
+                            : convertWriteResult(start, result);
             events.add(new Event.Write(start, scheduler.getNanos(), request, outcome));
             if (outcome.isFinal()) {
                 checkMajority(loop, firstUseNanos, request);

@@ -28,6 +28,7 @@ final class TableChurn {
     private final List<String> keys = new ArrayList<>();
     private final Set<Integer> tableIds = new HashSet<>();
     private final Set<Long> doomedRequestIds = new HashSet<>();
+    private final Set<Long> committedRequestIds = new HashSet<>();
     private int deletedKeyCount;
     private boolean active = true;
     private boolean idle = true;
@@ -66,8 +67,14 @@ final class TableChurn {
     }
 
     void checkResult(WriteRequest request, Result result) {
-        if (result instanceof Result.Committed && doomedRequestIds.contains(request.id())) {
-            throw new SimulationFailure(request + " committed although its table was deleted before it started");
+        if (result instanceof Result.Committed) {
+            committedRequestIds.add(request.id());
+        } else if (result instanceof Result.Cancelled cancelled && cancelled.hasDeletedTable()) {
+            doomedRequestIds.add(request.id());
+        }
+        if (committedRequestIds.contains(request.id()) && doomedRequestIds.contains(request.id())) {
+            throw new SimulationFailure(request
+                    + " committed although its table was deleted before it started, or was reported as deleted");
         }
     }
 

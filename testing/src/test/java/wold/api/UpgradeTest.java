@@ -78,6 +78,11 @@ class UpgradeTest {
                     client.transactWriteItems(createPurchase("member-" + i, "new-" + i, 1));
                 }
                 assertThat(readEventsAndCheckBalances(client)).hasSize(events.size() + MEMBER_COUNT);
+                client.deleteTable(request -> request.tableName("events"));
+                assertThat(resendPurchase(client, readLines("committed.txt").getFirst()))
+                        .isTrue();
+                assertThatThrownBy(() -> client.transactWriteItems(createPurchase("member-0", "member-0-0", 2)))
+                        .isInstanceOf(IdempotentParameterMismatchException.class);
             }
         }
     }

@@ -92,6 +92,9 @@ final class BatchWriteRequest implements Runnable {
     public void run() {
         for (Entry entry : entries) {
             Operation operation = entry.operation();
+            if (capacityDetail.isRequested()) {
+                WritePrograms.requireOldItemSize(operation.program());
+            }
             call.getDatabase()
                     .writeItem(call.createRequestId(operation.key()), operation, result -> handleResult(entry, result));
         }

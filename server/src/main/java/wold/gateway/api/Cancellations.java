@@ -24,7 +24,7 @@ final class Cancellations {
     private Cancellations() {}
 
     /** {@code items} has one element for each reason, or none. */
-    static Response describeTransaction(Result.Cancelled cancelled, List<ItemReference> items) {
+    static Response describeTransaction(Result.Cancelled cancelled, List<ItemReference.Name> items) {
         var message = new StringJoiner(
                 ", ", "Transaction cancelled, please refer cancellation reasons for specific reasons [", "]");
         cancelled.reasons().forEach(reason -> message.add(getCodeName(reason)));
@@ -41,11 +41,17 @@ final class Cancellations {
                 json -> writeReasons(json, Collections.nCopies(actionCount, Reason.NONE), List.of()));
     }
 
-    /** Describes a transaction whose action {@code index} has a key that does not fit its table. */
-    static Response describeInvalidKey(int actionCount, int index, String tableName, String message) {
+    /** Returns the cancellation of a transaction whose action {@code index} has a key that does not fit its table. */
+    static Result.Cancelled createForInvalidKey(int actionCount, int index, String message) {
         List<Reason> reasons = new ArrayList<>(Collections.nCopies(actionCount, Reason.NONE));
-        reasons.set(index, new Reason(Reason.Code.INVALID, (message + " (table " + tableName + ")").getBytes(UTF_8)));
-        return describeTransaction(new Result.Cancelled(reasons, Response.NO_RETRY_HINT), List.of());
+        reasons.set(index, Reason.createInvalid(message).withKeyLocator(UnboundAction.INVALID_KEY));
+        return new Result.Cancelled(reasons, Response.NO_RETRY_HINT);
+    }
+
+    static Response describeInvalidKey(int actionCount, int index, String tableName, String message) {
+        return describeTransaction(
+                createForInvalidKey(actionCount, index, message),
+                Collections.nCopies(actionCount, new ItemReference.Name(tableName, null)));
     }
 
     /** Describes the cancellation of a write outside a transaction. */
@@ -64,7 +70,7 @@ final class Cancellations {
                 json -> Json.writeItemMember(json, "Item", getOldItem(reason)));
     }
 
-    static void writeReasons(JsonGenerator json, List<Reason> reasons, List<ItemReference> items) {
+    static void writeReasons(JsonGenerator json, List<Reason> reasons, List<ItemReference.Name> items) {
         json.writeArrayPropertyStart("CancellationReasons");
         for (int index = 0; index < reasons.size(); index++) {
             Reason reason = reasons.get(index);
@@ -77,16 +83,16 @@ final class Cancellations {
         json.writeEndArray();
     }
 
-    private static void writeDetails(JsonGenerator json, Reason reason, @Nullable ItemReference item) {
+    private static void writeDetails(JsonGenerator json, Reason reason, ItemReference.@Nullable Name item) {
         String message = getMessage(reason);
         if (item != null) {
-            String tableName = item.schema().getTable().name();
-            byte[] key = item.schema().decodeKey(item.key());
+            String tableName = item.tableName();
+            byte[] key = item.keyAttributes();
             json.writeStringProperty("TableName", tableName);
             Json.writeItemMember(json, "Key", key);
             // Applications compare the message of a failed condition for equality.
             if (reason.code() != Reason.Code.CONDITION_FAILED) {
-                message += " (table " + tableName + ", key " + Json.formatItem(key) + ")";
+                message += " (table " + tableName + (key == null ? "" : ", key " + Json.formatItem(key)) + ")";
             }
         }
         json.writeStringProperty("Message", message);

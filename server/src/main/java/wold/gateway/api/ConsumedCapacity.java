@@ -58,7 +58,11 @@ final class ConsumedCapacity {
 
     /** Adds {@code units}, or twice as many in a transaction. */
     ConsumedCapacity addUnits(KeySchema schema, double units) {
-        unitsByTable.merge(schema.getTable().name(), transactionUnitsName == null ? units : 2 * units, Double::sum);
+        return addUnits(schema.getTable().name(), units);
+    }
+
+    ConsumedCapacity addUnits(String tableName, double units) {
+        unitsByTable.merge(tableName, transactionUnitsName == null ? units : 2 * units, Double::sum);
         return this;
     }
 

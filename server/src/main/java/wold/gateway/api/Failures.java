@@ -21,7 +21,7 @@ public final class Failures {
     static final Response NOT_FENCED = ApiError.INTERNAL.toResponse(
             "The change is stored, but a shard has not confirmed it. Repeat the request until it succeeds");
     static final Response TABLE_DELETED = ApiError.RESOURCE_NOT_FOUND.toResponse(
-            "Requested resource not found: a table was deleted during the request. A transaction needs a new token");
+            "Requested resource not found: a table was deleted during the request");
     static final Response UNKNOWN = ApiError.INTERNAL.toResponse(
             "The outcome of this request is unknown: no answer arrived before its deadline. It may or may not apply");
 

@@ -105,7 +105,7 @@ final class GetRequests {
             } catch (KeySchemaException e) {
                 Response response = Cancellations.describeInvalidKey(
                         actions.size(), reads.size(), Tables.parseName(action.tableName), e.getMessage());
-                return () -> call.sendResponse(response);
+                return () -> call.handleCatalogError(response);
             }
         }
         Parameters.requireDistinctKeys(reads, read -> read.item().key(), TransactWriteRequest.DUPLICATE_KEY);
@@ -115,7 +115,8 @@ final class GetRequests {
                 call.respondWithObject(json -> writeResponses(json, reads, found, capacityDetail));
             } else if (result instanceof Result.Cancelled cancelled && !Call.isTableDeleted(result)) {
                 call.sendResponse(Cancellations.describeTransaction(
-                        cancelled, reads.stream().map(ItemRead::item).toList()));
+                        cancelled,
+                        reads.stream().map(read -> read.item().getName()).toList()));
             } else {
                 call.handleFailure(result);
             }

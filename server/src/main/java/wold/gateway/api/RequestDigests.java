@@ -13,7 +13,9 @@ public final class RequestDigests {
     private static final int INVOCATION_DOMAIN = 2;
     public static final int MAX_TOKEN_CHARS = 36;
 
-    private final ByteWriter input = new ByteWriter(256);
+    private static final int MAX_RETAINED_BYTES = 64 << 10;
+
+    private ByteWriter input = new ByteWriter(256);
 
     /** A token has the same meaning for every access key, so that it survives the rotation of a client's key. */
     public Digest digestToken(String token) {
@@ -27,7 +29,7 @@ public final class RequestDigests {
     }
 
     void beginPayload() {
-        input.truncate(0);
+        input = input.getArray().length > MAX_RETAINED_BYTES ? new ByteWriter(256) : input.truncate(0);
     }
 
     /** {@code keyAttributes} is null if {@code program} contains them. */
@@ -41,7 +43,9 @@ public final class RequestDigests {
 
     /** Returns the digest of the actions since {@link #beginPayload}, which a table's deletion does not change. */
     Digest digestPayload() {
-        return Digest.compute(input.getArray(), 0, input.getLength());
+        Digest digest = Digest.compute(input.getArray(), 0, input.getLength());
+        beginPayload();
+        return digest;
     }
 
     Digest digestInvocation(String accessKeyId, CharSequence invocationId, byte[] itemKey) {

@@ -21,8 +21,15 @@ final class Tables {
     private final Catalog catalog;
     private final Map<String, KeySchema> schemas = new HashMap<>();
 
+    private int useCount;
+
     Tables(Catalog catalog) {
         this.catalog = catalog;
+    }
+
+    /** Returns a counter that changes whenever a request obtains a schema, which may be outdated. */
+    int getUseCount() {
+        return useCount;
     }
 
     /** Throws {@link ApiError#RESOURCE_NOT_FOUND} unless the cache has the table and it accepts requests. */
@@ -43,12 +50,14 @@ final class Tables {
             schema = new KeySchema(table);
             schemas.put(table.name(), schema);
         }
+        useCount++;
         return schema;
     }
 
     /** Returns whether {@link #resolveTable} would return an equal schema. */
     @SuppressWarnings("ReferenceEquality") // Another instance only costs a new schema.
     boolean isCurrent(KeySchema schema) {
+        useCount++;
         return catalog.getTable(schema.getTable().name()) == schema.getTable();
     }
 

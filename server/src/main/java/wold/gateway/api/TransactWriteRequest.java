@@ -1,29 +1,30 @@
 package wold.gateway.api;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import wold.expression.Dialect;
+import wold.expression.ExpressionCompiler;
 import wold.expression.WriteAction;
 import wold.expression.WritePrograms;
 import wold.gateway.http.Response;
 import wold.gateway.json.JsonReader;
 import wold.item.Digest;
 import wold.item.Items;
-import wold.item.KeyLayout;
 import wold.item.KeySchema;
 import wold.item.KeySchemaException;
+import wold.item.TableDefinition;
 import wold.item.ValidationException;
+import wold.placement.catalog.Catalog;
+import wold.runtime.ByteWriter;
 import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
 
-/** TransactWriteItems. While it waits for the result, it keeps only its operations and their schemas. */
+/** TransactWriteItems. While it waits for the result, it keeps only its actions and their keys. */
 final class TransactWriteRequest implements Runnable, Consumer<Result> {
     static final String DUPLICATE_KEY = "Transaction request cannot include multiple operations on one item";
 
@@ -31,11 +32,20 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
 
     private final Call call;
     private final @Nullable Digest clientToken;
-    private final KeySchema[] schemas;
+    private final UnboundAction[] unboundActions;
+    private final long[] keyLocators;
+
+    /** One for each action, unless there is a {@link #rejection}. */
     private List<Operation> operations;
-    private final Digest payload;
-    /** The answer, unless the token has an outcome, if an action does not fit the current tables. */
-    private @Nullable Response rejection;
+
+    private Digest payload;
+    private boolean triedInheritedPayload;
+
+    /** The answer, unless the token has an outcome, if the actions do not fit the current tables or validation rules. */
+    private @Nullable Rejection rejection;
+
+    /** If {@code response} is a {@code cancellation}, a token gets that only from the ledger. */
+    private record Rejection(Response response, Result.@Nullable Cancelled cancellation) {}
 
     private ConsumedCapacity.Detail capacityDetail = ConsumedCapacity.Detail.NONE;
 
@@ -60,7 +70,8 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
         }
         actions = Parameters.require(actions, "TransactItems");
         clientToken = tokenText == null ? null : context.digests().digestToken(tokenText);
-        schemas = new KeySchema[actions.size()];
+        unboundActions = new UnboundAction[actions.size()];
+        keyLocators = new long[actions.size()];
         operations = new ArrayList<>(actions.size());
         context.digests().beginPayload();
         compileActions(actions);
@@ -68,6 +79,7 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
     }
 
     private void compileActions(List<TransactAction> actions) {
+        int payloadBytes = 0;
         for (int index = 0; index < actions.size(); index++) {
             switch (actions.get(index)) {
                 case TransactAction.Compiled(KeySchema schema, Operation operation) -> {
@@ -76,107 +88,157 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
                 }
                 case TransactAction.Parsed parsed -> compileAction(index, parsed);
             }
+            UnboundAction action = unboundActions[index];
+            payloadBytes += action.program().length;
+            if (payloadBytes > MAX_PAYLOAD_BYTES) {
+                throw new ValidationException(
+                        "Transaction request cannot be larger than 4 MB, got at least " + payloadBytes + " bytes");
+            }
+            call.getContext().digests().addPayloadAction(action.tableName(), action.program(), action.keyAttributes());
         }
-        int payloadBytes = 0;
-        for (int index = 0; index < operations.size(); index++) {
-            payloadBytes += operations.get(index).program().length;
-        }
-        if (payloadBytes > MAX_PAYLOAD_BYTES) {
-            throw new ValidationException(
-                    "Transaction request cannot be larger than 4 MB, got " + payloadBytes + " bytes");
-        }
-        Parameters.requireDistinctKeys(operations, Operation::key, DUPLICATE_KEY);
+        rejectDuplicateKeys();
     }
 
     private void compileAction(int index, TransactAction.Parsed action) {
         try {
-            ItemWrite write = ItemWrite.compile(call.getContext(), action.kind(), action.parameters(), schemas.length);
+            ItemWrite write =
+                    ItemWrite.compile(call.getContext(), action.kind(), action.parameters(), unboundActions.length);
             addOperation(index, write.schema(), write.operation());
         } catch (ApiException | ValidationException e) {
             // An error that does not depend on the table is thrown again here.
-            WriteAction unbound = ItemWrite.createAction(action.kind(), action.parameters(), schemas.length);
+            WriteAction unbound = ItemWrite.createAction(action.kind(), action.parameters(), unboundActions.length);
             String tableName = Tables.parseName(action.parameters().tableName);
-            byte[] program = call.getContext().compiler().compileWrite(null, unbound);
-            call.getContext()
-                    .digests()
-                    .addPayloadAction(
-                            tableName, program, WritePrograms.hasAttributes(program) ? null : unbound.getAttributes());
-            recordRejection(index, tableName, e);
+            byte[] program = compileWithoutTable(unbound);
+            unboundActions[index] = new UnboundAction(
+                    tableName, program, WritePrograms.hasAttributes(program) ? null : unbound.getAttributes());
+            recordRejection(index, e);
+        }
+    }
+
+    /** Throws only if no release accepts {@code action}, so that no token can have an outcome for it. */
+    private byte[] compileWithoutTable(WriteAction action) {
+        ExpressionCompiler compiler = call.getContext().compiler();
+        try {
+            return compiler.compileWrite(null, action);
+        } catch (ValidationException invalid) {
+            rejectAsInvalid(invalid);
+            try {
+                return compiler.compileWrite(null, action.setDialect(Dialect.LENIENT));
+            } catch (ValidationException _) {
+                throw invalid;
+            }
         }
     }
 
     private void addOperation(int index, KeySchema schema, Operation operation) {
         operations.add(operation);
-        schemas[index] = schema;
         byte[] program = operation.program();
         byte[] keyAttributes = WritePrograms.hasAttributes(program) ? null : schema.decodeKey(operation.key());
-        call.getContext().digests().addPayloadAction(schema.getTable().name(), program, keyAttributes);
+        unboundActions[index] = new UnboundAction(schema.getTable().name(), program, keyAttributes);
+        keyLocators[index] = unboundActions[index].createKeyLocator(schema);
     }
 
     /**
      * Encodes the keys for the tables that now have the same names. The programs stay valid: they do not depend on the table, and an update whose key still fits has the same key attributes.
      */
     private Runnable rebindTables() {
-        List<Operation> staleOperations = operations;
-        operations = new ArrayList<>(schemas.length);
-        for (int index = 0; index < schemas.length; index++) {
-            Operation stale = staleOperations.get(index);
-            String tableName = schemas[index].getTable().name();
-            KeySchema schema = call.getContext().tables().resolveTable(tableName);
-            byte[] item = WritePrograms.findPutItem(stale.program());
+        operations = new ArrayList<>(unboundActions.length);
+        for (int index = 0; index < unboundActions.length; index++) {
+            UnboundAction action = unboundActions[index];
             try {
-                byte[] key = item == null
-                        ? schema.encodeKey(schemas[index].decodeKey(stale.key()))
-                        : schema.encodeKeyOfItem(item);
-                operations.add(new Operation(key, stale.program()));
-            } catch (KeySchemaException e) {
-                recordRejection(index, tableName, e);
+                KeySchema schema = call.getContext().tables().resolveTable(action.tableName());
+                operations.add(action.bindTo(schema));
+                keyLocators[index] = action.createKeyLocator(schema);
+            } catch (ApiException | ValidationException e) {
+                recordRejection(index, e);
             }
-            schemas[index] = schema;
         }
-        Parameters.requireDistinctKeys(operations, Operation::key, DUPLICATE_KEY);
+        rejectDuplicateKeys();
         return this;
     }
 
-    private void recordRejection(int index, String tableName, RuntimeException error) {
-        if (rejection == null) {
-            rejection = switch (error) {
-                case ApiException missingTable -> missingTable.toResponse();
-                case KeySchemaException invalidKey ->
-                    Cancellations.describeInvalidKey(schemas.length, index, tableName, invalidKey.getMessage());
-                default -> ApiError.VALIDATION.toResponse(String.valueOf(error.getMessage()));
-            };
+    private void rejectDuplicateKeys() {
+        try {
+            Parameters.requireDistinctKeys(operations, Operation::key, DUPLICATE_KEY);
+        } catch (ValidationException e) {
+            rejectAsInvalid(e);
         }
     }
 
-    private void sendRejection(Response response) {
-        if (ApiError.RESOURCE_NOT_FOUND.isTypeOf(response)) {
-            call.handleMissingTable(response);
-        } else {
-            call.sendResponse(response);
+    private void rejectAsInvalid(RuntimeException error) {
+        rejection = new Rejection(ApiError.VALIDATION.toResponse(String.valueOf(error.getMessage())), null);
+    }
+
+    private void recordRejection(int index, RuntimeException error) {
+        if (rejection != null) {
+            return;
+        }
+        int actionCount = unboundActions.length;
+        switch (error) {
+            case ApiException missingTable -> rejection = new Rejection(missingTable.toResponse(), null);
+            case KeySchemaException invalidKey ->
+                rejection = new Rejection(
+                        Cancellations.describeInvalidKey(
+                                actionCount, index, unboundActions[index].tableName(), invalidKey.getMessage()),
+                        Cancellations.createForInvalidKey(actionCount, index, invalidKey.getMessage()));
+            default -> rejectAsInvalid(error);
         }
     }
 
     @Override
     public void run() {
-        if (rejection != null) {
-            if (clientToken == null) {
-                sendRejection(rejection);
-            } else {
-                call.getDatabase().writeTransaction(clientToken, payload, List.of(), this);
-            }
-            return;
+        if (rejection == null) {
+            call.releaseInput(this::rebindTables);
+            RandomGenerator random = call.getContext().loop().random();
+            Digest token = clientToken == null ? new Digest(random.nextLong(), random.nextLong()) : clientToken;
+            call.getDatabase().writeTransaction(token, payload, operations, keyLocators, this);
+        } else if (clientToken == null) {
+            call.handleCatalogError(rejection.response());
+        } else if (rejection.cancellation() != null && call.hasRefreshedCatalog()) {
+            call.getDatabase()
+                    .rejectTransaction(
+                            clientToken, payload, rejection.cancellation().reasons(), this);
+        } else {
+            call.getDatabase().writeTransaction(clientToken, payload, List.of(), this);
         }
-        call.releaseInput(this::rebindTables);
-        RandomGenerator random = call.getContext().loop().random();
-        Digest token = clientToken == null ? new Digest(random.nextLong(), random.nextLong()) : clientToken;
-        call.getDatabase().writeTransaction(token, payload, operations, this);
     }
 
-    private List<ItemReference> listItems() {
-        List<ItemReference> items = new ArrayList<>(schemas.length);
-        for (int index = 0; rejection == null && index < schemas.length; index++) {
-            items.add(new ItemReference(schemas[index], operations.get(index).key()));
+    /** Switches to the digest that release 0.1.0 gave these actions, unless the leader has compared that already. */
+    private boolean adoptInheritedPayload() {
+        if (triedInheritedPayload) {
+            return false;
+        }
+        triedInheritedPayload = true;
+        Catalog catalog = call.getContext().catalog();
+        boolean isCompared = rejection == null;
+        List<Operation> inherited = new ArrayList<>();
+        for (UnboundAction action : unboundActions) {
+            TableDefinition deleted = catalog.findDeletedInheritedTable(action.tableName());
+            TableDefinition table = deleted == null ? catalog.getTable(action.tableName()) : deleted;
+            if (table == null) {
+                return false;
+            }
+            try {
+                inherited.add(action.bindTo(new KeySchema(table)));
+            } catch (ValidationException _) {
+                return false;
+            }
+            isCompared &= deleted == null;
+        }
+        if (!isCompared) {
+            payload = Operation.computeDigest(inherited, new ByteWriter(0));
+        }
+        return !isCompared;
+    }
+
+    private List<ItemReference.Name> listItems(List<Reason> reasons) {
+        List<ItemReference.Name> items = new ArrayList<>(unboundActions.length);
+        for (UnboundAction action : unboundActions) {
+            Reason reason = reasons.get(items.size());
+            // An outcome of an earlier release has no locator.
+            long locator = reason.keyLocator() == 0 ? keyLocators[items.size()] : reason.keyLocator();
+            items.add(new ItemReference.Name(
+                    action.tableName(), reason.code() == Reason.Code.NONE ? null : action.findKey(locator)));
         }
         return items;
     }
@@ -189,16 +251,11 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
         }
     }
 
-    /** Votes carry no item sizes, so only a Put counts more than the minimum. A replay omits the actions that no longer fit a table. */
+    /** Votes carry no item sizes, so only a Put counts more than the minimum. */
     private void writeCapacity(JsonGenerator json) {
         var capacity = ConsumedCapacity.createForWriteTransaction(capacityDetail);
-        Map<Integer, KeySchema> schemaByTableId = new HashMap<>();
-        Arrays.stream(schemas)
-                .filter(Objects::nonNull)
-                .forEach(schema -> schemaByTableId.put(schema.getTable().id(), schema));
-        for (Operation operation : operations) {
-            KeySchema schema = Objects.requireNonNull(schemaByTableId.get(KeyLayout.getTableId(operation.key())));
-            capacity.addUnits(schema, Items.getWriteUnits(WritePrograms.findPutItem(operation.program())));
+        for (UnboundAction action : unboundActions) {
+            capacity.addUnits(action.tableName(), Items.getWriteUnits(WritePrograms.findPutItem(action.program())));
         }
         capacity.writeArray(json);
     }
@@ -209,11 +266,13 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
         if (result instanceof Result.Committed) {
             respondToCommit();
         } else if (result instanceof Result.Cancelled cancelled && !Call.isTableDeleted(result)) {
-            call.sendResponse(Cancellations.describeTransaction(cancelled, listItems()));
+            call.sendResponse(Cancellations.describeTransaction(cancelled, listItems(cancelled.reasons())));
+        } else if (result instanceof Result.Mismatch && adoptInheritedPayload()) {
+            run();
         } else if (result instanceof Result.Absent && rejection != null) {
-            sendRejection(rejection);
+            call.handleCatalogError(rejection.response());
         } else if (result instanceof Result.Revoked) {
-            call.sendResponse(Cancellations.describeRevoked(schemas.length));
+            call.sendResponse(Cancellations.describeRevoked(unboundActions.length));
         } else {
             call.handleFailure(result);
         }

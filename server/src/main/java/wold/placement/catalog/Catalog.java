@@ -24,6 +24,10 @@ public interface Catalog {
     @Nullable
     TableDefinition getTable(String name);
 
+    /** Returns the table that release 0.1.0 created under {@code name}, if it was deleted after the upgrade. */
+    @Nullable
+    TableDefinition findDeletedInheritedTable(String name);
+
     /** Returns the tables in name order. */
     Collection<TableDefinition> getTables();
 

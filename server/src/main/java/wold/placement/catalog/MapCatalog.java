@@ -65,6 +65,11 @@ public final class MapCatalog implements Catalog {
     }
 
     @Override
+    public @Nullable TableDefinition findDeletedInheritedTable(String name) {
+        return cache.getMap().inheritedTables().findDeleted(name);
+    }
+
+    @Override
     public Collection<TableDefinition> getTables() {
         return cache.getMap().tables().values();
     }

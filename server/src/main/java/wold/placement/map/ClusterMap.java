@@ -24,7 +24,8 @@ public record ClusterMap(
         Topology topology,
         int nextTableId,
         SortedMap<String, TableDefinition> tables,
-        SortedMap<String, AccessKey> accessKeys) {
+        SortedMap<String, AccessKey> accessKeys,
+        InheritedTables inheritedTables) {
 
     public static ClusterMap createFounding(Topology topology, AccessKey initialKey) {
         byte[] description = topology.getNodes().stream()
@@ -35,34 +36,61 @@ public record ClusterMap(
         long clusterId = Digest.compute(description, 0, description.length).high();
         SortedMap<String, TableDefinition> noTables = Collections.emptySortedMap();
         return new ClusterMap(
-                        clusterId, 0, topology, KeyLayout.FIRST_USER_TABLE_ID, noTables, Collections.emptySortedMap())
+                        clusterId,
+                        0,
+                        topology,
+                        KeyLayout.FIRST_USER_TABLE_ID,
+                        noTables,
+                        Collections.emptySortedMap(),
+                        InheritedTables.NONE)
                 .withAccessKey(initialKey);
     }
 
     public ClusterMap withVersion(long newVersion) {
-        return new ClusterMap(clusterId, newVersion, topology, nextTableId, tables, accessKeys);
+        return new ClusterMap(clusterId, newVersion, topology, nextTableId, tables, accessKeys, inheritedTables);
     }
 
     public ClusterMap withTopology(Topology newTopology) {
-        return new ClusterMap(clusterId, version, newTopology, nextTableId, tables, accessKeys);
+        return new ClusterMap(clusterId, version, newTopology, nextTableId, tables, accessKeys, inheritedTables);
     }
 
     public ClusterMap withTable(TableDefinition table) {
         int newNextTableId = Math.max(nextTableId, table.id() + 1);
         return new ClusterMap(
-                clusterId, version, topology, newNextTableId, copyWith(tables, table.name(), table), accessKeys);
+                clusterId,
+                version,
+                topology,
+                newNextTableId,
+                copyWith(tables, table.name(), table),
+                accessKeys,
+                inheritedTables);
     }
 
     public ClusterMap withoutTable(String name) {
-        return new ClusterMap(clusterId, version, topology, nextTableId, copyWithout(tables, name), accessKeys);
+        return new ClusterMap(
+                clusterId,
+                version,
+                topology,
+                nextTableId,
+                copyWithout(tables, name),
+                accessKeys,
+                inheritedTables.withDeleted(tables.get(name)));
     }
 
     public ClusterMap withAccessKey(AccessKey key) {
-        return new ClusterMap(clusterId, version, topology, nextTableId, tables, copyWith(accessKeys, key.id(), key));
+        return new ClusterMap(
+                clusterId,
+                version,
+                topology,
+                nextTableId,
+                tables,
+                copyWith(accessKeys, key.id(), key),
+                inheritedTables);
     }
 
     public ClusterMap withoutAccessKey(String id) {
-        return new ClusterMap(clusterId, version, topology, nextTableId, tables, copyWithout(accessKeys, id));
+        return new ClusterMap(
+                clusterId, version, topology, nextTableId, tables, copyWithout(accessKeys, id), inheritedTables);
     }
 
     private static <V> SortedMap<String, V> copyWith(SortedMap<String, V> source, String key, V value) {

@@ -25,8 +25,8 @@ import wold.runtime.DecodingException;
 
 /** The one encoding of the map, for its item, its file and gossip. {@link MapSections} compresses it. */
 public final class ClusterMapCodec {
-    /** Format 1 has no weights, one leader site and no shed shards. */
-    private static final int FORMAT_VERSION = 2;
+    /** Format 1 has no weights, one leader site and no shed shards. Format 2 has no {@link InheritedTables}. */
+    private static final int FORMAT_VERSION = 3;
 
     // The flags of a table.
     private static final int DELETING_FLAG = 1;
@@ -84,19 +84,30 @@ public final class ClusterMapCodec {
             throw new DecodingException(
                     "cluster map has format=" + formatVersion + ", expected 1 to " + FORMAT_VERSION);
         }
+        long clusterId = reader.readLong();
+        long version = reader.readVarlong();
+        Topology topology = readTopology(reader, known, formatVersion);
+        int nextTableId = reader.readVarint();
         return new ClusterMap(
-                reader.readLong(),
-                reader.readVarlong(),
-                readTopology(reader, known, formatVersion),
-                reader.readVarint(),
+                clusterId,
+                version,
+                topology,
+                nextTableId,
                 indexBy(readList(reader, ClusterMapCodec::readTable), TableDefinition::name),
-                indexBy(readList(reader, ClusterMapCodec::readAccessKey), AccessKey::id));
+                indexBy(readList(reader, ClusterMapCodec::readAccessKey), AccessKey::id),
+                switch (formatVersion) {
+                    case 1 -> new InheritedTables(nextTableId, List.of());
+                    case 2 -> InheritedTables.NONE;
+                    default -> new InheritedTables(reader.readVarint(), readList(reader, ClusterMapCodec::readTable));
+                });
     }
 
     private static ByteWriter encodeCatalog(ClusterMap map) {
         ByteWriter writer = new ByteWriter(0).writeVarint(map.nextTableId());
         writeList(writer, map.tables().values(), ClusterMapCodec::writeTable);
         writeList(writer, map.accessKeys().values(), ClusterMapCodec::writeAccessKey);
+        writer.writeVarint(map.inheritedTables().idLimit());
+        writeList(writer, map.inheritedTables().deleted(), ClusterMapCodec::writeTable);
         return writer;
     }
 

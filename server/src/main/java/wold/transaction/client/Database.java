@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.runtime.KeyRange;
 import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
 import wold.transaction.protocol.WriteId;
 
@@ -30,11 +31,24 @@ public interface Database {
 
     /**
      * Commits operations on distinct keys atomically, at most once for {@code token}. Answers Committed, Cancelled,
-     * Revoked, Mismatch or InProgress. Without operations it only looks the token up, and can answer Absent.
+     * Revoked, Mismatch or InProgress. Without operations it only looks the token up, and can answer Absent. A Cancelled
+     * with the reason TABLE_DELETED is no outcome: the token can still commit with the keys of a newer table.
      *
      * @param payload identifies the client's actions, and must not depend on the ids or schemas of their tables
+     * @param keyLocators one for each operation, which a cancellation keeps in that operation's reason; or none
      */
-    void writeTransaction(Digest token, Digest payload, List<Operation> operations, Consumer<Result> callback);
+    void writeTransaction(
+            Digest token, Digest payload, List<Operation> operations, long[] keyLocators, Consumer<Result> callback);
+
+    default void writeTransaction(Digest token, Digest payload, List<Operation> operations, Consumer<Result> callback) {
+        writeTransaction(token, payload, operations, new long[0], callback);
+    }
+
+    /** Records a cancellation with {@code reasons}, unless the token has an outcome or an attempt. Answers like {@link #writeTransaction}. */
+    void rejectTransaction(Digest token, Digest payload, List<Reason> reasons, Consumer<Result> callback);
+
+    /** Answers with the recorded result of {@link #writeItem} for these arguments, or with Absent. */
+    void lookUpWrite(WriteId requestId, Operation operation, Consumer<Result> callback);
 
     /**
      * Writes one item. Answers Written, Cancelled with one reason, or Unknown.

@@ -10,6 +10,7 @@ import wold.runtime.KeyRange;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
 import wold.transaction.protocol.WriteId;
@@ -46,19 +47,31 @@ public final class RoutedDatabase implements Database {
     }
 
     @Override
-    public void writeTransaction(Digest token, Digest payload, List<Operation> operations, Consumer<Result> callback) {
+    public void writeTransaction(
+            Digest token, Digest payload, List<Operation> operations, long[] keyLocators, Consumer<Result> callback) {
 
         sendRequest(
                 getTokenShard(token),
-                new Request.Submit(token, payload, operations, requests.getRoundTripMillis()),
+                new Request.Submit(token, payload, operations, keyLocators, List.of(), requests.getRoundTripMillis()),
                 callback);
+    }
+
+    @Override
+    public void rejectTransaction(Digest token, Digest payload, List<Reason> reasons, Consumer<Result> callback) {
+        sendRequest(
+                getTokenShard(token), new Request.Submit(token, payload, List.of(), new long[0], reasons, 0), callback);
+    }
+
+    @Override
+    public void lookUpWrite(WriteId requestId, Operation operation, Consumer<Result> callback) {
+        sendRequest(getKeyShard(operation.key()), new Request.Write(requestId, operation, 0, true), callback);
     }
 
     @Override
     public void writeItem(@Nullable WriteId requestId, Operation operation, Consumer<Result> callback) {
         sendRequest(
                 getKeyShard(operation.key()),
-                new Request.Write(requestId, operation, requests.getRoundTripMillis()),
+                new Request.Write(requestId, operation, requests.getRoundTripMillis(), false),
                 callback);
     }
 

@@ -108,7 +108,7 @@ public final class Coordinator {
         if (abandonedAttempt != null) {
             forgetAbandonedAttempt(leader, submit.token());
         }
-        var begin = new Command.Begin(submit.token(), submit.payload(), operationShards);
+        var begin = new Command.Begin(submit.token(), submit.payload(), operationShards, submit.keyLocators());
         Attempt attempt = addAttempt(leader, leader.getPosition(leader.appendCommand(begin, true)), begin);
         attempt.operations = operations;
         attempt.setReservedBytes(services.memory, operations.getByteCount());

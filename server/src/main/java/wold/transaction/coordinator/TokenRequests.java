@@ -150,6 +150,11 @@ public final class TokenRequests {
 
     private void startAttempt(
             ShardLeader leader, Caller caller, Request.Submit submit, @Nullable Position abandonedAttempt) {
+        if (!submit.rejection().isEmpty()) {
+            recordCancellation(
+                    leader, caller, submit.token(), submit.payload(), new Result.Cancelled(submit.rejection(), -1));
+            return;
+        }
         if (submit.operations().isEmpty()) {
             leader.replyAfterConfirmation(caller, new Result.Absent());
             return;

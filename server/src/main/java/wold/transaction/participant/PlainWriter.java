@@ -71,6 +71,10 @@ public final class PlainWriter {
                     return;
                 }
             }
+            if (write.isLookup()) {
+                leader.replyAfterConfirmation(caller, new Result.Absent());
+                return;
+            }
             if (freeKey == null) {
                 leader.replyAfterCommit(caller, new Result.Mismatch());
                 return;
@@ -219,9 +223,8 @@ public final class PlainWriter {
                 : new Result.Written(null, attributes, writeUnits);
     }
 
-    /** The entries that version 0.1.0 stored digest programs without the flag for UPDATED_OLD and UPDATED_NEW. */
     private Digest computePayload(Operation operation) {
-        var digested = new Operation(operation.key(), WritePrograms.clearTargetsOnlyFlag(operation.program()));
+        var digested = new Operation(operation.key(), WritePrograms.clearUndigestedFlags(operation.program()));
         return Operation.computeDigest(List.of(digested), services.scratch);
     }
 

@@ -141,7 +141,8 @@ final class Voter {
         List<Operation> operations = prepare.operations();
         int knownBytes = 0;
         for (int index = 0; index < operations.size(); index++) {
-            knownBytes += items.getKnownBytes(leader, operations.get(index));
+            Operation operation = operations.get(index);
+            knownBytes += items.getKnownBytes(leader, operation) - operation.key().length;
         }
         if (prepare.allowedBytes() != Message.Prepare.TOO_LARGE
                 && !admitVote(
@@ -159,7 +160,7 @@ final class Voter {
                 loadItems(leader, senderId, prepare);
                 return null;
             }
-            itemBytes += operations.get(index).key().length + effect.getItemBytes();
+            itemBytes += effect.getItemBytes();
             effects[index] = effect;
             changeCount += effect.change() == null ? 0 : 1;
         }
@@ -214,7 +215,7 @@ final class Voter {
                 loadItems(leader, senderId, prepare);
                 return false;
             }
-            itemBytes += operation.key().length + PayloadSizes.getItemBytes(value);
+            itemBytes += PayloadSizes.getItemBytes(value);
         }
         return admitVote(leader, senderId, prepare, itemBytes);
     }
@@ -259,6 +260,10 @@ final class Voter {
             return hasFinalVoteMemory();
         }
         int budgetedBytes = prepare.allowedBytes() > 0 ? RequestMemory.MAX_TRANSACTION_BYTES : itemBytes;
+        // The size limit counts a key as part of its item, but a mark holds a second copy.
+        for (int index = 0; index < operations.size(); index++) {
+            budgetedBytes += operations.get(index).key().length;
+        }
         // An earlier leader admitted the lost vote, and its attempt may hold the budget without a timeout.
         return prepare.replacesVote()
                 || services.admission.checkVoteMemory(services.memory.getWriteBudget(budgetedBytes)) == null;

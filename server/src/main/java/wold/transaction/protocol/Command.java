@@ -9,7 +9,7 @@ import wold.item.Digest;
  */
 public sealed interface Command {
     /** Starts an attempt whose operations, in request order, belong to {@code operationShards}. */
-    record Begin(Digest token, Digest payload, int[] operationShards) implements Command {}
+    record Begin(Digest token, Digest payload, int[] operationShards, long[] keyLocators) implements Command {}
 
     /** {@code outcome} is an encoded {@link Outcome}; a commit has the term and index of each vote, in participant order. */
     record Decision(long beginIndex, long clockMillis, byte[] outcome, byte[] voteIds, int epoch) implements Command {}

@@ -40,6 +40,9 @@ public final class CommandCodec {
                 for (int shard : begin.operationShards()) {
                     writer.writeVarint(shard);
                 }
+                if (begin.keyLocators().length > 0) {
+                    FieldCodec.writeKeyLocators(writer, begin.keyLocators());
+                }
             }
             case Command.Decision decision -> {
                 writeType(writer, Type.DECISION)
@@ -96,7 +99,11 @@ public final class CommandCodec {
     }
 
     public static Command.Begin readBegin(ByteReader body) {
-        return new Command.Begin(readDigest(body), readDigest(body), readShards(body));
+        return new Command.Begin(
+                readDigest(body),
+                readDigest(body),
+                readShards(body),
+                body.hasRemaining() ? FieldCodec.readKeyLocators(body) : new long[0]);
     }
 
     public static Command.Decision readDecision(ByteReader body) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
+import wold.runtime.DecodingException;
 
 /** The encodings that log commands, messages and ledger outcomes share. */
 public final class FieldCodec {
@@ -18,6 +19,9 @@ public final class FieldCodec {
     private static final int TERM_BITS = 14;
     private static final int INDEX_BITS = 35;
     private static final long UNPACKED_POSITION = -1;
+
+    /** In the byte of a reason's code. */
+    private static final int KEY_LOCATOR_FLAG = 0x40;
 
     private FieldCodec() {}
 
@@ -75,7 +79,12 @@ public final class FieldCodec {
         writer.writeVarint(reasons.size());
         for (int index = 0; index < reasons.size(); index++) {
             Reason reason = reasons.get(index);
-            writer.writeByte(reason.code().ordinal()).writeNullableBytes(reason.detail());
+            boolean hasLocator = reason.keyLocator() != 0;
+            writer.writeByte(reason.code().ordinal() | (hasLocator ? KEY_LOCATOR_FLAG : 0))
+                    .writeNullableBytes(reason.detail());
+            if (hasLocator) {
+                writer.writeVarint(reason.keyLocator());
+            }
         }
     }
 
@@ -85,8 +94,33 @@ public final class FieldCodec {
             return List.of();
         }
         Reason[] reasons = new Reason[count];
-        Arrays.setAll(reasons, _ -> new Reason(reader.readEnum(REASON_CODES), reader.readNullableBytes()));
+        Arrays.setAll(reasons, _ -> readReason(reader));
         return List.of(reasons);
+    }
+
+    private static Reason readReason(ByteReader reader) {
+        int header = reader.readByte();
+        int ordinal = header & 0xFF & ~KEY_LOCATOR_FLAG;
+        if (ordinal >= REASON_CODES.length) {
+            throw new DecodingException("a reason has the unknown code=" + ordinal);
+        }
+        return new Reason(
+                REASON_CODES[ordinal],
+                reader.readNullableBytes(),
+                (header & KEY_LOCATOR_FLAG) == 0 ? 0 : reader.readVarlong());
+    }
+
+    static void writeKeyLocators(ByteWriter writer, long[] keyLocators) {
+        writer.writeVarint(keyLocators.length);
+        for (long keyLocator : keyLocators) {
+            writer.writeVarint(keyLocator);
+        }
+    }
+
+    static long[] readKeyLocators(ByteReader reader) {
+        long[] keyLocators = new long[reader.readCount()];
+        Arrays.setAll(keyLocators, _ -> reader.readVarlong());
+        return keyLocators;
     }
 
     static void writePositions(ByteWriter writer, List<Position> positions) {

@@ -7,12 +7,21 @@ import org.jspecify.annotations.Nullable;
  * Why one item did or did not prevent a write.
  *
  * @param detail the old item for {@link Code#CONDITION_FAILED}, if requested; a UTF-8 message for {@link Code#INVALID}
+ * @param keyLocator what the gateway gave for the operation, to find its key without the table's schema; otherwise 0
  */
-public record Reason(Code code, byte @Nullable [] detail) {
+public record Reason(Code code, byte @Nullable [] detail, long keyLocator) {
     public static final Reason NONE = new Reason(Code.NONE, null);
     public static final Reason CONFLICT = new Reason(Code.CONFLICT, null);
     public static final Reason TABLE_DELETED = new Reason(Code.TABLE_DELETED, null);
     public static final Reason THROTTLED = new Reason(Code.THROTTLED, null);
+
+    public Reason(Code code, byte @Nullable [] detail) {
+        this(code, detail, 0);
+    }
+
+    public Reason withKeyLocator(long newKeyLocator) {
+        return new Reason(code, detail, newKeyLocator);
+    }
 
     public static Reason createInvalid(String message) {
         return new Reason(Code.INVALID, message.getBytes(StandardCharsets.UTF_8));

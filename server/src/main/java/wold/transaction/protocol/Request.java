@@ -9,14 +9,29 @@ import wold.runtime.Row;
 
 /** What a gateway asks of a shard's leader. */
 public sealed interface Request {
-    /** {@code roundTripMillis} is the time that the gateway's transactions usually take. */
-    record Submit(Digest token, Digest payload, List<Operation> operations, int roundTripMillis) implements Request {}
+    /**
+     * Starts an attempt, unless the token has one or an outcome.
+     *
+     * @param keyLocators the {@link Reason#keyLocator} of each operation, or none
+     * @param rejection without {@code operations}, the reasons of the cancellation to record; with neither, the request is a lookup
+     * @param roundTripMillis the time that the gateway's transactions usually take
+     */
+    record Submit(
+            Digest token,
+            Digest payload,
+            List<Operation> operations,
+            long[] keyLocators,
+            List<Reason> rejection,
+            int roundTripMillis)
+            implements Request {}
 
     record Describe(Digest token) implements Request {}
 
     record Revoke(Digest token) implements Request {}
 
-    record Write(@Nullable WriteId requestId, Operation operation, int roundTripMillis) implements Request {}
+    /** With {@code isLookup}, a write without an outcome is answered with Absent and not evaluated. */
+    record Write(@Nullable WriteId requestId, Operation operation, int roundTripMillis, boolean isLookup)
+            implements Request {}
 
     record DropTable(int tableId) implements Request {}
 

@@ -36,6 +36,8 @@ final class RequestCodec {
                 writeDigest(writeType(writer, Type.SUBMIT), submit.token());
                 writeDigest(writer, submit.payload());
                 OperationList.writeOperations(writer, submit.operations());
+                FieldCodec.writeKeyLocators(writer, submit.keyLocators());
+                FieldCodec.writeReasons(writer, submit.rejection());
                 writer.writeVarint(submit.roundTripMillis());
             }
             case Request.Describe describe -> writeDigest(writeType(writer, Type.DESCRIBE), describe.token());
@@ -47,7 +49,7 @@ final class RequestCodec {
                     writer.writeInt(write.requestId().firstAttemptNonce());
                 }
                 FieldCodec.writeOperation(writer, write.operation());
-                writer.writeVarint(write.roundTripMillis());
+                writer.writeVarint(write.roundTripMillis()).writeBoolean(write.isLookup());
             }
             case Request.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
             case Request.FenceMap fence -> writeType(writer, Type.FENCE_MAP).writeVarint(fence.minMapVersion());
@@ -78,14 +80,20 @@ final class RequestCodec {
         return switch (reader.readEnum(TYPES)) {
             case SUBMIT ->
                 new Request.Submit(
-                        readDigest(reader), readDigest(reader), OperationList.readFrom(reader), reader.readVarint());
+                        readDigest(reader),
+                        readDigest(reader),
+                        OperationList.readFrom(reader),
+                        FieldCodec.readKeyLocators(reader),
+                        FieldCodec.readReasons(reader),
+                        reader.readVarint());
             case DESCRIBE -> new Request.Describe(readDigest(reader));
             case REVOKE -> new Request.Revoke(readDigest(reader));
             case WRITE ->
                 new Request.Write(
                         reader.readBoolean() ? new WriteId(readDigest(reader), reader.readInt()) : null,
                         FieldCodec.readOperation(reader),
-                        reader.readVarint());
+                        reader.readVarint(),
+                        reader.readBoolean());
             case DROP_TABLE -> new Request.DropTable(reader.readVarint());
             case FENCE_MAP -> new Request.FenceMap(reader.readVarlong());
             case READ -> new Request.Read(readSelection(reader));

@@ -18,6 +18,11 @@ public sealed interface Result {
      * @param retryAfterMillis after a conflict, the delay until the caller's retry slot; -1 if there is none
      */
     record Cancelled(List<Reason> reasons, int retryAfterMillis) implements Result {
+        /** For a transaction, such a result is no outcome of its token. */
+        public boolean hasDeletedTable() {
+            return reasons.stream().anyMatch(reason -> reason.code() == Reason.Code.TABLE_DELETED);
+        }
+
         public boolean hasConflict() {
             for (Reason reason : reasons) {
                 if (reason.code() == Reason.Code.CONFLICT) {

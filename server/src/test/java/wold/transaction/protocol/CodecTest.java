@@ -29,11 +29,19 @@ class CodecTest {
     private static final Request.Range RANGE = new Request.Range(new KeyRange(KEY, VALUE), true, 5, 6, false);
 
     private static final List<Message> MESSAGES = List.of(
-            createCall(new Request.Submit(TOKEN, PAYLOAD, List.of(OPERATION, OPERATION), 43)),
+            createCall(new Request.Submit(
+                    TOKEN, PAYLOAD, List.of(OPERATION, OPERATION), new long[] {0, 1L << 35}, List.of(), 43)),
+            createCall(new Request.Submit(
+                    TOKEN,
+                    PAYLOAD,
+                    List.of(),
+                    new long[0],
+                    List.of(Reason.NONE, Reason.createInvalid("key").withKeyLocator(1 << 18)),
+                    0)),
             createCall(new Request.Describe(TOKEN)),
             createCall(new Request.Revoke(TOKEN)),
-            createCall(new Request.Write(new WriteId(TOKEN, -7), OPERATION, 43)),
-            createCall(new Request.Write(null, OPERATION, 0)),
+            createCall(new Request.Write(new WriteId(TOKEN, -7), OPERATION, 43, true)),
+            createCall(new Request.Write(null, OPERATION, 0, true)),
             createCall(new Request.DropTable(4)),
             createCall(new Request.FenceMap(1L << 40)),
             createCall(new Request.Read(KEYS)),
@@ -148,7 +156,8 @@ class CodecTest {
     @Test
     void decodesEveryCommandToWhatWasStored() {
         List<Command> commands = List.of(
-                new Command.Begin(TOKEN, PAYLOAD, new int[] {1023, 0, 1023}),
+                new Command.Begin(TOKEN, PAYLOAD, new int[] {1023, 0, 1023}, new long[0]),
+                new Command.Begin(TOKEN, PAYLOAD, new int[] {1, 2}, new long[] {0, 1L << 35}),
                 new Command.Decision(4, 5, VALUE, KEY, 0),
                 new Command.Decision(4, 5, VALUE, KEY, 7),
                 new Command.End(new long[] {4, 300}),
