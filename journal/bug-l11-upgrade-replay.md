@@ -1,0 +1,17 @@
+# L11: outcomes of 0.1.0 replayed differently
+
+**Found by.** The manual, and a model tester of the operator's tools: `operator/known_l11_upgrade_replay` and `operator/upgrade_replay_refused`.
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| A committed token got `ValidationException` | Rules that are newer than the outcome ran before the ledger lookup | A token or a plain write that only those rules refuse is compiled without them, and looked up. It is never evaluated |
+| A mismatch after a table's deletion | 0.1.0 digested encoded keys, which contain the table id | The cluster map keeps a deleted table of 0.1.0. After a mismatch, the gateway tries the digest for those tables |
+| `UPDATED_NEW` returned the whole item | 0.1.0 recorded the item, and its gateway projected it | The gateway projects a recorded result that has the partition key |
+
+**Limit.** A table that 0.1.0 itself deleted, or whose cluster map 0.2.0 has rewritten, is not kept. A resend for it is refused as a
+mismatch within its ten minutes, and applies nothing. The entry has only a digest, so without the table's id and key names it looks like that of other actions.
+
+**Test.** `TokenSchemaTest.replaysCommitThatOnlyAnEarlierReleaseAccepts` and `selectsUpdatedAttributesFromOutcomeWithTheWholeItem`,
+`ItemApiTest.replaysPlainWriteThatOnlyAnEarlierReleaseAccepts`, and `UpgradeTest`, which deletes a table of the real 0.1.0 data. Both scripts pass.
+
+**Cost.** The cluster map has format 3. A mismatch can take a second round trip.
