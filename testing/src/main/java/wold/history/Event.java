@@ -23,7 +23,8 @@ public sealed interface Event {
 
     /**
      * A snapshot of every key. It follows every call that ended before {@code startNanos} and precedes every call that
-     * started after {@code endNanos}. Between those, it respects only the order of requests that share an item.
+     * started after {@code endNanos}. Between those, it respects the order of requests that share an item, and of
+     * two writes of which one was confirmed before the other started.
      */
     record Snapshot(long startNanos, long endNanos, Map<String, ItemState> items) implements Event {}
 }

@@ -8,9 +8,9 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Converts a history with snapshots into one that must be strictly serializable. The period in which a snapshot was
- * created becomes one instant, at which the snapshot is a read. Other reads in that period are split by item, because a
- * snapshot does not respect the order that a reader imposes on writes of different items.
+ * Converts a history with snapshots into one that must be strictly serializable. Committed writes and snapshots keep their
+ * times. Any other call is extended to the whole of each period in which a snapshot was created, if it overlaps that, and such a read is split by item,
+ * because a snapshot does not respect the order that a reader imposes on concurrent writes of different items.
  */
 final class SnapshotHistory {
     /** Disjoint periods. */
@@ -43,12 +43,15 @@ final class SnapshotHistory {
 
     private Stream<Event> convertEvent(Event event) {
         long start = convertTime(event.startNanos());
-        long end = convertTime(event.endNanos());
+        Map.Entry<Long, Long> lastPeriod = endByStartNanos.floorEntry(event.endNanos());
+        long end = lastPeriod == null ? event.endNanos() : Math.max(event.endNanos(), lastPeriod.getValue());
         return switch (event) {
+            case Event.Write write when write.outcome() == RecordedOutcome.Status.COMMITTED -> Stream.of(write);
             case Event.Write write -> Stream.of(new Event.Write(start, end, write.request(), write.outcome()));
             case Event.Lookup lookup ->
                 Stream.of(new Event.Lookup(start, end, lookup.token(), lookup.revoking(), lookup.outcome()));
-            case Event.Snapshot snapshot -> Stream.of(new Event.Read(start, end, snapshot.items()));
+            case Event.Snapshot snapshot ->
+                Stream.of(new Event.Read(snapshot.startNanos(), snapshot.endNanos(), snapshot.items()));
             case Event.Read read
             when overlapsPeriod(read) ->
                 read.items().entrySet().stream()

@@ -30,7 +30,9 @@ final class SnapshotModel {
         EPOCH_IN_CONDITIONAL_COMMIT,
         EPOCH_IN_FINAL_PREPARE,
         EPOCH_IN_QUERY_ANSWER,
-        EPOCH_IN_DECISION
+        EPOCH_IN_DECISION,
+        CUT_BARRIER,
+        EPOCH_OF_BEGIN
     }
 
     private static final int SHARD_COUNT = 3;
@@ -222,6 +224,9 @@ final class SnapshotModel {
         final Map<Integer, Boolean> isWriteByKey = new TreeMap<>();
         final List<Shard> participants;
         final Map<Shard, Report> reports = new HashMap<>();
+        final List<Transaction> reportableAtBegin =
+                transactions.stream().filter(Transaction::hasDurableVotes).toList();
+        final int beginEpoch;
         boolean isFenced;
         boolean isCommitPromised;
         boolean isDecided;
@@ -237,6 +242,22 @@ final class SnapshotModel {
                     .map(key -> shards.get(key % SHARD_COUNT))
                     .distinct()
                     .toList();
+            beginEpoch = passBarrier(path == Path.PLAIN_WRITE ? participants.getFirst() : shards.get(id % SHARD_COUNT));
+        }
+
+        /** A request that loses its first entry in a failover is sent again, so the model commits that entry at once. */
+        private int passBarrier(Shard firstShard) {
+            if (rules.contains(Rule.CUT_BARRIER)
+                    && shards.stream()
+                            .allMatch(
+                                    shard -> shard.computeCommittedState().phase.compareTo(Phase.OPEN) >= 0)) {
+                firstShard.observeEpoch(EPOCH);
+            }
+            if (firstShard.tail.phase != Phase.CUT && firstShard.tail.phase != Phase.READABLE) {
+                return 0;
+            }
+            firstShard.committedCount = firstShard.log.size();
+            return rules.contains(Rule.EPOCH_OF_BEGIN) ? EPOCH : 0;
         }
 
         List<Integer> listWrittenKeys(int shard) {
@@ -263,7 +284,7 @@ final class SnapshotModel {
         }
 
         int computeEpoch() {
-            return reports.values().stream().mapToInt(Report::epoch).max().orElse(0);
+            return reports.values().stream().mapToInt(Report::epoch).reduce(beginEpoch, Math::max);
         }
 
         boolean hasDurableReport(Shard shard) {
@@ -450,11 +471,13 @@ final class SnapshotModel {
                         .count()) {
             return Optional.of(subject + " is included in part");
         }
-        return transaction.participants.stream()
+        Stream<Transaction> dependencies = transaction.participants.stream()
                 .flatMap(shard -> shard.tail.installOrder.stream()
                         .takeWhile(earlier -> !earlier.equals(transaction))
-                        .filter(earlier ->
-                                earlier.sharesKey(transaction, shard.id, true) && countIncludedWrites(earlier) == 0))
+                        .filter(earlier -> earlier.sharesKey(transaction, shard.id, true)));
+        return Stream.concat(
+                        dependencies, transaction.reportableAtBegin.stream().filter(earlier -> earlier.isCommitted))
+                .filter(earlier -> countIncludedWrites(earlier) == 0)
                 .map(earlier -> subject + " is included without its predecessor=" + earlier.id)
                 .findFirst();
     }

@@ -1,8 +1,6 @@
 package wold.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static wold.simulation.Scenario.NEIGHBOR_SHARD;
-import static wold.simulation.Scenario.REMOTE_SHARD;
 import static wold.simulation.Scenario.RESOLVE;
 import static wold.simulation.Scenario.SITE_A;
 import static wold.simulation.Scenario.SITE_B;
@@ -13,6 +11,8 @@ import static wold.simulation.Scheduler.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -36,10 +36,15 @@ import wold.transaction.snapshot.SnapshotResult.Failure;
 class SnapshotTest {
     private static final Digest TOKEN = RecordingClient.computeDigest("snapshot");
     private static final int LEASE_MILLIS = 30_000;
+    private static final int SHARD_COUNT = 5;
 
-    private final Scenario scenario = new Scenario();
-    private final String cutKey = scenario.createKey(NEIGHBOR_SHARD);
-    private final String uncutKey = scenario.createKey(REMOTE_SHARD);
+    // Neither shard shares a node with the coordinator, so network filters see all their messages.
+    private static final int CUT_SHARD = 3;
+    private static final int UNCUT_SHARD = 4;
+
+    private final Scenario scenario = new Scenario(SHARD_COUNT);
+    private final String cutKey = scenario.createKey(CUT_SHARD);
+    private final String uncutKey = scenario.createKey(UNCUT_SHARD);
     private final Write first = scenario.createTransaction(cutKey, uncutKey);
     private final Write second = scenario.createTransaction(cutKey, uncutKey);
 
@@ -56,7 +61,7 @@ class SnapshotTest {
 
     @Test
     void excludesATransactionWithOneVoteAfterTheCutAndItsSuccessor() {
-        cutOtherShards();
+        cutOtherShardsBeforeTheNextVotes();
         scenario.commitWrite(SITE_B, second);
         scenario.scheduler.runFor(SECOND);
         scenario.commitWrite(SITE_B, scenario.createPlainWrite(uncutKey));
@@ -65,7 +70,7 @@ class SnapshotTest {
 
     @Test
     void excludesATransactionThatANewCoordinatorDecides() {
-        cutOtherShards();
+        cutOtherShardsBeforeTheNextVotes();
         scenario.sendUntilFault(SITE_A, second, "coordinator.afterVotesDurable", Scenario::killMachine);
         scenario.assertApplied(uncutKey, first, second);
         assertSnapshotHolds(first);
@@ -73,7 +78,7 @@ class SnapshotTest {
 
     @Test
     void excludesATransactionThatANewCoordinatorFinalizes() {
-        cutOtherShards();
+        cutOtherShardsBeforeTheNextVotes();
         Runnable passResolves = scenario.dropMessages(RESOLVE);
         scenario.commitWrite(SITE_A, second);
         scenario.scheduler.runFor(SECOND);
@@ -86,7 +91,7 @@ class SnapshotTest {
     @Test
     void excludesATransactionThatAConditionalCommitInstalls() {
         makeUncutKeyHot();
-        cutOtherShards();
+        cutOtherShardsBeforeTheNextVotes();
         scenario.sendUntilFault(
                 SITE_A, second, "coordinator.afterConditionalCommit", _ -> scenario.dropMessages(RESOLVE));
         scenario.assertApplied(uncutKey, first, second);
@@ -95,13 +100,57 @@ class SnapshotTest {
 
     @Test
     void excludesATransactionThatALastAgentInstalls() {
-        String hotKey = scenario.createHotKey(scenario.createPipelinedTable(), REMOTE_SHARD);
+        String hotKey = scenario.createHotKey(scenario.createPipelinedTable(), UNCUT_SHARD);
         Write transaction = scenario.createTransaction(cutKey, hotKey);
-        cutOtherShards();
+        cutOtherShardsBeforeTheNextVotes();
         scenario.sendUntilFault(SITE_A, transaction, "participant.afterFinalInstall", _ -> {});
         scenario.assertApplied(hotKey, transaction);
         assertSnapshotHolds(first);
         assertThat(((SnapshotResult.Page) readPartition(hotKey)).items()).isEmpty();
+    }
+
+    @Test
+    void excludesAWriteThatStartsAfterAnExcludedOneWasConfirmed() {
+        cutOtherShards();
+        scenario.commitWrite(SITE_B, scenario.createPlainWrite(cutKey));
+        scenario.commitWrite(SITE_C, scenario.createPlainWrite(uncutKey));
+        assertSnapshotHolds(first);
+    }
+
+    @Test
+    void excludesATransactionThatStartsAfterAnExcludedOneWasConfirmed() {
+        cutOtherShards();
+        scenario.commitWrite(SITE_B, scenario.createTransaction(cutKey));
+        scenario.commitWrite(SITE_C, scenario.createTransaction(uncutKey));
+        assertSnapshotHolds(first);
+    }
+
+    @Test
+    void abortsTheSnapshotIfAWriteCannotLearnWhetherItIsOutside() {
+        cutOtherShards();
+        scenario.dropMessages(SnapshotHost.FIRST_MESSAGE_TYPE);
+        scenario.commitWrite(SITE_B, scenario.createPlainWrite(uncutKey));
+        scenario.cluster.network.filters.clear();
+        assertThat(createSnapshot(TOKEN)).isEqualTo(Failure.CLOSED);
+        assertThat(readPartition(cutKey)).as("the lease has not ended").isInstanceOf(SnapshotResult.Page.class);
+    }
+
+    @Test
+    void createsOneOfTwoSimultaneousSnapshots() {
+        List<SnapshotResult> results = new ArrayList<>();
+        scenario.cluster.network.inSiteDelayNanos = 10 * MILLISECOND;
+        for (int shard : List.of(Scenario.COORDINATOR_SHARD, UNCUT_SHARD)) {
+            Digest token = RecordingClient.computeDigest("snapshot-" + shard);
+            scenario.cluster.connectClient(
+                    0,
+                    scenario.getLeader(shard)::equals,
+                    loop -> startCall(
+                            loop,
+                            (snapshots, answer) -> snapshots.createSnapshot(token, LEASE_MILLIS, answer),
+                            results::add));
+        }
+        scenario.waitUntil("both calls have an answer", () -> results.size() == 2);
+        assertThat(results).containsExactlyInAnyOrder(new SnapshotResult.Created(1), Failure.BUSY);
     }
 
     @Test
@@ -140,7 +189,7 @@ class SnapshotTest {
         scenario.scheduler.runFor(LEASE_MILLIS * MILLISECOND + 2 * SECOND);
         assertThat(readPartition(uncutKey)).isEqualTo(Failure.CLOSED);
         assertThat(createSnapshot(TOKEN)).isEqualTo(Failure.CLOSED);
-        scenario.commitWrite(SITE_A, scenario.createPlainWrite(scenario.createKey(REMOTE_SHARD)));
+        scenario.commitWrite(SITE_A, scenario.createPlainWrite(scenario.createKey(UNCUT_SHARD)));
         // Rows are deleted at a checkpoint, which starts every 60 s.
         scenario.scheduler.runFor(70 * SECOND);
         assertThat(scanBeforeImages()).isEmpty();
@@ -157,11 +206,38 @@ class SnapshotTest {
         scenario.scheduler.runFor(SECOND);
     }
 
+    /** The next attempt begins before the snapshot, so only its vote on {@link #CUT_SHARD} has the epoch. */
+    private void cutOtherShardsBeforeTheNextVotes() {
+        var voteNanos = new AtomicLong();
+        var uncutRequestCount = new AtomicInteger();
+        scenario.cluster.network.addFilter((_, _, type, address) -> {
+            long nowNanos = scenario.scheduler.getNanos();
+            if (type == Scenario.PREPARE && voteNanos.compareAndSet(0, nowNanos + 380 * MILLISECOND)) {
+                scenario.cluster.connectClient(
+                        0,
+                        scenario.getLeader(Scenario.COORDINATOR_SHARD)::equals,
+                        loop -> startCall(
+                                loop,
+                                (snapshots, answer) -> snapshots.createSnapshot(TOKEN, LEASE_MILLIS, answer),
+                                _ -> {}));
+            }
+            if (type == Scenario.PREPARE && nowNanos < voteNanos.get()) {
+                return voteNanos.get() - nowNanos;
+            }
+            // The first two requests renew and open.
+            return type == SnapshotHost.FIRST_MESSAGE_TYPE
+                            && address == UNCUT_SHARD
+                            && uncutRequestCount.incrementAndGet() > 2
+                    ? SimulatedNetwork.MessageFilter.DROP
+                    : SimulatedNetwork.MessageFilter.PASS;
+        });
+    }
+
     private void cutOtherShards() {
         scenario.cluster.faultPoints.armFault(
                 (_, name, _) -> name.equals("snapshot.afterAllShardsOpened"),
                 _ -> scenario.cluster.network.addFilter(
-                        (_, _, type, address) -> type == SnapshotHost.FIRST_MESSAGE_TYPE && address == REMOTE_SHARD
+                        (_, _, type, address) -> type == SnapshotHost.FIRST_MESSAGE_TYPE && address == UNCUT_SHARD
                                 ? SimulatedNetwork.MessageFilter.DROP
                                 : SimulatedNetwork.MessageFilter.PASS));
         assertThat(callOnce((snapshots, answer) -> snapshots.createSnapshot(TOKEN, LEASE_MILLIS, answer)))
@@ -191,14 +267,14 @@ class SnapshotTest {
     private List<Row> scanBeforeImages() {
         SimulatedLoop loop = scenario.simulation
                 .inspector
-                .listReplicas(REMOTE_SHARD)
+                .listReplicas(UNCUT_SHARD)
                 .getLast()
                 .loop();
         return scenario.cluster.awaitResult(
                 () -> "the scan did not end",
                 callback -> loop.process.runTask(() -> loop.getNodeLoop()
                         .getStorage()
-                        .getStore(REMOTE_SHARD)
+                        .getStore(UNCUT_SHARD)
                         .scan(AppliedSnapshot.createBeforeImageRange(), false, 100, Integer.MAX_VALUE, callback)));
     }
 

@@ -2,6 +2,7 @@ package wold.node.monitoring;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import wold.routing.NodeEntry;
 import wold.routing.Topology;
@@ -22,6 +23,11 @@ public record ClusterReport(
         List<List<Integer>> followerIds,
         int moveCount,
         Map<String, Long> shedLeaderCountByNode) {
+
+    public ClusterReport {
+        // A node of release 0.1.0 omits it.
+        shedLeaderCountByNode = Objects.requireNonNullElse(shedLeaderCountByNode, Map.of());
+    }
 
     /** A current or removed member. */
     public record Node(int id, String name, String site, String endpoint, NodeEntry.State state) {}

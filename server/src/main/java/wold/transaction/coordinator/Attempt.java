@@ -424,9 +424,9 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         return part.awaitsEarlierVote || (lastAgent != null && lastAgent.awaitsFinalPrepare(part));
     }
 
-    /** Returns the highest snapshot epoch of the votes held now. Every message that lets a vote install carries it. */
+    /** Returns the highest snapshot epoch of Begin and the votes held now. Every message that lets a vote install carries it. */
     int getEpoch() {
-        int epoch = 0;
+        int epoch = leader.getEpoch(index);
         for (Part part : parts) {
             epoch = Math.max(epoch, part.epoch);
         }

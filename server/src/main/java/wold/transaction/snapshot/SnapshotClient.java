@@ -2,10 +2,12 @@ package wold.transaction.snapshot;
 
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import wold.item.Digest;
 import wold.item.KeyLayout;
 import wold.runtime.KeyRange;
@@ -19,6 +21,8 @@ import wold.transaction.snapshot.SnapshotResult.Failure;
  * call can be repeated at another node. Only that loop calls it, and callbacks run later on that loop.
  */
 public final class SnapshotClient {
+    private record Step(SnapshotState target, int firstShard, int shardCount) {}
+
     private final LoopServices services;
     private final SnapshotTransport transport;
 
@@ -33,21 +37,26 @@ public final class SnapshotClient {
 
     /** Creates the snapshot of {@code token}, or completes it, and renews its lease. Answers Created or a Failure. */
     public void createSnapshot(Digest token, int leaseMillis, Consumer<SnapshotResult> callback) {
-        callAllShards(new SnapshotRequest.Renew(token), _ -> true, callback, states -> {
-            if (states.stream()
-                    .anyMatch(state -> state.isOpen() && !state.token().equals(token))) {
-                callback.accept(Failure.BUSY);
-                return;
-            }
+        callAllShards(new SnapshotRequest.Renew(token), callback, states -> {
             SnapshotState latest = Collections.max(states, Comparator.comparingInt(SnapshotState::epoch));
-            int epoch = latest.token().equals(token) ? latest.epoch() : latest.epoch() + 1;
-            advanceShards(new SnapshotState(token, epoch, Phase.OPEN, 0, leaseMillis), states, callback);
+            List<SnapshotState> openStates =
+                    states.stream().filter(SnapshotState::isOpen).toList();
+            if (openStates.stream().anyMatch(state -> state.token().equals(token) && state.epoch() < latest.epoch())) {
+                // A later snapshot has taken a shard, so this one cannot complete, and must not block that one.
+                releaseShards(token, 0, getShardCount(), _ -> callback.accept(Failure.BUSY));
+            } else if (openStates.stream().anyMatch(state -> !state.token().equals(token))) {
+                callback.accept(Failure.BUSY);
+            } else {
+                int epoch = latest.token().equals(token) ? latest.epoch() : latest.epoch() + 1;
+                var target = new SnapshotState(token, epoch, Phase.OPEN, 0, leaseMillis);
+                advanceShards(target, listSteps(target, states).iterator(), states, callback);
+            }
         });
     }
 
     /** Answers Described or a Failure. */
     public void describeSnapshot(Digest token, Consumer<SnapshotResult> callback) {
-        callAllShards(new SnapshotRequest.Describe(), _ -> true, callback, states -> {
+        callAllShards(new SnapshotRequest.Describe(), callback, states -> {
             List<SnapshotState> own =
                     states.stream().filter(state -> state.token().equals(token)).toList();
             callback.accept(new SnapshotResult.Described(
@@ -79,23 +88,42 @@ public final class SnapshotClient {
                 .startRound(firstShard, shardCount);
     }
 
-    /** No shard may cut its log before every shard has committed OPEN. */
-    private void advanceShards(SnapshotState target, List<SnapshotState> states, Consumer<SnapshotResult> callback) {
+    /**
+     * One shard opens first, so that it decides between two snapshots that are created at once. {@link CutBarrier} needs
+     * its shard to open last. No shard may cut its log before every shard has committed OPEN.
+     */
+    private List<Step> listSteps(SnapshotState target, List<SnapshotState> states) {
+        int firstOpenedShard = CutBarrier.LAST_OPENED_SHARD + 1;
+        int otherCount = getShardCount() - firstOpenedShard;
+        return Stream.of(
+                        new Step(target, firstOpenedShard, Math.min(1, otherCount)),
+                        new Step(target, firstOpenedShard + 1, otherCount - 1),
+                        new Step(target, CutBarrier.LAST_OPENED_SHARD, 1),
+                        new Step(target.withPhase(Phase.READABLE, 0), 0, getShardCount()))
+                .filter(step ->
+                        step.shardCount() > 0 && !states.stream().allMatch(state -> hasReached(state, step.target())))
+                .toList();
+    }
+
+    private void advanceShards(
+            SnapshotState target, Iterator<Step> steps, List<SnapshotState> states, Consumer<SnapshotResult> callback) {
         Optional<Failure> failure = states.stream()
                 .flatMap(state -> findFailure(state, target).stream())
                 .findFirst();
         if (failure.isPresent()) {
             callback.accept(failure.get());
-        } else if (!states.stream().allMatch(state -> hasReached(state, target))) {
-            callAllShards(
-                    new SnapshotRequest.Advance(target),
-                    state -> hasReached(state, target)
-                            || findFailure(state, target).isPresent(),
-                    callback,
-                    newStates -> advanceShards(target, newStates, callback));
-        } else if (target.phase() == Phase.OPEN) {
-            services.reachFaultPoint("snapshot.afterAllShardsOpened");
-            advanceShards(target.withPhase(Phase.READABLE, 0), states, callback);
+        } else if (steps.hasNext()) {
+            Step step = steps.next();
+            if (step.target().phase() == Phase.READABLE) {
+                services.reachFaultPoint("snapshot.afterAllShardsOpened");
+            }
+            createRound(
+                            new SnapshotRequest.Advance(step.target()),
+                            state -> hasReached(state, step.target())
+                                    || findFailure(state, target).isPresent(),
+                            callback,
+                            newStates -> advanceShards(target, steps, newStates, callback))
+                    .startRound(step.firstShard(), step.shardCount());
         } else {
             callback.accept(new SnapshotResult.Created(target.epoch()));
         }
@@ -103,16 +131,22 @@ public final class SnapshotClient {
 
     private void callAllShards(
             SnapshotRequest.LeaderRequest request,
+            Consumer<SnapshotResult> onFailure,
+            Consumer<List<SnapshotState>> onStates) {
+        createRound(request, _ -> true, onFailure, onStates).startRound(0, getShardCount());
+    }
+
+    private ShardRound createRound(
+            SnapshotRequest.LeaderRequest request,
             Predicate<SnapshotState> isFinal,
             Consumer<SnapshotResult> onFailure,
             Consumer<List<SnapshotState>> onStates) {
-        new ShardRound(
-                        services,
-                        transport,
-                        request,
-                        isFinal,
-                        states -> states.ifPresentOrElse(onStates, () -> onFailure.accept(Failure.UNAVAILABLE)))
-                .startRound(0, getShardCount());
+        return new ShardRound(
+                services,
+                transport,
+                request,
+                isFinal,
+                states -> states.ifPresentOrElse(onStates, () -> onFailure.accept(Failure.UNAVAILABLE)));
     }
 
     private static boolean hasReached(SnapshotState state, SnapshotState target) {

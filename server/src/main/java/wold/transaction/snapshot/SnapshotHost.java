@@ -30,16 +30,22 @@ public final class SnapshotHost implements MessageHandler {
 
     private final SnapshotTransport transport;
     private final SnapshotClient client;
+    private final CutBarrier cutBarrier;
     private final IntFunction<@Nullable LocalReplica> findReplica;
 
     public SnapshotHost(LoopServices services, Outbox outbox, IntFunction<@Nullable LocalReplica> findReplica) {
         this.findReplica = findReplica;
         transport = new SnapshotTransport(services, outbox);
         client = new SnapshotClient(services, transport);
+        cutBarrier = new CutBarrier(services, transport);
     }
 
     public SnapshotClient getClient() {
         return client;
+    }
+
+    public CutBarrier getCutBarrier() {
+        return cutBarrier;
     }
 
     @Override

@@ -133,6 +133,15 @@ class BackupValidityTest extends BackupTestBase {
     }
 
     @Test
+    void measuresABatchInBytesForTheRateLimit() throws IOException {
+        String item = "{\"id\":{\"S\":\"" + "€".repeat(100) + "\"}}";
+        try (var reader =
+                new DataFileReader(writeExport("euros", List.of(item)).resolve("AWSDynamoDB/01/data/abc.json.gz"))) {
+            assertThat(reader.readBatch().byteCount()).isEqualTo(item.getBytes(UTF_8).length);
+        }
+    }
+
+    @Test
     void createsFilesThatOnlyTheirOwnerCanRead() throws IOException {
         importTable("private", createItems(1));
         Path backup = Files.createDirectory(directory.resolve("backup"));

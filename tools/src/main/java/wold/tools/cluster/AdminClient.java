@@ -7,6 +7,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -19,6 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Gatherers;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -72,7 +76,7 @@ public final class AdminClient implements AutoCloseable {
 
         public Response requireSuccess() {
             if (!isSuccess()) {
-                throw new CommandException(describeError());
+                throw new ErrorResponseException(this);
             }
             return this;
         }
@@ -132,7 +136,11 @@ public final class AdminClient implements AutoCloseable {
     }
 
     <T> T fetchReport(ClusterFile.Node node, String operation, Class<T> type) throws IOException {
-        return OperatorApi.MAPPER.treeToValue(callNode(node, operation, Map.of(), STATUS_TIMEOUT), type);
+        try {
+            return OperatorApi.MAPPER.treeToValue(callNode(node, operation, Map.of(), STATUS_TIMEOUT), type);
+        } catch (JacksonException exception) {
+            throw new IOException("its report is of another release: " + exception.getOriginalMessage(), exception);
+        }
     }
 
     <T> T sendOperation(ClusterFile.Node node, String operation, Map<String, ?> request, Class<T> type)
@@ -164,7 +172,7 @@ public final class AdminClient implements AutoCloseable {
         return json;
     }
 
-    /** Sends one request to one node. Throws {@link IOException} if no response arrives. */
+    /** Sends one request to one node. Throws {@link IOException} unless the whole response arrives within {@code timeout}. */
     public Response sendRequest(ClusterFile.Node node, String operation, byte[] body, Duration timeout)
             throws IOException {
         URI uri = URI.create(node.endpoint() + "/");
@@ -176,19 +184,27 @@ public final class AdminClient implements AutoCloseable {
         RequestSigner.Signature signature = new RequestSigner(file.accessKeyId(), file.secretAccessKey(), file.region())
                 .sign(host, target, body, 0, body.length, System.currentTimeMillis());
         HttpRequest signed = HttpRequest.newBuilder(uri)
-                .timeout(timeout)
                 .header("content-type", SignatureHeaders.JSON_CONTENT_TYPE)
                 .header("x-amz-date", signature.timestamp().toString())
                 .header("x-amz-target", target)
                 .header("authorization", signature.authorization().toString())
                 .POST(HttpRequest.BodyPublishers.ofByteArray(body))
                 .build();
+        // The timeout of an HttpRequest would end at the response's headers.
+        var pendingResponse = http.sendAsync(signed, HttpResponse.BodyHandlers.ofByteArray());
         try {
-            HttpResponse<byte[]> response = http.send(signed, HttpResponse.BodyHandlers.ofByteArray());
+            HttpResponse<byte[]> response = pendingResponse.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
             return new Response(response.statusCode(), response.body());
+        } catch (TimeoutException _) {
+            throw new HttpTimeoutException("request timed out");
+        } catch (ExecutionException exception) {
+            throw exception.getCause() instanceof IOException cause ? cause : new IOException(exception.getCause());
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             throw new CommandException("interrupted", exception);
+        } finally {
+            // Closes the connection of an incomplete response.
+            pendingResponse.cancel(true);
         }
     }
 

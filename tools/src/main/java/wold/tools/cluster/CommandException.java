@@ -1,7 +1,7 @@
 package wold.tools.cluster;
 
 /** A command cannot finish for a reason that its message explains to the user. */
-public final class CommandException extends RuntimeException {
+public class CommandException extends RuntimeException {
     public CommandException(String message) {
         super(message);
     }

@@ -149,7 +149,9 @@ public final class LocalCluster implements AutoCloseable {
         try (AdminClient client = new AdminClient(file)) {
             if (!Polling.waitUntil(SERVING_TIMEOUT, Duration.ofMillis(50), () -> {
                 checkRunning(node);
-                return ClusterStatus.fetchNode(client, node).report() != null;
+                ClusterStatus.NodeView view = ClusterStatus.fetchNode(client, node);
+                // A node without a cluster map cannot verify the access key while its peers are down.
+                return view.report() != null || view.failure().startsWith("ServiceUnavailable");
             })) {
                 throw new CommandException("node " + name + " does not answer; see " + getLogFile(name));
             }
@@ -252,7 +254,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until the node's replicas have moved, and stops it. Its files stay. */
     public void removeNode(String name) {
-        endProcesses(List.of(new MembershipCommands(directory).removeNode(name)), "TERM");
+        endProcesses(List.of(new MembershipCommands(directory).removeNode(name, () -> killNode(name))), "TERM");
     }
 
     /** Ends every node at once. Nothing drains, because no node would remain to take over; no commit is lost. */

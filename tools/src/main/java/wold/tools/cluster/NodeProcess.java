@@ -8,10 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import wold.node.config.NodeConfig;
 
 /** The operating system process of a local node, which an earlier command may have started. */
 record NodeProcess(long pid, Path configFile) {
+    private static final Pattern CONFIG_ARGUMENT = Pattern.compile("\0--config\0([^\0]+)\0");
+
     /** Starts the node in its own session, so that it outlives the command and its terminal. */
     static NodeProcess startProcess(Path configFile, Path logFile, boolean trustDisk) {
         List<String> command = new ArrayList<>();
@@ -48,7 +52,11 @@ record NodeProcess(long pid, Path configFile) {
                     new String(Files.readAllBytes(processDirectory.resolve("cmdline")), StandardCharsets.UTF_8);
             // An exit between two reads of the file truncates the arguments.
             if (arguments.endsWith("\0")) {
-                return arguments.contains("\0--config\0" + configFile + "\0");
+                Matcher config = CONFIG_ARGUMENT.matcher(arguments);
+                // The argument may use a symbolic link. After a rename of the directory, only the open log follows it.
+                return config.find()
+                        && (isInNodeDirectory(Path.of(config.group(1)))
+                                || isInNodeDirectory(Files.readSymbolicLink(processDirectory.resolve("fd/1"))));
             }
             // The arguments are unreadable during exec, and while the last threads still hold ports and locks.
             List<String> status = Files.readAllLines(processDirectory.resolve("status"));
@@ -57,6 +65,14 @@ record NodeProcess(long pid, Path configFile) {
                     && !status.contains("Threads:\t0")
                     && !(status.contains("State:\tZ (zombie)") && status.contains("Threads:\t1"));
         } catch (IOException exception) {
+            return false;
+        }
+    }
+
+    private boolean isInNodeDirectory(Path file) {
+        try {
+            return Files.isSameFile(file.resolveSibling("."), configFile.resolveSibling("."));
+        } catch (IOException _) {
             return false;
         }
     }

@@ -1,0 +1,58 @@
+package wold.tools.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Commands on nodes that were started through another path, or never joined. */
+class NodeCommandsTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stopsANodeThroughAnotherPathOfItsDirectory(boolean isRenamed) throws IOException {
+        Path original = directory.resolve("original");
+        Path other = directory.resolve("other");
+        LocalCluster cluster =
+                LocalCluster.create(original, LocalClusterTest.OPTIONS.withBasePort(FreePorts.findRange(6)));
+        Path markerFile = cluster.getMarkerFile("a0");
+        cluster.launchNode("a0", false);
+        var process = new NodeProcess(cluster.getClusterFile().getNode("a0").pid(), cluster.getConfigFile("a0"));
+        try {
+            assertThat(Polling.waitUntil(
+                            Duration.ofMinutes(1),
+                            Duration.ofMillis(50),
+                            () -> PrivateFiles.readText(cluster.getLogFile("a0"))
+                                    .contains("admitting clients")))
+                    .isTrue();
+            LocalCluster.open(isRenamed ? Files.move(original, other) : Files.createSymbolicLink(other, original))
+                    .stop();
+            assertThat(process.isRunning()).isFalse();
+        } finally {
+            process.sendSignal("KILL");
+            Files.deleteIfExists(markerFile);
+        }
+    }
+
+    @Test
+    void removesANodeThatNeverJoined() throws IOException {
+        try (LocalCluster cluster =
+                LocalCluster.start(directory, LocalClusterTest.OPTIONS.withBasePort(FreePorts.findRange(8)))) {
+            Files.createFile(Files.createDirectory(directory.resolve("b1")).resolve("data"));
+            assertThatThrownBy(() -> cluster.addNode("b")).hasMessageContaining("b1 is not running");
+            cluster.removeNode("b1");
+            assertThat(cluster.getClusterFile().nodes())
+                    .extracting(ClusterFile.Node::name)
+                    .containsExactly("a0", "b0", "c0");
+        }
+    }
+}

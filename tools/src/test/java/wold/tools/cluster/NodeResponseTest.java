@@ -1,0 +1,48 @@
+package wold.tools.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import wold.node.monitoring.ClusterReport;
+import wold.node.monitoring.OperatorApi;
+
+/** Responses that are incomplete, or come from an earlier release. */
+class NodeResponseTest {
+    @Test
+    @Timeout(30)
+    void timesOutInTheMiddleOfABody() throws IOException {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            exchange.sendResponseHeaders(200, 2);
+            exchange.getResponseBody().write('{');
+            exchange.getResponseBody().flush();
+        });
+        server.start();
+        var node = new ClusterFile.Node(
+                1, "a0", "a", "http://127.0.0.1:" + server.getAddress().getPort(), null, null, false);
+        try (var client =
+                new AdminClient(ClusterDirectory.createClusterFile(null, null).withNode(node))) {
+            assertThatThrownBy(() -> client.sendRequest(node, "ReadSnapshot", new byte[0], Duration.ofSeconds(2)))
+                    .isInstanceOf(HttpTimeoutException.class);
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    @Test
+    void formatsTheClusterReportOfTheFirstRelease() {
+        ClusterReport report = OperatorApi.MAPPER.readValue("""
+                {"Nodes":[],"LeaderSites":["a"],"PreferredLeaderIds":[1],"FollowerIds":[[2,3]],"MoveCount":0}
+                """, ClusterReport.class);
+        assertThat(new ClusterStatus(List.of(), report).formatText()).contains("Leader site: a");
+    }
+}
