@@ -12,6 +12,6 @@
 mismatch within its ten minutes, and applies nothing. The entry has only a digest, so without the table's id and key names it looks like that of other actions.
 
 **Test.** `TokenSchemaTest.replaysCommitThatOnlyAnEarlierReleaseAccepts` and `selectsUpdatedAttributesFromOutcomeWithTheWholeItem`,
-`ItemApiTest.replaysPlainWriteThatOnlyAnEarlierReleaseAccepts`, and `UpgradeTest`, which deletes a table of the real 0.1.0 data. Both scripts pass.
+`ItemApiTest.replaysPlainWriteThatOnlyAnEarlierReleaseAccepts`, and `UpgradeTest`, which deletes a table of the real 0.1.0 data. Each failed without its part of the fix. Both scripts pass.
 
 **Cost.** The cluster map has format 3. A mismatch can take a second round trip.
