@@ -138,6 +138,14 @@ public final class Applier {
         }
     }
 
+    /** Applies twice {@code receivedBytes} if the backlog exceeds the group's share of memory, which slows the leader to that pace. */
+    public void limitBacklog(int receivedBytes) {
+        long commitIndex = group.getCommitIndex();
+        if (hasBacklog && log.getByteCount(appliedIndex, commitIndex) > loop.settings.maxLogBytes() / loop.groupCount) {
+            applyEntries(log.findSpanEnd(appliedIndex, commitIndex, 2 * receivedBytes) - appliedIndex);
+        }
+    }
+
     void requestProgress(long index) {
         requestedIndex = Math.min(requestedIndex, index);
     }

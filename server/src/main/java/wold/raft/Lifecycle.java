@@ -31,6 +31,7 @@ public final class Lifecycle {
     /** Runs after the WAL has been replayed. */
     void start() {
         HardState hardState = group.storage.getHardState();
+        group.storage.discardReplayedParts();
         group.restoreTerm();
         if (loop.diskTrust != DiskTrust.BY_IDENTITY && !hardState.isIncomplete()) {
             group.storage.writeDiskIdentity(
@@ -187,7 +188,7 @@ public final class Lifecycle {
                 group.isReady() ? log.findSpanStart(group.getAppliedIndex(), maxAppliedBytes) : log.getBaseIndex();
         long endIndex = group.getLeader() != null ? group.getLeader().getWrittenIndex() : log.getLastIndex();
         if (endIndex > 0) {
-            group.storage.writeEntries(previousIndex, endIndex);
+            group.storage.writeEntriesInParts(previousIndex, endIndex, loop.settings.maxAppendBytes());
         }
     }
 

@@ -26,6 +26,8 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     /** A checkpoint writes applied entries again up to this fraction of {@code maxLogBytes}. */
     private static final int CHECKPOINT_LOG_DIVISOR = 16;
 
+    private static final int MAX_REPLAYED_HEAP_BYTES = 1 << 20;
+
     /** Leaves the rest of an iteration to clients and replication while followers apply a backlog. */
     private static final long MAX_BACKLOG_NANOS_PER_ITERATION = 2_000_000;
     /** This mean lag is well below the lag at which admission control starts to refuse requests. */
@@ -260,7 +262,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
 
     @Override
     public void replayRecord(int shard, ByteReader body) {
-        getOrCreateGroup(shard).storage.replayRecord(body);
+        getOrCreateGroup(shard).storage.replayRecord(body, Math.min(MAX_REPLAYED_HEAP_BYTES, getLogShareBytes()));
     }
 
     @Override

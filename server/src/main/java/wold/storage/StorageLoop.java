@@ -13,6 +13,7 @@ import wold.runtime.ByteWriter;
 import wold.runtime.Invariants;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
+import wold.runtime.OffHeapBlock;
 import wold.runtime.PriorityTask;
 import wold.runtime.ScratchFile;
 import wold.runtime.ShardStore;
@@ -27,6 +28,7 @@ import wold.storage.format.EngineLayout;
 public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
     private static final int INITIAL_BATCH_BYTES = 256;
     private static final int MAX_POOLED_BATCH_BYTES = 1 << 20;
+    private static final int MAX_HEAP_REWRITE_BATCHES = 64;
     private static final int MAX_POOLED_BATCH_COUNT = 32;
 
     private final LoopContext loop;
@@ -103,11 +105,29 @@ public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
         openBatch.overwriteInt(recordOffset, openBatch.getLength() - recordOffset - Integer.BYTES);
         long batchNumber = openBatchNumber;
         if (isRewritingLog && openBatch.getLength() >= rows.context.settings().getRewriteBatchBytes()) {
-            // After a restart the rewritten log can be a third of the heap, too much for one array that doubles.
-            submitBatch(new ByteWriter(openBatch.getLength()).writeRaw(openBatch.getArray(), 0, openBatch.getLength()));
+            submitRewrittenBatch();
             openBatch.truncate(0);
         }
         return batchNumber;
+    }
+
+    /** After a restart the rewritten log can exceed the heap. */
+    private void submitRewrittenBatch() {
+        int byteCount = openBatch.getLength();
+        if (unsyncedBytes
+                < (long) MAX_HEAP_REWRITE_BATCHES * rows.context.settings().getRewriteBatchBytes()) {
+            submitBatch(new ByteWriter(byteCount).writeRaw(openBatch.getArray(), 0, byteCount));
+            return;
+        }
+        long batchNumber = openBatchNumber++;
+        unsyncedBytes += byteCount;
+        disk.log()
+                .appendBlock(
+                        new OffHeapBlock(openBatch.getArray(), 0, byteCount),
+                        _ -> loop.executor().execute(() -> {
+                            unsyncedBytes -= byteCount;
+                            Objects.requireNonNull(listener).onSynced(batchNumber);
+                        }));
     }
 
     @Override

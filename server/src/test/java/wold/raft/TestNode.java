@@ -29,6 +29,7 @@ final class TestNode implements Outbox, PeerStatus, Clock {
     DiskTrust diskTrust = DiskTrust.BY_IDENTITY;
     boolean isDiskStalled;
     long suspicionDelayMillis = 300;
+    long taskDelayNanos;
     long falseSuspicionEndNanos;
     int remainingFaultPointsBeforeCrash = -1;
 
@@ -84,11 +85,12 @@ final class TestNode implements Outbox, PeerStatus, Clock {
     private void startHost() {
         incarnation++;
         storage = new FakeStorage(this, disk);
-        var context = new LoopContext(nodeId, 0, 1, this, cluster.random.split(), task -> scheduleTask(0, task), _ -> {
-            if (remainingFaultPointsBeforeCrash >= 0 && remainingFaultPointsBeforeCrash-- == 0) {
-                throw new InjectedCrash();
-            }
-        });
+        var context = new LoopContext(
+                nodeId, 0, 1, this, cluster.random.split(), task -> scheduleTask(taskDelayNanos, task), _ -> {
+                    if (remainingFaultPointsBeforeCrash >= 0 && remainingFaultPointsBeforeCrash-- == 0) {
+                        throw new InjectedCrash();
+                    }
+                });
         StateMachine.Factory factory = (replica, store) -> {
             var stateMachine = new CheckedStateMachine(nodeId, replica, store, cluster.getHistory(replica.getShard()));
             stateMachines.put(replica.getShard(), stateMachine);

@@ -1,5 +1,7 @@
 package wold.raft.log;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -12,6 +14,7 @@ import wold.runtime.DecodingException;
 import wold.runtime.Invariants;
 import wold.runtime.KeyRange;
 import wold.runtime.LoopStorage;
+import wold.runtime.OffHeapBlock;
 import wold.runtime.ShardStore;
 
 /** The formats of one group's WAL records and of its row in the store. The first byte of each names its format. */
@@ -19,6 +22,7 @@ public final class GroupStorage {
     private static final int HARD_STATE_RECORD = 1;
     private static final int SPAN_RECORD = 2;
     private static final int DISK_EPOCHS_RECORD = 3;
+    private static final int SPAN_PART_RECORD = 4;
     private static final int ROW_VERSION = 1;
     private static final byte[] ROW_KEY = new byte[5];
 
@@ -31,6 +35,7 @@ public final class GroupStorage {
     private final int shard;
     private final RaftLog log;
     private final Int2ObjectHashMap<DiskEpoch> diskEpochsByNodeId = new Int2ObjectHashMap<>();
+    private final List<OffHeapBlock> replayedParts = new ArrayList<>();
     private HardState hardState;
     private long lastBatch;
     /** A committed position that is durable once {@code witnessBatch} is synced, or index 0. */
@@ -126,32 +131,73 @@ public final class GroupStorage {
         endRecord();
     }
 
+    /** Like {@link #writeEntries}, in records of about {@code maxPartBytes}, of which a replay applies all or none. */
+    public void writeEntriesInParts(long previousIndex, long endIndex, int maxPartBytes) {
+        if (!log.exceedsByteCount(previousIndex, endIndex, maxPartBytes)) {
+            writeEntries(previousIndex, endIndex);
+            return;
+        }
+        for (long index = previousIndex; index < endIndex; ) {
+            long partEnd = log.findSpanEnd(index, endIndex, maxPartBytes);
+            ByteWriter record = storage.beginRecord(shard).writeByte(SPAN_PART_RECORD);
+            log.writeSpan(
+                    record.writeBoolean(index == previousIndex).writeBoolean(partEnd == endIndex), index, partEnd);
+            endRecord();
+            index = partEnd;
+        }
+    }
+
+    /** Discards the parts whose last one a crash has prevented. */
+    public void discardReplayedParts() {
+        replayedParts.forEach(OffHeapBlock::release);
+        replayedParts.clear();
+    }
+
     /** Writes a span as it arrived in an append message. */
     public void writeSpan(byte[] message, int offset, int length) {
         storage.beginRecord(shard).writeByte(SPAN_RECORD).writeRaw(message, offset, length);
         endRecord();
     }
 
-    public void replayRecord(ByteReader body) {
+    public void replayRecord(ByteReader body, long maxHeapBytes) {
         int format = body.readByte();
-        if (format == HARD_STATE_RECORD) {
-            hardState = HardState.readFrom(body);
-            if (hardState.isRemoved()) {
-                log.reset(0, 0);
+        switch (format) {
+            case HARD_STATE_RECORD -> {
+                hardState = HardState.readFrom(body);
+                if (hardState.isRemoved()) {
+                    log.reset(0, 0);
+                }
             }
-        } else if (format == DISK_EPOCHS_RECORD) {
-            diskEpochsByNodeId.putAll(DiskEpoch.readEpochs(body));
-        } else if (format == SPAN_RECORD) {
-            long previousIndex = body.readVarlong();
-            long previousTerm = body.readVarlong();
-            // A span that does not connect follows a checkpoint, a snapshot or lost records.
-            if (!log.hasPosition(previousTerm, previousIndex)) {
-                log.reset(previousTerm, previousIndex);
-            }
-            log.mergeRuns(previousIndex, body, 0);
-        } else {
-            throw new DecodingException("unknown raft record format=" + format + ", shard=" + shard);
+            case DISK_EPOCHS_RECORD -> diskEpochsByNodeId.putAll(DiskEpoch.readEpochs(body));
+            case SPAN_RECORD -> replaySpan(body, maxHeapBytes);
+            case SPAN_PART_RECORD -> replayPart(body, maxHeapBytes);
+            default -> throw new DecodingException("unknown raft record format=" + format + ", shard=" + shard);
         }
+    }
+
+    /** The first part can reset the log, so applying it without the others would lose entries. */
+    private void replayPart(ByteReader body, long maxHeapBytes) {
+        if (body.readBoolean()) {
+            discardReplayedParts();
+        }
+        boolean isLast = body.readBoolean();
+        replayedParts.add(new OffHeapBlock(body.getArray(), body.getPosition(), body.getRemaining()));
+        if (isLast) {
+            replayedParts.forEach(part -> replaySpan(new ByteReader(part.takeBytes()), maxHeapBytes));
+            replayedParts.clear();
+        }
+    }
+
+    private void replaySpan(ByteReader span, long maxHeapBytes) {
+        long previousIndex = span.readVarlong();
+        long previousTerm = span.readVarlong();
+        // A span that does not connect follows a checkpoint, a snapshot or lost records.
+        if (!log.hasPosition(previousTerm, previousIndex)) {
+            log.reset(previousTerm, previousIndex);
+        }
+        log.mergeRuns(previousIndex, span, 0);
+        // No entry can be compacted until a leader has committed it again, and all of them may exceed the heap.
+        log.evictEntries(maxHeapBytes);
     }
 
     public void writeRow(AppliedState state) {

@@ -15,7 +15,7 @@ import wold.runtime.Invariants;
 
 /**
  * The entries after {@code baseIndex}, contiguous in one array. An entry is a four-byte header (length and kind) and
- * its body. Terms are stored once per run of entries.
+ * its body. Terms are stored once per run of entries. A replay can {@link #evictEntries evict} the first entries from that array.
  *
  * <p>A <i>span</i> is the encoding that append messages and WAL records share: the previous index and term, then for
  * each run its term, its byte count and its entries as they are in memory.
@@ -39,6 +39,11 @@ public final class RaftLog {
     private record TermRun(long firstIndex, long term) {}
 
     private byte[] bytes = new byte[INITIAL_BYTES];
+    private final EvictedEntries evicted = new EvictedEntries();
+
+    /** The offset of the first element of {@code bytes}. It is 0 unless entries were evicted. */
+    private int heapOffset;
+
     /** A copy of the last entry's end offset, so that an append does not wait for {@code endOffsets} to load. */
     private int tailOffset;
     /** Element {@code i} is the offset at which the entry {@code originIndex + i} ends. */
@@ -144,8 +149,8 @@ public final class RaftLog {
     public long appendEntry(long term, int kind, ByteWriter body) {
         int length = body.getLength();
         ensureCapacity(HEADER_BYTES + length);
-        HEADER.set(bytes, tailOffset, (length << KIND_BITS) | kind);
-        System.arraycopy(body.getArray(), 0, bytes, tailOffset + HEADER_BYTES, length);
+        HEADER.set(bytes, tailOffset - heapOffset, (length << KIND_BITS) | kind);
+        System.arraycopy(body.getArray(), 0, bytes, tailOffset - heapOffset + HEADER_BYTES, length);
         registerEntry(term, kind, length);
         return lastIndex;
     }
@@ -160,12 +165,19 @@ public final class RaftLog {
 
     /** Reads the entries after {@code previousIndex} through {@code endIndex}, or their first part if they are large. */
     public long prefetchSpan(long previousIndex, long endIndex) {
-        return CacheLines.prefetchBytes(bytes, getEndOffset(previousIndex), getEndOffset(endIndex));
+        return CacheLines.prefetchBytes(
+                bytes,
+                Math.max(0, getEndOffset(previousIndex) - heapOffset),
+                Math.max(0, getEndOffset(endIndex) - heapOffset));
     }
 
     /** Points {@code reader} at the body of the entry at {@code index}, and returns its kind. */
     public int readEntry(long index, ByteReader reader) {
-        int offset = getEndOffset(index - 1);
+        int offset = getEndOffset(index - 1) - heapOffset;
+        if (offset < 0) {
+            evicted.readBytes(offset + heapOffset, getByteCount(index - 1, index), reader);
+            return (int) HEADER.get(reader.getArray(), reader.skip(HEADER_BYTES)) & KIND_MASK;
+        }
         int header = (int) HEADER.get(bytes, offset);
         reader.wrap(bytes, offset + HEADER_BYTES, header >>> KIND_BITS);
         return header & KIND_MASK;
@@ -183,7 +195,13 @@ public final class RaftLog {
                     : Math.min(endIndex, termRuns.get(findRun(index + 1) + 1).firstIndex() - 1);
             int byteCount = getByteCount(index, runEnd);
             writer.writeVarint(getTerm(runEnd)).writeVarint(byteCount);
-            writer.writeRaw(bytes, getEndOffset(index), byteCount);
+            int offset = getEndOffset(index);
+            int evictedBytes = Math.clamp(heapOffset - offset, 0, byteCount);
+            if (evictedBytes > 0) {
+                ByteReader source = evicted.readBytes(offset, evictedBytes, new ByteReader(bytes));
+                writer.writeRaw(source.getArray(), source.getPosition(), evictedBytes);
+            }
+            writer.writeRaw(bytes, Math.max(0, offset - heapOffset), byteCount - evictedBytes);
             index = runEnd;
         }
     }
@@ -231,6 +249,10 @@ public final class RaftLog {
             termRuns.removeIf(run -> run.firstIndex() > index);
             hasConfigurationChanged |= configurations.removeIf(configuration -> configuration.index() > index);
             tailOffset = getEndOffset(index);
+            if (tailOffset < heapOffset) {
+                heapOffset = tailOffset;
+                evicted.discardFrom(tailOffset);
+            }
             lastIndex = index;
             lastTerm = termRuns.getLast().term();
             lastRunFirstIndex = termRuns.getLast().firstIndex();
@@ -241,6 +263,8 @@ public final class RaftLog {
     public void reset(long term, long index) {
         bytes = new byte[INITIAL_BYTES];
         tailOffset = 0;
+        heapOffset = 0;
+        evicted.discardFrom(0);
         endOffsets = new int[INITIAL_ENTRIES];
         originIndex = index;
         baseIndex = index;
@@ -264,8 +288,11 @@ public final class RaftLog {
         while (termRuns.size() > RETAINED_TERM_RUNS && termRuns.get(1).firstIndex() <= index) {
             termRuns.removeFirst();
         }
+        if (heapOffset > 0) {
+            evicted.discardBefore(getEndOffset(index));
+        }
         // Moving only when at least half is garbage copies each byte once at most, amortized.
-        if (getEndOffset(index) >= getByteCount(index, lastIndex)) {
+        if (getEndOffset(index) - heapOffset >= getByteCount(index, lastIndex)) {
             moveEntriesToFront();
         }
     }
@@ -283,8 +310,18 @@ public final class RaftLog {
      * capacity of its largest entry.
      */
     public void trimCapacity(long maxIdleBytes) {
-        if (bytes.length > Math.max(maxIdleBytes, INITIAL_BYTES) && tailOffset <= bytes.length / 2) {
-            bytes = Arrays.copyOf(bytes, Math.max(INITIAL_BYTES, tailOffset + tailOffset / 4));
+        int usedBytes = tailOffset - heapOffset;
+        if (bytes.length > Math.max(maxIdleBytes, INITIAL_BYTES) && usedBytes <= bytes.length / 2) {
+            bytes = Arrays.copyOf(bytes, Math.max(INITIAL_BYTES, usedBytes + usedBytes / 4));
+        }
+    }
+
+    /** Moves all entries out of the heap if they take over {@code maxHeapBytes} there. They stay readable. */
+    public void evictEntries(long maxHeapBytes) {
+        if (tailOffset - heapOffset > maxHeapBytes) {
+            evicted.appendBytes(heapOffset, bytes, tailOffset - heapOffset);
+            heapOffset = tailOffset;
+            bytes = new byte[INITIAL_BYTES];
         }
     }
 
@@ -300,8 +337,9 @@ public final class RaftLog {
             bytes = new byte[Math.max(INITIAL_BYTES, 4 * liveBytes)];
             endOffsets = new int[Math.max(INITIAL_ENTRIES, 4 * liveCount)];
         }
-        System.arraycopy(source, garbageBytes, bytes, 0, liveBytes);
+        System.arraycopy(source, garbageBytes - heapOffset, bytes, 0, liveBytes);
         tailOffset = liveBytes;
+        heapOffset = 0;
         int garbageCount = (int) (baseIndex - originIndex);
         for (int offsetIndex = 0; offsetIndex <= liveCount; offsetIndex++) {
             endOffsets[offsetIndex] = sourceOffsets[garbageCount + offsetIndex] - garbageBytes;
@@ -312,7 +350,7 @@ public final class RaftLog {
     /** Reads the headers from {@code source}, which is in the cache, and not from their copy. */
     private void appendEntries(long term, byte[] source, int startOffset, int endOffset) {
         ensureCapacity(endOffset - startOffset);
-        System.arraycopy(source, startOffset, bytes, tailOffset, endOffset - startOffset);
+        System.arraycopy(source, startOffset, bytes, tailOffset - heapOffset, endOffset - startOffset);
         for (int offset = startOffset; offset < endOffset; ) {
             int header = (int) HEADER.get(source, offset);
             int length = header >>> KIND_BITS;
@@ -334,8 +372,8 @@ public final class RaftLog {
             startRun(term, lastIndex + 1);
         }
         if (kind == CONFIGURATION) {
-            configurations.add(
-                    Configuration.readFrom(new ByteReader(bytes).wrap(bytes, tailOffset + HEADER_BYTES, length)));
+            configurations.add(Configuration.readFrom(
+                    new ByteReader(bytes).wrap(bytes, tailOffset - heapOffset + HEADER_BYTES, length)));
             hasConfigurationChanged = true;
         }
         tailOffset += HEADER_BYTES + length;
@@ -347,10 +385,11 @@ public final class RaftLog {
     }
 
     private void ensureCapacity(int byteCount) {
-        if (bytes.length - tailOffset < byteCount) {
+        int usedBytes = tailOffset - heapOffset;
+        if (bytes.length - usedBytes < byteCount) {
             // All logs of a node grow together, in a replay or while a member is away, so doubling could fill the heap.
             int growthBytes = bytes.length < MAX_IDLE_CAPACITY_BYTES ? bytes.length : bytes.length / 4;
-            bytes = Arrays.copyOf(bytes, Math.max(bytes.length + growthBytes, tailOffset + byteCount));
+            bytes = Arrays.copyOf(bytes, Math.max(bytes.length + growthBytes, usedBytes + byteCount));
         }
     }
 

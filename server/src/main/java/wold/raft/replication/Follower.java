@@ -127,6 +127,7 @@ public final class Follower {
         }
         acknowledgeThrough(endIndex);
         group.applier.commitThrough(Math.min(commitIndex, matchIndex));
+        group.applier.limitBacklog(body.getPosition() - spanOffset);
     }
 
     /** Records that the log matches the leader's through {@code index}, and tells the leader once that is durable. */

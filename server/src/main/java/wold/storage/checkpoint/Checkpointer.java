@@ -32,6 +32,9 @@ public final class Checkpointer {
 
     private static final int BACKLOG_LOG_FACTOR = 2;
 
+    /** Above {@link #BACKLOG_LOG_FACTOR}, so that a leader's own writes wait before its log does. */
+    private static final int PAUSE_LOG_FACTOR = 3;
+
     /** The share of the write buffers that starts a checkpoint. As much remains for the writes that arrive during it. */
     private static final int TRIGGER_PERCENT = BACKLOG_PERCENT / 2;
 
@@ -142,8 +145,10 @@ public final class Checkpointer {
         } else {
             pressure = Pressure.NONE;
         }
-        if (phase == Phase.WRITING && bufferPercent >= 100) {
-            // A follower cannot refuse entries, so withholding their acknowledgements is what bounds its memory.
+        if (phase == Phase.WRITING
+                && (bufferPercent >= 100 || logBytes / PAUSE_LOG_FACTOR >= settings.checkpointLogBytes())) {
+            // A follower cannot refuse entries, so withholding their acknowledgements is what bounds its memory and its
+            // log.
             disk.log().setPaused(true);
         }
 

@@ -4,9 +4,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.runtime.ByteWriter;
+import wold.runtime.OffHeapBlock;
 import wold.runtime.PriorityTask;
 import wold.storage.environment.StorageContext;
 import wold.storage.format.FrameHeader;
@@ -31,7 +33,7 @@ public final class WriteAheadLog {
 
     private long groupInstallCount;
 
-    private record Batch(ByteWriter records, LongConsumer onSynced) {}
+    private record Batch(int byteCount, Supplier<ByteWriter> records, LongConsumer onSynced) {}
 
     /** The last synced frame, and totals since the node started. */
     public record Progress(long sequence, long writtenBytes, long syncCount, long syncNanos) {}
@@ -53,8 +55,24 @@ public final class WriteAheadLog {
 
     /** {@code onSynced} runs on the log executor and receives the sequence of the frame that holds {@code records}. */
     public void appendBatch(ByteWriter records, LongConsumer onSynced) {
+        queueBatch(new Batch(records.getLength(), () -> records, onSynced));
+    }
+
+    /** Like {@link #appendBatch}, for records that return to the heap only while their frame is written. */
+    public void appendBlock(OffHeapBlock records, LongConsumer onSynced) {
+        queueBatch(new Batch(
+                records.getLength(),
+                () -> {
+                    byte[] bytes = new byte[records.getLength()];
+                    records.copyBytes(0, bytes, 0, bytes.length);
+                    return new ByteWriter(bytes.length).writeRaw(bytes, 0, bytes.length);
+                },
+                onSynced.andThen(_ -> records.release())));
+    }
+
+    private void queueBatch(Batch batch) {
         synchronized (this) {
-            queue.add(new Batch(records, onSynced));
+            queue.add(batch);
         }
         startIfIdle();
     }
@@ -105,7 +123,7 @@ public final class WriteAheadLog {
         }
         List<ByteWriter> records = new ArrayList<>(group.size());
         for (Batch batch : group) {
-            records.add(batch.records());
+            records.add(batch.records().get());
         }
         long startNanos = context.clock().getNanos();
         FrameHeader header = frameWriter.writeFrame(records, groupInstallCount);
@@ -132,7 +150,7 @@ public final class WriteAheadLog {
         for (int bytes = 0; !isPaused && !queue.isEmpty() && bytes < TARGET_GROUP_BYTES; ) {
             Batch batch = queue.remove();
             group.add(batch);
-            bytes += batch.records().getLength();
+            bytes += batch.byteCount();
         }
         groupInstallCount = installCount;
         isRunning = !group.isEmpty();
