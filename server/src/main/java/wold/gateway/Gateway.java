@@ -86,6 +86,11 @@ public final class Gateway {
         admission.startDraining();
     }
 
+    /** Returns whether requests wait for the next {@link #flush} to be decoded. */
+    public boolean hasDeferredInput() {
+        return server.hasDeferredInput();
+    }
+
     public GatewayStatistics getStatistics() {
         return dispatcher.getStatistics(server);
     }

@@ -8,6 +8,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import wold.gateway.http.Response;
 import wold.gateway.signature.RequestSigner;
 import wold.gateway.signature.SignatureHeaders;
@@ -30,6 +32,10 @@ final class TestServer implements AutoCloseable {
     RequestSigner signer =
             new RequestSigner(GatewayFixture.ROOT_KEY.id(), GatewayFixture.ROOT_KEY.secret(), GatewayFixture.REGION);
 
+    /** The iteration of each request for a page that takes 10 ms. */
+    final List<Integer> slowPageIterations = new ArrayList<>();
+
+    private int iterationCount;
     private final Future<?> iterations;
 
     TestServer(GatewaySettings settings) {
@@ -39,7 +45,11 @@ final class TestServer implements AutoCloseable {
     TestServer(GatewaySettings settings, long httpBytes) {
         fixture.httpBytes = httpBytes;
         var extensions = new GatewayExtensions(
-                Map.of("/health", callback -> callback.accept(Response.createText(200, "text/plain", "healthy"))),
+                Map.of(
+                        "/health",
+                        callback -> callback.accept(Response.createText(200, "text/plain", "healthy")),
+                        "/slow",
+                        this::renderSlowPage),
                 Map.of("Echo", _ -> (body, callback) -> callback.accept(Response.createJson(200, body))),
                 Map.of(),
                 Map.of("ReadSnapshot", (_, callback) -> callback.accept(Response.EMPTY_JSON)));
@@ -56,10 +66,17 @@ final class TestServer implements AutoCloseable {
                 () -> {
                     gateway.tick();
                     gateway.flush();
+                    iterationCount++;
                 },
                 0,
                 1,
                 TimeUnit.MILLISECONDS);
+    }
+
+    private void renderSlowPage(Consumer<Response> callback) {
+        fixture.nanos += TimeUnit.MILLISECONDS.toNanos(10);
+        slowPageIterations.add(iterationCount);
+        callback.accept(Response.EMPTY_JSON);
     }
 
     /** Returns the signed headers other than the host. */

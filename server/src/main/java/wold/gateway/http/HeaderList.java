@@ -3,6 +3,7 @@ package wold.gateway.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.header.HeaderName;
 
@@ -16,7 +17,7 @@ final class HeaderList {
     static final int HEADER_OVERHEAD_BYTES = 96;
 
     /**
-     * The values by slot, and then the names and values of the other headers in turn. Each request gets a new array,
+     * The first values by slot, and then the names and values of the other headers in turn. Each request gets a new array,
      * because G1 executes a memory fence for each store into an old one.
      */
     private @Nullable AsciiString[] entries = new AsciiString[INITIAL_CAPACITY];
@@ -24,6 +25,7 @@ final class HeaderList {
     private int entryCount = HeaderName.SLOT_COUNT;
     private byte[] text = {};
     private int headerBytes;
+    private boolean hasRepeatedSlot;
 
     /** Returns an upper bound of the heap size of the list. */
     int getRetainedBytes() {
@@ -32,6 +34,7 @@ final class HeaderList {
 
     void clear() {
         headerBytes = 0;
+        hasRepeatedSlot = false;
         entries = new AsciiString[INITIAL_CAPACITY];
         entryCount = HeaderName.SLOT_COUNT;
     }
@@ -47,10 +50,11 @@ final class HeaderList {
 
     void addHeader(HeaderName name, AsciiString value) {
         headerBytes += HEADER_OVERHEAD_BYTES + name.text().length() + value.length();
-        if (name.hasSlot()) {
-            entries[name.slot()] = joinValues(entries[name.slot()], value);
+        if (name.hasSlot() && entries[name.slot()] == null) {
+            entries[name.slot()] = value;
             return;
         }
+        hasRepeatedSlot |= name.hasSlot();
         if (entryCount + 2 > entries.length) {
             entries = Arrays.copyOf(entries, 2 * entryCount);
         }
@@ -61,20 +65,21 @@ final class HeaderList {
     /** Returns the header's value, or its values joined by commas. */
     @Nullable
     AsciiString findValue(HeaderName name) {
-        return name.hasSlot() ? entries[name.slot()] : searchValue(name.text());
-    }
-
-    private @Nullable AsciiString searchValue(AsciiString name) {
-        AsciiString result = null;
+        AsciiString first = name.hasSlot() ? entries[name.slot()] : null;
+        if (name.hasSlot() && !hasRepeatedSlot) {
+            return first;
+        }
+        StringJoiner joined = null;
         for (int index = HeaderName.SLOT_COUNT; index < entryCount; index += 2) {
-            if (name.equals(entries[index])) {
-                result = joinValues(result, entries[index + 1]);
+            if (!name.text().equals(entries[index])) {
+                continue;
+            }
+            if (first == null) {
+                first = entries[index + 1];
+            } else {
+                joined = (joined == null ? new StringJoiner(",").add(first) : joined).add(entries[index + 1]);
             }
         }
-        return result;
-    }
-
-    private static @Nullable AsciiString joinValues(@Nullable AsciiString first, @Nullable AsciiString second) {
-        return first == null ? second : first.concat(",").concat(second);
+        return joined == null ? first : new AsciiString(joined.toString());
     }
 }

@@ -293,6 +293,9 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
                 input.skipBytes(input.readableBytes());
                 return;
             }
+            if (connection.deferInput(context)) {
+                return;
+            }
             if (receiveStartNanos == NEVER) {
                 beginRequest(input);
             }
@@ -323,7 +326,9 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
         @Override
         public void channelReadComplete(ChannelHandlerContext context) throws Exception {
             connection.setInputBytes(internalBuffer().capacity());
-            super.channelReadComplete(context);
+            if (!connection.isInputDeferred()) {
+                super.channelReadComplete(context);
+            }
         }
 
         private void beginRequest(ByteBuf input) {

@@ -63,10 +63,13 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+        if (connection.deferInput(context)) {
+            return;
+        }
         try {
             switch (state) {
                 case AWAITING_PREFACE -> readPreface(input);
-                case OPEN -> reader.readFrame(context, input, listener);
+                case OPEN -> readFrame(context, input);
                 case CLOSED -> input.skipBytes(input.readableBytes());
             }
         } catch (Http2Exception.StreamException e) {
@@ -80,12 +83,27 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
     public void channelReadComplete(ChannelHandlerContext context) throws Exception {
         connection.setInputBytes(internalBuffer().capacity());
         connection.getServer().evictConnectionsIfFull();
-        super.channelReadComplete(context);
+        if (!connection.isInputDeferred()) {
+            super.channelReadComplete(context);
+        }
     }
 
     @Override
     protected void handlerRemoved0(ChannelHandlerContext context) {
         reader.close();
+    }
+
+    /** Passes one frame at a time, because the reader would decode all of its input in one step. */
+    private void readFrame(ChannelHandlerContext context, ByteBuf input) throws Http2Exception {
+        if (input.isReadable(Http2CodecUtil.FRAME_HEADER_LENGTH)) {
+            int payloadBytes = input.getUnsignedMedium(input.readerIndex());
+            // The reader refuses an oversized frame from its header alone.
+            int frameBytes = Http2CodecUtil.FRAME_HEADER_LENGTH
+                    + (payloadBytes > Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE ? 0 : payloadBytes);
+            if (input.isReadable(frameBytes)) {
+                reader.readFrame(context, input.readSlice(frameBytes), listener);
+            }
+        }
     }
 
     private void readPreface(ByteBuf input) throws Http2Exception {

@@ -2,9 +2,11 @@ package wold.gateway.http;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandler;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
@@ -35,6 +37,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean outputEnded;
     private boolean isShutdownAnnounced;
     private boolean isRestrictedToOnePage;
+    private boolean isInputDeferred;
+
+    /** The stamp of the input that the decoder holds, or {@link Long#MAX_VALUE} if none was deferred. */
+    private long deferredArrivalMillis = Long.MAX_VALUE;
+
     private long unsentBytes;
     private long stateBytes;
     private int inputBytes;
@@ -88,7 +95,41 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     long getArrivalMillis() {
-        return stamp.getMillis();
+        return Math.min(stamp.getMillis(), deferredArrivalMillis);
+    }
+
+    /** Returns whether the decoder of {@code context} must leave its input for a later turn. */
+    boolean deferInput(ChannelHandlerContext context) {
+        if (!isInputDeferred && !server.getInputScheduler().tryStartStep()) {
+            isInputDeferred = true;
+            deferredArrivalMillis = getArrivalMillis();
+            updateBackpressure();
+            server.getInputScheduler().queueTurn(() -> resumeInput(context));
+        }
+        return isInputDeferred;
+    }
+
+    /** Until its turn, a decoder must not complete a read, because Netty would then request another. */
+    boolean isInputDeferred() {
+        return isInputDeferred;
+    }
+
+    private void resumeInput(ChannelHandlerContext context) {
+        if (!channel.isOpen()) {
+            return;
+        }
+        isInputDeferred = false;
+        try {
+            var decoder = (ChannelInboundHandler) context.handler();
+            decoder.channelRead(context, Unpooled.EMPTY_BUFFER);
+            decoder.channelReadComplete(context);
+        } catch (Exception exception) {
+            exceptionCaught(context, exception);
+        }
+        if (!isInputDeferred) {
+            deferredArrivalMillis = Long.MAX_VALUE;
+            updateBackpressure();
+        }
     }
 
     /** Returns whether the connection is stale, and then asks the client to leave it. */
@@ -114,7 +155,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void closeIfIdle() {
         if (protocol == null) {
             close();
-        } else {
+        } else if (!isInputDeferred) {
             protocol.closeIfIdle();
         }
     }
@@ -208,7 +249,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     /** Stops reading while the client does not take its responses or has too many requests open. */
     void updateBackpressure() {
-        boolean readable = outputEnded || (channel.isWritable() && (protocol == null || protocol.canReceive()));
+        boolean readable = !isInputDeferred
+                && (outputEnded || (channel.isWritable() && (protocol == null || protocol.canReceive())));
         if (channel.config().isAutoRead() != readable) {
             channel.config().setAutoRead(readable);
         }

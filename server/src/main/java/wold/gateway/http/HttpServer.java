@@ -37,7 +37,8 @@ public final class HttpServer {
     private final ResponseHeaders responseHeaders;
     private final HeadCache http1Heads;
     private final HeadCache http2Heads;
-    private final SharedReceiveBuffer receiveBuffer = new SharedReceiveBuffer();
+    private final SharedReceiveBuffer receiveBuffer;
+    private final InputScheduler inputScheduler;
     private final ArrayDeque<HeaderList> freeHeaderLists = new ArrayDeque<>();
     private final Set<HttpConnection> connections = new LinkedHashSet<>();
     private final ArrayDeque<HttpConnection> unflushedConnections = new ArrayDeque<>();
@@ -65,6 +66,8 @@ public final class HttpServer {
         this.policy = policy;
         this.handler = handler;
         connectionAdmission = new ConnectionAdmission(clock, settings, policy);
+        inputScheduler = new InputScheduler(clock);
+        receiveBuffer = new SharedReceiveBuffer(inputScheduler);
         timers = new TimerWheel(clock);
         responseHeaders = new ResponseHeaders(firstRequestId, clock.getWallMillis());
         http1Heads = new HeadCache(responseHeaders, responseHeaders::encodeHttp1Head);
@@ -123,6 +126,7 @@ public final class HttpServer {
 
     /** Sends the responses of this loop iteration, with one write for each connection, and admits new connections. */
     public void flush() {
+        inputScheduler.finishIteration();
         for (HttpConnection connection; (connection = unflushedConnections.poll()) != null; ) {
             connection.flush();
         }
@@ -166,6 +170,14 @@ public final class HttpServer {
     /** Passes a failure to the thread's handler, which stops the node. Netty would only close the connection. */
     static void reportFatal(Throwable cause) {
         Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), cause);
+    }
+
+    public boolean hasDeferredInput() {
+        return inputScheduler.hasTurns();
+    }
+
+    InputScheduler getInputScheduler() {
+        return inputScheduler;
     }
 
     AdmissionPolicy getPolicy() {

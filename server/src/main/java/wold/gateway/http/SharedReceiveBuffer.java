@@ -14,10 +14,15 @@ final class SharedReceiveBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
     private static final int POOLED_BYTES = 16 << 10;
     private static final int MAX_READS_PER_POLL = 16;
 
+    /** The size of a read whose input will be deferred. The rest stays in the socket. */
+    private static final int DEFERRED_BYTES = 2 << 10;
+
+    private final InputScheduler scheduler;
     private @Nullable ByteBuf shared;
 
-    SharedReceiveBuffer() {
+    SharedReceiveBuffer(InputScheduler scheduler) {
         super(MAX_READS_PER_POLL);
+        this.scheduler = scheduler;
     }
 
     @Override
@@ -26,6 +31,9 @@ final class SharedReceiveBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
         return new MaxMessageHandle() {
             @Override
             public ByteBuf allocate(ByteBufAllocator allocator) {
+                if (scheduler.isExhausted()) {
+                    return allocator.ioBuffer(DEFERRED_BYTES);
+                }
                 if (shared == null) {
                     shared = allocator.ioBuffer(SHARED_BYTES);
                 }
