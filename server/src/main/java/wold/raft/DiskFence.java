@@ -15,6 +15,10 @@ public final class DiskFence {
     private final RaftLoop loop;
     private final RaftGroup group;
     private final GroupStorage storage;
+    private long renewedIndex;
+    private long renewalNanos;
+    /** Whether the last increment of the epoch is unsynced. A peer that knew it would refuse this disk after a crash. */
+    private boolean isRenewing;
 
     DiskFence(RaftGroup group) {
         this.loop = group.loop;
@@ -23,7 +27,14 @@ public final class DiskFence {
     }
 
     public long getOwnEpoch() {
-        return storage.getDiskEpoch(loop.nodeId).claimed();
+        return storage.getDiskEpoch(loop.nodeId).claimed() - (isRenewing ? 1 : 0);
+    }
+
+    /** Returns the known epochs for a leader's message that does not wait for a sync. */
+    public Map<Integer, DiskEpoch> copyDurableEpochs() {
+        Map<Integer, DiskEpoch> epochsByNodeId = storage.copyDiskEpochs();
+        epochsByNodeId.put(loop.nodeId, new DiskEpoch(getOwnEpoch(), getOwnEpoch()));
+        return epochsByNodeId;
     }
 
     /** Returns whether {@code claimedEpoch} is the sender's newest. Otherwise tells the sender, which then recovers. */
@@ -46,12 +57,33 @@ public final class DiskFence {
         }
     }
 
-    /** Tells the other members only once the record is durable, since a disk without it counts as incomplete. */
     public void recordRecovery() {
-        var epoch = new DiskEpoch(getOwnEpoch(), getOwnEpoch());
+        announceEpoch(getOwnEpoch());
+    }
+
+    /** Called periodically on a current replica. The other members then recognize any earlier copy of its disk. */
+    void renewEpoch() {
+        if (loop.nowNanos - renewalNanos >= loop.settings.electionTimeoutNanos()
+                && renewedIndex != group.getLastIndex()
+                && !isRenewing
+                && !loop.isDiskFull) {
+            long epoch = getOwnEpoch() + 1;
+            renewalNanos = loop.nowNanos;
+            renewedIndex = group.getLastIndex();
+            isRenewing = true;
+            announceEpoch(epoch);
+        }
+    }
+
+    /** Tells the other members only once the record is durable, since a disk without it counts as incomplete. */
+    private void announceEpoch(long currentEpoch) {
+        var epoch = new DiskEpoch(currentEpoch, currentEpoch);
         storage.raiseDiskEpoch(loop.nodeId, epoch);
         var notice = new RaftMessage.EpochNotice(Map.of(loop.nodeId, epoch));
-        loop.syncQueue.runAfterSync(() -> listOtherMembers().forEach(nodeId -> group.sendMessage(nodeId, notice)));
+        loop.syncQueue.runAfterSync(() -> {
+            isRenewing = false;
+            listOtherMembers().forEach(nodeId -> group.sendMessage(nodeId, notice));
+        });
     }
 
     /** A learner asks only its leader, so it learns here of a higher epoch for which this replica would refuse its votes. */
@@ -65,6 +97,7 @@ public final class DiskFence {
     }
 
     void claimEpoch() {
+        isRenewing = false;
         storage.raiseDiskEpoch(loop.nodeId, storage.getDiskEpoch(loop.nodeId).claimNext(loop.context.random()));
     }
 
@@ -94,7 +127,7 @@ public final class DiskFence {
         group.startRecovery();
     }
 
-    private void sendKnownEpoch(int nodeId) {
+    public void sendKnownEpoch(int nodeId) {
         group.sendMessage(nodeId, new RaftMessage.EpochNotice(Map.of(nodeId, storage.getDiskEpoch(nodeId))));
     }
 

@@ -499,6 +499,7 @@ public final class RaftGroup implements Replica {
             compactLog(logShareBytes);
             if (recovery == null) {
                 storage.updateWitness(commitIndex);
+                diskFence.renewEpoch();
             }
         }
         int logBytes = log.getByteCount(log.getBaseIndex(), log.getLastIndex());

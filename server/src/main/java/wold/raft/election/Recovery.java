@@ -115,6 +115,7 @@ public final class Recovery {
             observeConfiguration(reply.configuration());
             repliesByNodeId.put(senderId, reply);
             highestTerm = Math.max(highestTerm, reply.term());
+            discardOutdatedReplies();
             if (reply.isConclusive()) {
                 adoptTerm();
             } else if (getAwaitedNodeId() == NO_NODE) {
@@ -191,9 +192,8 @@ public final class Recovery {
         }
         for (var entry : repliesByNodeId.entrySet()) {
             RaftMessage.TermReply reply = entry.getValue();
-            if (reply.isIncomplete()
-                    || isFromReplacedDisk(entry.getKey(), reply)
-                    || Generations.isLaterGeneration(newestTerm, reply.term())) {
+            if (reply.isIncomplete() || Generations.isLaterGeneration(newestTerm, reply.term())) {
+
                 incompleteIds.add(entry.getKey());
             }
         }
@@ -203,10 +203,20 @@ public final class Recovery {
         }
     }
 
-    /** The sender may not know yet that its node has recovered on another disk. */
-    private boolean isFromReplacedDisk(int senderId, RaftMessage.TermReply reply) {
-        return reply.diskEpochs().getOrDefault(senderId, DiskEpoch.NONE).recovered()
-                < group.storage.getDiskEpoch(senderId).recovered();
+    /** Either the reply is old, or its sender has an old disk and learns that now. It is asked again in both cases. */
+    private void discardOutdatedReplies() {
+        for (var entry : new TreeMap<>(repliesByNodeId).entrySet()) {
+            int nodeId = entry.getKey();
+            if (group.storage.getDiskEpoch(nodeId).recovered()
+                            > entry.getValue()
+                                    .diskEpochs()
+                                    .getOrDefault(nodeId, DiskEpoch.NONE)
+                                    .recovered()
+                    && !entry.getValue().isIncomplete()) {
+                repliesByNodeId.remove(nodeId);
+                group.diskFence.sendKnownEpoch(nodeId);
+            }
+        }
     }
 
     private void joinFirstElection() {

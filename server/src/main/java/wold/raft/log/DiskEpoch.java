@@ -7,10 +7,11 @@ import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 
 /**
- * Orders the disks on which one member has held a replica. Each recovery claims a higher epoch.
+ * Orders the disks on which one member has held a replica. Each recovery claims a higher upper half, and
+ * a replica whose log grows increments the lower half, so that copies of its disk become outdated.
  *
- * @param claimed the epoch of the latest recovery that the member has started. Only that disk counts in a quorum
- * @param recovered the epoch of the latest recovery that it has finished. An earlier disk lacks acknowledged entries
+ * @param claimed the highest epoch of the member. Only that disk counts in a quorum
+ * @param recovered the highest epoch in which it was current. An earlier disk may lack acknowledged entries
  */
 public record DiskEpoch(long claimed, long recovered) {
     public static final DiskEpoch NONE = new DiskEpoch(0, 0);
@@ -18,7 +19,7 @@ public record DiskEpoch(long claimed, long recovered) {
     /** The lower half is random, so two disks that know the same epoch claim different ones. */
     public DiskEpoch claimNext(RandomGenerator random) {
         long count = (claimed >>> Integer.SIZE) + 1;
-        return new DiskEpoch(count << Integer.SIZE | Integer.toUnsignedLong(random.nextInt()), recovered);
+        return new DiskEpoch(count << Integer.SIZE | random.nextInt(Integer.MAX_VALUE), recovered);
     }
 
     public boolean exceeds(DiskEpoch other) {

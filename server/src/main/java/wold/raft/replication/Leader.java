@@ -193,7 +193,7 @@ public final class Leader {
                         learners,
                         exchangedVoters,
                         loop.placement.getVersion(),
-                        group.storage.copyDiskEpochs())
+                        group.diskFence.copyDurableEpochs())
                 .writeTo(loop.beginEntry());
         endEntry(RaftLog.CONFIGURATION, true);
         group.refreshConfiguration();
@@ -469,7 +469,7 @@ public final class Leader {
                                 log.getLastIndex(),
                                 true,
                                 false,
-                                group.storage.copyDiskEpochs()));
+                                group.diskFence.copyDurableEpochs()));
             }
         });
         learnerQueries.values().removeIf(query -> query.round() <= confirmedRound);

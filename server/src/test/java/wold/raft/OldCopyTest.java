@@ -3,19 +3,36 @@ package wold.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.runtime.CommitWitness;
 import wold.runtime.DiskTrust;
 
-/** Nodes 1 and 2 commit while node 3 is away, and node 2 then returns to a state that nothing contradicts. */
-class UndetectedRollbackTest {
+/** Nodes 1 and 2 commit while node 3 is away, and node 2 then returns to a copy of its disk and witness. */
+class OldCopyTest {
     private final TestCluster cluster = TestCluster.startCluster(3, 3, 1, RaftSettings.DEFAULT);
     private final TestNode restoredNode = cluster.getNode(2);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"empty peer", "marker", "trusted"})
+    void peerRecognizesACopyFromBeforeItsOwnAbsence(String variant) {
+        commitAndRollBack(6_000);
+        if (variant.equals("empty peer")) {
+            cluster.getNode(1).replaceDisk(new FakeStorage.Disk());
+            cluster.getNode(1).start();
+        }
+        if (!variant.equals("marker")) {
+            restoredNode.replaceDisk(restoredNode.disk);
+        }
+        restoredNode.diskTrust = variant.equals("trusted") ? DiskTrust.TRUSTED : DiskTrust.BY_IDENTITY;
+        assertNoLeaderAfterRestart();
+    }
 
     @Test
     @ExpectedToFail("L2: an old copy with its witness counts as complete")
     void oldCopyWithItsWitnessAndAnEmptyDiskElectNoLeader() {
-        commitAndRollBack();
+        commitAndRollBack(0);
         restoredNode.replaceDisk(restoredNode.disk);
         cluster.getNode(1).replaceDisk(new FakeStorage.Disk());
         cluster.getNode(1).start();
@@ -25,24 +42,26 @@ class UndetectedRollbackTest {
     @Test
     @ExpectedToFail("L3: a memory snapshot without a running process restores a valid marker")
     void machineThatIsRestoredWithItsMarkerDoesNotVote() {
-        commitAndRollBack();
+        commitAndRollBack(0);
         assertNoLeaderAfterRestart();
     }
 
     @Test
     @ExpectedToFail("L12: --trust-disk makes an old copy current")
     void trustedOldCopyDoesNotVote() {
-        commitAndRollBack();
+        commitAndRollBack(0);
         restoredNode.replaceDisk(restoredNode.disk);
         restoredNode.diskTrust = DiskTrust.TRUSTED;
         assertNoLeaderAfterRestart();
     }
 
-    private void commitAndRollBack() {
-        cluster.getNode(3).crash();
+    /** Node 3 stops {@code copyAgeMillis} after the copy is made. */
+    private void commitAndRollBack(int copyAgeMillis) {
         FakeStorage.Disk oldDisk = restoredNode.disk.copy();
         oldDisk.identity = restoredNode.disk.identity;
         byte[] oldWitness = restoredNode.witness.encodeRecords();
+        cluster.runUnderLoad(copyAgeMillis);
+        cluster.getNode(3).crash();
         cluster.appendCommands(1);
         cluster.runFor(1_000);
         cluster.nodes.forEach(TestNode::crash);
