@@ -24,19 +24,16 @@ final class WitnessFile {
     private static final int INTERVALS_PER_SYNC = 10;
 
     private final Path path;
-    private final FileChannel channel;
-    private final CommitWitness witness;
-    private byte[] writtenContent = {};
+
+    final CommitWitness witness;
+
     private boolean hasUnsyncedWrite;
 
-    private WitnessFile(Path path, int groupCount) throws IOException {
+    WitnessFile(Path path, int groupCount) throws IOException {
         this.path = path;
-        Path directory = Files.createDirectories(path.toAbsolutePath().getParent());
-        channel = FileChannel.open(path, CREATE, WRITE);
+        Files.createDirectories(path.toAbsolutePath().getParent());
+        FileChannel.open(path, CREATE, WRITE).close();
         witness = CommitWitness.decodeRecords(groupCount, Files.readAllBytes(path));
-        try (FileChannel directoryChannel = FileChannel.open(directory, READ)) {
-            directoryChannel.force(true);
-        }
     }
 
     /** Reads or creates the file, and keeps it up to date until the process ends. */
@@ -68,18 +65,25 @@ final class WitnessFile {
         }
     }
 
-    private void writeChanges(boolean isSyncDue) throws IOException {
+    /** Opens the path each time, because a deployment can replace or delete the file while the node runs. */
+    void writeChanges(boolean isSyncDue) throws IOException {
         byte[] content = witness.encodeRecords();
-        if (!Arrays.equals(content, writtenContent)) {
-            for (ByteBuffer buffer = ByteBuffer.wrap(content); buffer.hasRemaining(); ) {
-                channel.write(buffer, buffer.position());
+        try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
+            if (!Arrays.equals(content, Files.readAllBytes(path))) {
+                for (ByteBuffer buffer = ByteBuffer.wrap(content); buffer.hasRemaining(); ) {
+                    channel.write(buffer, buffer.position());
+                }
+                channel.truncate(content.length);
+                hasUnsyncedWrite = true;
             }
-            writtenContent = content;
-            hasUnsyncedWrite = true;
-        }
-        if (isSyncDue && hasUnsyncedWrite) {
-            channel.force(false);
-            hasUnsyncedWrite = false;
+            if (isSyncDue && hasUnsyncedWrite) {
+                channel.force(false);
+                try (FileChannel directory =
+                        FileChannel.open(path.toAbsolutePath().resolveSibling(""), READ)) {
+                    directory.force(true);
+                }
+                hasUnsyncedWrite = false;
+            }
         }
     }
 }
