@@ -68,11 +68,16 @@ public sealed interface RaftMessage {
             long term,
             long nonce,
             boolean isRecovering,
+            boolean isIncomplete,
             long lastTerm,
             long lastIndex,
             long diskEpoch) {
         void writeTo(ByteWriter writer) {
-            writer.writeBoolean(isPreVote).writeVarint(term).writeLong(nonce).writeBoolean(isRecovering);
+            writer.writeBoolean(isPreVote)
+                    .writeVarint(term)
+                    .writeLong(nonce)
+                    .writeBoolean(isRecovering)
+                    .writeBoolean(isIncomplete);
             writer.writeVarint(lastTerm).writeVarint(lastIndex).writeVarint(diskEpoch);
         }
 
@@ -81,6 +86,7 @@ public sealed interface RaftMessage {
                     body.readBoolean(),
                     body.readVarlong(),
                     body.readLong(),
+                    body.readBoolean(),
                     body.readBoolean(),
                     body.readVarlong(),
                     body.readVarlong(),

@@ -3,7 +3,9 @@ package wold.raft.election;
 import static wold.runtime.PeerStatus.NO_NODE;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
@@ -289,6 +291,11 @@ public final class Election {
             startElection();
         } else if (hasWon(ballots)) {
             group.transitionToLeader(ballots);
+        } else if (ballot.isIncomplete() && hasIncompleteQuorum(ballots)) {
+            // These voters are asked again, since one of them may return with its own disk.
+            ballots.entrySet()
+                    .removeIf(entry ->
+                            entry.getKey() != loop.nodeId && entry.getValue().isIncomplete());
         }
     }
 
@@ -300,8 +307,17 @@ public final class Election {
             Ballot ballot = ballots.get(nodeId);
             regularWeight += ballot != null && !ballot.isRecovering() ? configuration.getWeight(nodeId) : 0;
         }
-        return ballots.keySet().containsAll(configuration.voters())
+        return (ballots.keySet().containsAll(configuration.voters()) && !hasIncompleteQuorum(ballots))
                 || (!group.isRecovering() && regularWeight >= configuration.getQuorumWeight());
+    }
+
+    /** A voter's recovery has checked this only for the newest configuration, and this candidate's may be older. */
+    private boolean hasIncompleteQuorum(Map<Integer, Ballot> ballots) {
+        Set<Integer> incompleteIds = ballots.entrySet().stream()
+                .filter(entry -> entry.getValue().isIncomplete())
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+        return group.getConfiguration().canCommitAlone(incompleteIds, loop.placement::getSite);
     }
 
     private Ballot createBallot(boolean isPreVote, long nonce) {
@@ -310,6 +326,7 @@ public final class Election {
                 group.getTerm(),
                 nonce,
                 group.isRecovering(),
+                group.storage.getHardState().isIncomplete(),
                 group.log.getLastTerm(),
                 group.log.getLastIndex(),
                 group.diskFence.getOwnEpoch());
