@@ -8,7 +8,8 @@
   Two passes, as for keys: any plain write fails them.
 - **Fix.** A page ignores undisclosed votes, whose attempts have not taken effect. For the others it waits until their coordinators hold all
   votes, while new votes get no tentative report. It is then evaluated, and takes the pending values of the attempts that commit.
-  A Scan page that reaches the growing end of a shard has the partition's highest possible key as `LastEvaluatedKey`.
+  A Scan page that starts in a shard's last partition and reaches its growing end has the partition's highest possible key as
+  `LastEvaluatedKey`. The fault runner took such a page to cover the rest of the table, and now ends it with the partition.
 - **Failed attempt.** At first the Scan still followed a partition in the middle of a shard, because its short page was read again in rounds.
   A nonempty page of a shard with marks is now returned at once.
 - **Test.** All five cases of `BusyRangeReadTest` fail with the old reader. The three scripts pass.

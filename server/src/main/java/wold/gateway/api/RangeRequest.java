@@ -149,6 +149,17 @@ final class RangeRequest {
         }
     }
 
+    /** A page that lies wholly at the end of a growing partition leaves that partition. Otherwise the scan might never end. */
+    private byte[] createLastEvaluatedKey(Row lastRow, boolean endsPartition) {
+        if (endsPartition && parameters.startKey != null) {
+            byte[] partitionEnd = schema.createLastKeyOfPartition(lastRow.value());
+            if (Arrays.equals(partitionEnd, schema.createLastKeyOfPartition(parameters.startKey))) {
+                return partitionEnd;
+            }
+        }
+        return schema.extractKeyAttributes(lastRow.value());
+    }
+
     private void writePage(JsonGenerator json, KeyRange range, Result.Page page) {
         List<Row> rows = page.rows();
         ReadPlan.FilteredPage filtered =
@@ -166,10 +177,7 @@ final class RangeRequest {
             Json.writeItemMember(
                     json,
                     "LastEvaluatedKey",
-                    page.endsPartition() && scannedCount == rows.size()
-                            ? schema.createLastKeyOfPartition(rows.getLast().value())
-                            : schema.extractKeyAttributes(
-                                    rows.get(scannedCount - 1).value()));
+createLastEvaluatedKey(rows.get(scannedCount - 1), page.endsPartition() && scannedCount == rows.size()));
         }
         if (parameters.capacityDetail.isRequested()) {
             int scannedBytes = rows.stream()
