@@ -125,7 +125,8 @@ final class Replies {
         boolean hasReachedLastPartition = false;
         for (String key : orderedKeys) {
             // LastEvaluatedKey can be the end of a partition, which is no item's key.
-            boolean isInLastPartition = lastKey != null && KeySpace.getPartition(key).equals(KeySpace.getPartition(lastKey));
+            boolean isInLastPartition =
+                    lastKey != null && KeySpace.getPartition(key).equals(KeySpace.getPartition(lastKey));
             if (hasReachedLastPartition && !isInLastPartition) {
                 break;
             }

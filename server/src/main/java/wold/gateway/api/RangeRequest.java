@@ -177,7 +177,8 @@ final class RangeRequest {
             Json.writeItemMember(
                     json,
                     "LastEvaluatedKey",
-createLastEvaluatedKey(rows.get(scannedCount - 1), page.endsPartition() && scannedCount == rows.size()));
+                    createLastEvaluatedKey(
+                            rows.get(scannedCount - 1), page.endsPartition() && scannedCount == rows.size()));
         }
         if (parameters.capacityDetail.isRequested()) {
             int scannedBytes = rows.stream()
