@@ -1,0 +1,22 @@
+# cluster recover discarded intact disks and reused a generation
+
+**Found by.** Model testers: `replication/recover_ignores_stopped_holders`, `leads/recovery_reuses_generation`.
+
+**Symptom.** Shards restarted empty while their holders were only stopped, and a returning holder erased its rows. After two
+recoveries, a disk from between them replaced confirmed items.
+
+**Cause.** The plan required only the desired voters. A removal notice of a later generation erased a replica. The generation came
+only from the surviving disks.
+
+**Fix.** The plan requires every node that can hold replicas, by the newest map or `cluster.json`, and names the replicas that it
+replaces. A replica of an earlier generation becomes obsolete on a removal notice. The command syncs the generation to
+`recovery-generation` in its directory before it sends an order, and exceeds that and the generation of every shard. Both scripts
+pass.
+
+**Attempts and limits.** A generation can still repeat if the operator's directory is rolled back along with every disk and
+witness that knew it.
+
+**Test.** `ResetPlanTest`, `LostDisksTest.replicaFromBeforeAResetKeepsItsLogAlthoughItIsNoLongerAMember`,
+`DisasterRecoveryTest.neitherFoundsTheClusterAgainNorReusesAGenerationAfterAllStateIsLost`.
+
+**Cost.** A recovery also needs the nodes that hold no affected shard.
