@@ -12,3 +12,5 @@
 **Test.** `WoldClientTest.resolvesAKeyWithOneRequestAfterManyConflicts` fails on the old client. Only the script gives the examples 20 conflicts.
 
 **Cost.** That of L27.
+
+**Rerun.** The scripts pass.

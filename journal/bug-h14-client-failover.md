@@ -14,3 +14,5 @@
 `./wold test` now installs what the four examples need.
 
 **Cost.** A request that takes over half of the deadline is resent at another node. `ExamplesClusterTest` takes 100 s on three cores.
+
+**Rerun.** The scripts pass.

@@ -17,3 +17,5 @@ replies once that has committed; a spilled outcome is read and copied. The Java 
 
 **Cost.** Programs that compare the status need an upgrade step. A repeated `CancelTransaction` takes a replication round and a ledger record,
 and is throttled when the ledger or the budget for large outcomes is full.
+
+**Rerun.** The scripts pass. They ran unchanged but concurrently on one cluster, with other proxy ports.

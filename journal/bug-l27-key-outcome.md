@@ -24,3 +24,5 @@ that 0.1.0 and 0.2.0 compute.
 **Cost.** A decline takes a second write and leaves an item. A repeated call is a new transaction instead of a replay, so it can conflict
 with other writers or be throttled. A declined key cannot be tried again. `CancelTransaction` with a token of `deriveToken` no longer stops
 the client. A decline that a released client got has no item, so the new client evaluates that key again.
+
+**Rerun.** The scripts pass. They ran unchanged but concurrently on one cluster, with other proxy ports.

@@ -14,3 +14,5 @@
 The old examples fail the last one at its first fault, a conflict during their set-up.
 
 **Cost.** One read before a permanent error, and one in each repeated run of an example.
+
+**Rerun.** The scripts pass. `clients/paid_key_refused` shared its cluster with the scripts of L27.

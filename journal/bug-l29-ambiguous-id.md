@@ -13,3 +13,5 @@ Only the script covers the locale in `wold`.
 
 **Cost.** `cancel` of a committed id of up to 36 characters needs `--token` or `--idempotency-table` if an idempotency table exists.
 Without either, it leaves a permanent item in every idempotency table.
+
+**Rerun.** The scripts pass.
