@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
  * Timeouts and limits of one loop. No safety rule depends on them, except that a token is forgotten after
  * {@code tokenRetentionMillis}.
  *
- * @param tokenRetentionMillis ten minutes, plus margins for the drift of monotonic clocks and for a request's age
+ * @param tokenRetentionMillis ten minutes, plus margins for the drift of monotonic clocks and for a request's transfer and age
  * @param clientTimeoutMillis how long clients wait for an outcome; under contention or overload, later requests yield
  * @param requestTimeoutMillis how long a gateway carries a request across failovers
  * @param resendMillis the silence after which a message is sent again, although its target has not changed
@@ -27,7 +27,7 @@ public record TransactionSettings(
         long maxRequestBytes) {
 
     public static final TransactionSettings DEFAULT =
-            new TransactionSettings(615_000, 1_000, 2_000, 400, 700, 200, 1L << 30, 48L << 20);
+            new TransactionSettings(635_000, 1_000, 2_000, 400, 700, 200, 1L << 30, 48L << 20);
 
     /** Returns the longest wait for admission. It ends before the gateway sends the request again. */
     public long getMaxQueueNanos() {

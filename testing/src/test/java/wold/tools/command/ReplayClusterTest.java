@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import wold.api.SmallCluster;
@@ -92,6 +93,16 @@ class ReplayClusterTest {
                     .as("a request without an attempt header")
                     .isEqualTo(124);
         }
+    }
+
+    @Test
+    @ExpectedToFail("L35: a resend without an invocation id is identical to a new call")
+    void appliesResendWithoutInvocationIdOnce() {
+        String update = ADD.formatted("unidentified", 1);
+        sendRequest("UpdateItem", update);
+        signingMillis += 1_000;
+        assertThat(sendRequest("UpdateItem", update).at("/Attributes/n/N").asInt())
+                .isEqualTo(1);
     }
 
     @Test

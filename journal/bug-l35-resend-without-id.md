@@ -1,0 +1,15 @@
+# L35: the retry of a client without invocation ids applies a plain write twice
+
+**Found by** the model tester for clients (`clients/cli_v2_resend_applies_twice`). **Open.** The script was not rerun, as nothing changed.
+
+**Symptom.** After a lost response, one `update-item` of AWS CLI 2.9.19, or of Ruby's aws-sdk-core 3.168.1, debits twice.
+
+**Cause.** These clients send no invocation id or attempt number, although the manual listed them without a version.
+
+**Why no node can deduplicate it.** In one execution a response is lost after the node has sent it, and the client retries a second later.
+In another it arrives, and the user repeats the command a second later. The node receives the same requests, but must debit once in the
+first and twice in the second.
+
+**Rejected design.** Refusing plain writes without an id would break every such write of these clients, which both releases accept.
+
+**Change.** The manual names the versions. `ReplayClusterTest.appliesResendWithoutInvocationIdOnce` is expected to fail.
