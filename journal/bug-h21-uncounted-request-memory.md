@@ -19,7 +19,7 @@
 
 **Test.** `ExpandingRequestTest` compares the live heap with the charge, and bounds the allocation for oversized input. Nine of its cases,
 `PagePoolTest.takesOversizedPagesFromTheAllocatorAndReusesThem` and `LargeItemTest.chargesAndBoundsLargeWritesInTheAdmissionQueue` failed
-without the fix. `ExpandingRequestClusterTest` sends expanding requests of every item operation to real nodes of 512 MiB. All five scripts pass.
+without the fix. `ExpandingRequestClusterTest` sends expanding requests of every item operation to real nodes of 512 MiB; without this fix and that of H20, it timed out. All five scripts pass.
 
 **Cost.** The HTTP budget holds a fifth as many large reads and plain writes; a transaction returns the reservation once it is
 submitted. A read with a projection rebuilds its tree for each response. The template cache is a quarter of its size. Each size of oversized

@@ -116,6 +116,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     final Part[] parts;
 
     final int[] operationShards;
+    private final long[] keyLocators;
     private final Consumer<Attempt> check;
     /** The request that started the attempt, until it is answered. */
     @Nullable
@@ -177,6 +178,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         payloadHigh = begin.payload().high();
         payloadLow = begin.payload().low();
         operationShards = begin.operationShards();
+        keyLocators = begin.keyLocators();
         this.startMillis = startMillis;
         voteTimerStartMillis = startMillis;
         this.check = check;
@@ -467,7 +469,9 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
             rejected |= !part.reasons.isEmpty();
         }
         if (rejected) {
-            return new Outcome.Final(new Result.Cancelled(mergeReasons(), -1));
+            var cancelled = new Result.Cancelled(mergeReasons(), -1);
+            // The id of a dropped table may come from an outdated catalog, which must not decide the token.
+            return cancelled.hasDeletedTable() ? new Outcome.Abandoned(getId()) : new Outcome.Final(cancelled);
         }
         return released ? new Outcome.Abandoned(getId()) : Outcome.Final.COMMITTED;
     }
@@ -508,13 +512,15 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
                 : result;
     }
 
-    private List<Reason> mergeReasons() {
+    List<Reason> mergeReasons() {
         List<Reason> reasons = new ArrayList<>();
         int[] nextReasonIndexes = new int[parts.length];
         for (int shard : operationShards) {
             int partIndex = findPartIndex(shard);
             List<Reason> partReasons = parts[partIndex].reasons;
-            reasons.add(partReasons.isEmpty() ? Reason.NONE : partReasons.get(nextReasonIndexes[partIndex]++));
+            Reason reason = partReasons.isEmpty() ? Reason.NONE : partReasons.get(nextReasonIndexes[partIndex]++);
+            boolean keepsLocator = keyLocators.length > 0 && reason.code() != Reason.Code.NONE;
+            reasons.add(keepsLocator ? reason.withKeyLocator(keyLocators[reasons.size()]) : reason);
         }
         return reasons;
     }

@@ -191,7 +191,21 @@ final class AttemptDecider {
             // The token is bound to its payload now, which Refused would deny. The client resends it after a backoff.
             replyToCallers(attempt, new Result.InProgress());
         } else {
+            reportDeletedTable(attempt);
             requestRetries(attempt);
+        }
+    }
+
+    /** Only the caller that started the attempt is known to have the outdated keys. */
+    private void reportDeletedTable(Attempt attempt) {
+        Caller caller = attempt.firstCaller;
+        if (caller == null || !attempt.hasAllDurableVotes()) {
+            return;
+        }
+        var cancelled = new Result.Cancelled(attempt.mergeReasons(), -1);
+        if (cancelled.hasDeletedTable()) {
+            attempt.firstCaller = null;
+            attempt.leader.sendReply(caller, cancelled);
         }
     }
 

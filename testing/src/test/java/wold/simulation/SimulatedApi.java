@@ -1,0 +1,94 @@
+package wold.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static wold.simulation.Scenario.SITE_A;
+import static wold.simulation.Scenario.selectSite;
+
+import java.lang.reflect.Proxy;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import wold.gateway.api.Api;
+import wold.gateway.api.ApiRequest;
+import wold.gateway.http.Response;
+import wold.item.TableDefinition;
+import wold.node.NodeLoop;
+import wold.placement.catalog.Catalog;
+import wold.placement.map.AccessKey;
+
+/** Sends API requests to a simulated cluster. Their JSON has single quotes in place of double quotes. */
+final class SimulatedApi {
+    /** What the gateway takes for the current tables until it refreshes its catalog, as after a pause. */
+    final Map<String, TableDefinition> staleTables = new HashMap<>();
+
+    String invocationId;
+
+    private final SimulatedCluster cluster;
+
+    SimulatedApi(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    JsonNode sendRequest(String operation, String singleQuotedBody) {
+        byte[] body = singleQuotedBody.replace('\'', '"').getBytes(UTF_8);
+        Response response = cluster.awaitResult(
+                () -> "no response to operation=" + operation,
+                callback -> cluster.connectClient(0, selectSite(SITE_A), loop -> {
+                    NodeLoop node = loop.getNodeLoop();
+                    long arrivalMillis =
+                            node.getTransactions().getClusterClock().getMillis();
+                    AccessKey key = node.getCatalog().getAccessKeys().iterator().next();
+                    new Api(node.getContext(), node.getDatabase(), addStaleTables(node.getCatalog()), "wold-1")
+                            .execute(
+                                    "DynamoDB_20120810." + operation,
+                                    key,
+                                    new Request(body, arrivalMillis, invocationId, callback));
+                }));
+        return JsonMapper.shared().readTree(response.body());
+    }
+
+    /** Returns an empty string for a success. */
+    static String getErrorType(JsonNode response) {
+        return response.path("__type").asString("").replaceFirst(".*#", "");
+    }
+
+    private Catalog addStaleTables(Catalog catalog) {
+        return (Catalog) Proxy.newProxyInstance(
+                Catalog.class.getClassLoader(), new Class<?>[] {Catalog.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("refresh")) {
+                        staleTables.clear();
+                    }
+                    return method.getName().equals("getTable") && staleTables.containsKey((String) arguments[0])
+                            ? staleTables.get((String) arguments[0])
+                            : method.invoke(catalog, arguments);
+                });
+    }
+
+    private record Request(byte[] getBody, long getArrivalMillis, String getInvocationId, Consumer<Response> callback)
+            implements ApiRequest {
+        @Override
+        public int getBodyLength() {
+            return getBody.length;
+        }
+
+        @Override
+        public int getFirstAttemptNonce() {
+            return 0;
+        }
+
+        @Override
+        public boolean tryReserve(int byteCount) {
+            return true;
+        }
+
+        @Override
+        public void releaseInput() {}
+
+        @Override
+        public void sendResponse(Response response) {
+            callback.accept(response);
+        }
+    }
+}
