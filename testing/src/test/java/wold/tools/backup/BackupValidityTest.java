@@ -12,6 +12,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -84,6 +86,41 @@ class BackupValidityTest extends BackupTestBase {
         runBackup(directory, worker + 1).requireSuccess();
         client.callCluster("DeleteTable", Map.of("TableName", "deleted"));
         assertThat(runBackup(directory, worker + 0).requireFailure()).contains("table deleted was deleted");
+    }
+
+    @Test
+    void omitsATimeToLiveThatWasEnabledBetweenTwoWorkers() {
+        createTable("points");
+        String worker = "--table points --name points --workers 2 --worker-index ";
+        runBackup(directory, worker + 1).requireSuccess();
+        enableTimeToLive("points");
+        runBackup(directory, worker + 0).requireSuccess();
+        assertThat(TableExport.readExports(directory, List.of())
+                        .getFirst()
+                        .schema()
+                        .timeToLiveAttribute())
+                .isNull();
+    }
+
+    @Test
+    void failsIfATimeToLiveMayBeNewerThanTheSnapshot() throws IOException {
+        createTable("expiring");
+        var isSnapshotRequested = new AtomicBoolean();
+        var isEnabled = new AtomicBoolean();
+        try (var proxy = new InterceptingProxy(client, directory, (operation, _) -> {
+            if (operation.equals("CreateSnapshot")) {
+                isSnapshotRequested.set(true);
+            } else if (isSnapshotRequested.get() && !isEnabled.getAndSet(true)) {
+                enableTimeToLive("expiring");
+            }
+            return Optional.empty();
+        })) {
+            assertThat(runCommand(
+                                    "backup --cluster %s --output %s --table expiring",
+                                    proxy.clusterFile, directory.resolve("backup"))
+                            .requireFailure())
+                    .contains("time to live of table expiring changed");
+        }
     }
 
     @ParameterizedTest
@@ -174,6 +211,16 @@ class BackupValidityTest extends BackupTestBase {
         } finally {
             restore.destroyForcibly().waitFor();
         }
+    }
+
+    private void enableTimeToLive(String tableName) {
+        sendRequest(
+                "UpdateTimeToLive",
+                Map.of(
+                        "TableName",
+                        tableName,
+                        "TimeToLiveSpecification",
+                        Map.of("Enabled", true, "AttributeName", "deadline")));
     }
 
     private void putItem(String tableName, String item) {

@@ -67,6 +67,18 @@ class RestoreInterruptionTest extends BackupTestBase {
     }
 
     @Test
+    void leavesATableThatWasCreatedDuringTheRestoreUnchanged() throws Exception {
+        Path export = writeExport("contested", createItems(300));
+        assertThat(runWithLastBatchDelayed(export, () -> createTable("contested"))
+                        .requireFailure())
+                .contains("contested was created during the restore");
+        assertThat(scanTable("contested")).isEmpty();
+        client.callCluster("DeleteTable", Map.of("TableName", "contested"));
+        runImport(export, "").requireSuccess();
+        assertThat(scanTable("contested")).hasSize(300);
+    }
+
+    @Test
     void backupOmitsAnIncompleteTable() throws Exception {
         Path backup = directory.resolve("backup");
         createTable("complete");

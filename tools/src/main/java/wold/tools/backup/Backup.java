@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -80,7 +79,7 @@ final class Backup {
             // A table that was created just before the snapshot can hold a part of a transaction.
             List<TableSchema> tables = fetchSchemas();
             if (precedesSnapshot) {
-                requireNoNewRestore(earlierTables, tables);
+                requireKnownState(earlierTables, tables);
             }
             directory.createDirectories(tables);
             log.printf("Created snapshot %s of %d tables.%n", name, tables.size())
@@ -140,14 +139,19 @@ final class Backup {
         return tables;
     }
 
-    /** The snapshot may have a part of the items of a table that a restore published between the two listings. */
-    private void requireNoNewRestore(List<TableSchema> earlierTables, List<TableSchema> tables) {
-        Set<String> earlierIds =
-                earlierTables.stream().map(TableSchema::formatId).collect(Collectors.toSet());
+    /** The catalog is not in the snapshot, so a change between the two listings may precede or follow it. */
+    private void requireKnownState(List<TableSchema> earlierTables, List<TableSchema> tables) {
+        Map<String, TableSchema> earlierById =
+                earlierTables.stream().collect(Collectors.toMap(TableSchema::formatId, table -> table));
         for (TableSchema table : tables) {
-            if (!earlierIds.contains(table.formatId()) && table.isRestored(cluster)) {
+            TableSchema earlier = earlierById.get(table.formatId());
+            if (earlier == null && table.isRestored(cluster)) {
                 throw new CommandException(
                         "table " + table.name() + " was restored while the snapshot was being created; start again");
+            }
+            if (!Objects.equals(table.timeToLiveAttribute(), earlier == null ? null : earlier.timeToLiveAttribute())) {
+                throw new CommandException("the time to live of table " + table.name()
+                        + " changed while the snapshot was being created; start again");
             }
         }
     }

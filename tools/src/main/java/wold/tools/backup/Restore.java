@@ -94,6 +94,13 @@ final class Restore {
                 cluster.sendRequest("PublishTables", Map.of("Tables", publications), cluster.getNodes());
         // An earlier copy of the request, or a concurrent run, may have published them.
         if (!response.isSuccess() && !fetchPublicationId(targets).equals(publicationId)) {
+            for (Target target : targets) {
+                if (target.state().fetchTarget().isPresent()) {
+                    throw new CommandException(
+                            "table %s was created during the restore, and is unchanged; delete it and repeat the command, or give up by deleting the tables whose names start with %s"
+                                    .formatted(target.name(), RestoreTables.getStateName(target.name())));
+                }
+            }
             throw new CommandException("cannot publish " + formatNames(targets) + ": " + response.describeError());
         }
     }
