@@ -1,59 +1,53 @@
 package wold.ledger;
 
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.IntFunction;
-import org.agrona.collections.LongArrayList;
 
-/** Off-heap pages for the ledgers of one loop, which are reused. */
+/** Off-heap pages for the ledgers of one loop, which are taken from and returned to the node's {@link LedgerMemory}. */
 public final class LedgerPagePool {
     static final int PAGE_BYTES = 8192;
-    private static final int MAX_SLAB_PAGES = 1024;
 
     /** The number of ledgers that hold a second index while they fill it. */
     int rebuildCount;
 
+    private final LedgerMemory nodeMemory;
     private final IntFunction<MemorySegment> allocator;
-    /** Keeps the memory from being collected. */
-    private final List<MemorySegment> slabs = new ArrayList<>();
+    private long usedBytes;
 
-    private final LongArrayList freeAddresses = new LongArrayList();
-    private long pageCount;
-    private long spilledBytes;
-
-    /** {@code allocator} must return native memory. */
-    public LedgerPagePool(IntFunction<MemorySegment> allocator) {
+    /** {@code allocator} must return native memory that is valid until every loop has stopped. */
+    public LedgerPagePool(LedgerMemory nodeMemory, IntFunction<MemorySegment> allocator) {
+        this.nodeMemory = nodeMemory;
         this.allocator = allocator;
     }
 
-    /** Returns the size of the outcomes that the loop's ledgers keep on disk instead of in pages. */
+    /** Returns the size of the outcomes that the node's ledgers keep on disk instead of in pages. */
     public long getSpilledBytes() {
-        return spilledBytes;
+        return nodeMemory.spilledBytes.get();
     }
 
     void addSpilledBytes(long byteCount) {
-        spilledBytes += byteCount;
+        if (byteCount != 0) {
+            nodeMemory.spilledBytes.addAndGet(byteCount);
+        }
     }
 
+    /** Returns the size of this loop's pages. */
     public long getUsedBytes() {
-        return (pageCount - freeAddresses.size()) * PAGE_BYTES;
+        return usedBytes;
+    }
+
+    public long getNodeUsedBytes() {
+        return nodeMemory.usedBytes.get();
     }
 
     /** Returns the address of a page with arbitrary content. */
     long allocatePage() {
-        if (freeAddresses.isEmpty()) {
-            int slabPages = Math.clamp(pageCount, 2, MAX_SLAB_PAGES);
-            slabs.add(allocator.apply(slabPages * PAGE_BYTES));
-            pageCount += slabPages;
-            for (int page = slabPages - 1; page >= 0; page--) {
-                freeAddresses.addLong(slabs.getLast().address() + (long) page * PAGE_BYTES);
-            }
-        }
-        return freeAddresses.popLong();
+        usedBytes += PAGE_BYTES;
+        return nodeMemory.allocatePage(allocator);
     }
 
     void freePage(long address) {
-        freeAddresses.addLong(address);
+        usedBytes -= PAGE_BYTES;
+        nodeMemory.freePage(address);
     }
 }

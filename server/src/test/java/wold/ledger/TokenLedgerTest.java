@@ -27,7 +27,7 @@ class TokenLedgerTest {
     private record Expected(Digest payload, byte[] outcome, long decisionMillis) {}
 
     private final LedgerPagePool pool =
-            new LedgerPagePool(byteCount -> Arena.ofAuto().allocate(byteCount));
+            new LedgerPagePool(new LedgerMemory(), byteCount -> Arena.ofAuto().allocate(byteCount));
     private final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     private TokenLedger ledger = createLedger();
 

@@ -77,8 +77,7 @@ final class NodeFactory {
                 defaults.raft().withMaxLogBytes(resources.getRaftLogBytes() / resources.loopCount()),
                 defaults.transaction()
                         .withClientTimeoutMillis(config.cluster().clientTimeoutMillis())
-                        .withMemoryLimits(
-                                resources.getLedgerBytes() / resources.loopCount(), resources.getRequestBytes()),
+                        .withMemoryLimits(resources.getLedgerBytes(), resources.getRequestBytes()),
                 defaults.placement()
                         .withPolicies(
                                 SECONDS.toNanos(config.cluster().replacementDelaySeconds()),

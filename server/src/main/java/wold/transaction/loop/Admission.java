@@ -55,7 +55,7 @@ public final class Admission {
             return new Result.Refused(Result.Cause.STALE);
         }
         Refusal refusal = services.policy.checkStorage(
-                storage.getPressure(), services.ledgerPages.getUsedBytes(), services.settings.maxLedgerBytes());
+                storage.getPressure(), services.ledgerPages.getNodeUsedBytes(), services.settings.maxLedgerBytes());
         return refusal == null ? null : createResult(refusal);
     }
 

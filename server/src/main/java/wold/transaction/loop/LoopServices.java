@@ -65,7 +65,7 @@ public final class LoopServices {
             ClusterClock clusterClock,
             TransactionSettings settings) {
         this.watermarks = watermarks;
-        ledgerPages = new LedgerPagePool(storage::allocateMemory);
+        ledgerPages = new LedgerPagePool(nodeMemory.getLedgerMemory(), storage::allocateMemory);
         memory = nodeMemory.createView();
         this.context = context;
         this.router = router;

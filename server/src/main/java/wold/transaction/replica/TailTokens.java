@@ -97,7 +97,7 @@ public final class TailTokens {
         return ((Outcome.Final) Outcome.decode(outcome)).result();
     }
 
-    /** Returns whether an outcome may include {@code item}. Tokens spread evenly, so this loop's ledgers are typical. */
+    /** Returns whether an outcome may include {@code item}. */
     public static boolean canRecordItem(LoopServices services, byte @Nullable [] item) {
         return item == null
                 || item.length <= TokenLedger.MAX_INLINE_BYTES

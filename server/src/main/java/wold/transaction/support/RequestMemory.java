@@ -1,5 +1,6 @@
 package wold.transaction.support;
 
+import wold.ledger.LedgerMemory;
 import wold.runtime.ByteBudget;
 import wold.runtime.ShardStore;
 
@@ -23,6 +24,7 @@ public final class RequestMemory {
     private final ByteBudget finalVotes;
     private final ByteBudget smallReads;
     private final ByteBudget largeReads;
+    private final LedgerMemory ledgerMemory;
 
     /** Writes get the smaller part of {@code maxBytes}: the logs and the applied votes hold three more copies of each. */
     public RequestMemory(long maxBytes) {
@@ -33,6 +35,7 @@ public final class RequestMemory {
         finalVotes = new ByteBudget(maxBytes / 8);
         smallReads = new ByteBudget(maxBytes / 4);
         largeReads = new ByteBudget(maxBytes / 8 * 3);
+        ledgerMemory = new LedgerMemory();
     }
 
     private RequestMemory(RequestMemory source) {
@@ -43,11 +46,17 @@ public final class RequestMemory {
         finalVotes = source.finalVotes.createView();
         smallReads = source.smallReads.createView();
         largeReads = source.largeReads.createView();
+        ledgerMemory = source.ledgerMemory;
     }
 
     /** Returns a view of the same budgets for another loop. */
     public RequestMemory createView() {
         return new RequestMemory(this);
+    }
+
+    /** Returns the node's memory for the outcomes of requests, which is additional to {@code maxBytes}. */
+    public LedgerMemory getLedgerMemory() {
+        return ledgerMemory;
     }
 
     public int getSmallWriteBytes() {
