@@ -206,6 +206,11 @@ public final class AdmissionPolicy {
         return refuseIf(reads.isExhausted(), Refusal.READ_MEMORY);
     }
 
+    /** Refuses a read whose first pass a leader has evicted, because too many reads were between their passes. */
+    public Refusal refuseEvictedRead() {
+        return countRefusal(Refusal.READ_MEMORY);
+    }
+
     /** Checks a resent token whose outcome must be read from the disk. */
     public @Nullable Refusal checkOutcomeRead(int loadingBytes) {
         return refuseIf(loadingBytes >= MAX_LOADING_OUTCOME_BYTES, Refusal.READ_MEMORY);

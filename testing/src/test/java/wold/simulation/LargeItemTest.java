@@ -124,6 +124,46 @@ class LargeItemTest {
     }
 
     @Test
+    void excludesReplacedValuesFromTheReadLimit() {
+        List<Integer> ids = listIds(36, SHARD_COUNT).stream()
+                .filter(id -> KeyLayout.getShard(encodeKey(id), SHARD_COUNT) == Scenario.REMOTE_SHARD)
+                .collect(Collectors.toCollection(ArrayList::new));
+        commitTransaction(ids.subList(0, 6).stream().map(this::createPut).toList());
+        scenario.simulation.waitUntilQuiescent();
+        List<Operation> move =
+                new ArrayList<>(ids.subList(6, 12).stream().map(this::createPut).toList());
+        ids.subList(0, 6)
+                .forEach(id -> move.add(compileAction(WriteAction.createDelete(Items.encode(Map.of("id", id))))));
+        scenario.scheduler.scheduleTask(Scheduler.SECOND, scenario.dropMessages(Scenario.RESOLVE));
+        assertThat(commitTransaction(move)).isInstanceOf(Result.Committed.class);
+        ids.addAll(listIds(1, 1));
+
+        assertThat(readItems(ids, false)).isInstanceOfSatisfying(Result.Items.class, result -> {
+            assertThat(result.items().subList(0, 6)).containsOnlyNulls();
+            assertThat(result.items().subList(6, 12)).doesNotContainNull();
+        });
+    }
+
+    @Test
+    void commitsPipelinedUpdatesThatEachEnlargeTheItem() {
+        schema = createSchema(scenario.createPipelinedTable().id());
+        int id = listIds(SHARD_COUNT, SHARD_COUNT).getLast();
+        commitTransaction(List.of(
+                compileAction(WriteAction.createPut(Items.encode(Map.of("id", id, "padding", new byte[9_000]))))));
+        BiConsumer<Database, Consumer<Result>> enlarge = (database, answer) -> {
+            Digest token = createToken();
+            WriteAction update = WriteAction.createUpdate(Items.encode(Map.of("id", id)))
+                    .setUpdate("SET attribute" + lastTokenIndex + " = :one")
+                    .setValues(Items.encode(Map.of(":one", 1)));
+            database.writeTransaction(token, token, List.of(compileAction(update)), answer);
+        };
+        assertThat(runBurst(8, enlarge).resultTypes()).contains(Result.Cancelled.class);
+        scenario.cluster.network.inSiteDelayNanos = 10 * Scheduler.MILLISECOND;
+
+        assertThat(runBurst(200, enlarge).resultTypes()).containsOnly(Result.Committed.class);
+    }
+
+    @Test
     void throttlesLargeUpdatesBeyondTheirBudget() {
 
         List<Operation> updates =

@@ -27,6 +27,8 @@ public final class Failures {
 
     private static final Response NO_MAJORITY =
             ApiError.UNAVAILABLE.toResponse(NOT_STARTED + "this node cannot reach a majority of the sites");
+    private static final Response TIMEOUT = ApiError.UNAVAILABLE.toResponse(
+            "This request had no effect: it timed out while waiting for a shard's leader or a pending write");
     private static final List<Response> REFUSALS =
             Arrays.stream(Refusal.values()).map(Failures::createResponse).toList();
     public static final Response STALE =
@@ -56,7 +58,7 @@ public final class Failures {
                 switch (cause) {
                     case CAPACITY -> describeRefusal(Objects.requireNonNull(refusal));
                     case NO_MAJORITY -> NO_MAJORITY;
-
+                    case TIMEOUT -> TIMEOUT;
                     case STALE, OLD_MAP -> STALE;
                     case TABLE_DELETED -> TABLE_DELETED;
                     case TOO_LARGE -> ApiError.VALIDATION.toResponse(RequestMemory.TRANSACTION_TOO_LARGE);

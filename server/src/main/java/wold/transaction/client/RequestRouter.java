@@ -415,9 +415,9 @@ public final class RequestRouter {
         }
     }
 
-    private static Result createTimeoutResult(PendingRequest pending) {
+    private Result createTimeoutResult(PendingRequest pending) {
         if (!isWrite(pending.request) || !(pending.outstanding || pending.mayHaveStarted)) {
-            return new Result.Refused(Result.Cause.NO_MAJORITY);
+            return new Result.Refused(router.canReachMajority() ? Result.Cause.TIMEOUT : Result.Cause.NO_MAJORITY);
         }
         return pending.request instanceof Request.Submit || pending.request instanceof Request.Revoke
                 ? new Result.InProgress()

@@ -28,6 +28,12 @@ public final class ContentionTracker {
     private static final int REPORTED_KEY_COUNT = 10;
     /** A writer that finds the schedule full returns after this long, plus a random delay of the same range. */
     private static final int OVERFLOW_MILLIS = 1_000;
+    /** Bounds the retry delays that follow from the hold times of a lasting fault. */
+    private static final int MAX_DELAY_MILLIS = 4_000;
+
+    /** The shortest expected round trip between sites. */
+    private static final int DEFAULT_HOLD_MILLIS = 40;
+
     /** Fewer conflicts happen by chance, and a deferral would only delay the item's next writers. */
     private static final int MIN_HOT_CONFLICT_COUNT = 3;
 
@@ -87,7 +93,18 @@ public final class ContentionTracker {
 
     /** A committing attempt has held its marks, {@code hotItem} among them, from {@code markNanos} until now. */
     public void recordHold(@Nullable Contention hotItem, long markNanos) {
-        (hotItem == null ? ordinaryHold : hotItem.hold).recordHold(clock.getNanos() - markNanos);
+        (hotItem == null ? ordinaryHold : hotItem.hold).recordHold(markNanos, clock.getNanos());
+    }
+
+    /** Returns for how long committing attempts usually hold items that are not hot. */
+    public double computeHoldMillis() {
+        return ordinaryHold.isEmpty()
+                ? DEFAULT_HOLD_MILLIS
+                : ordinaryHold.computeHold().meanMillis();
+    }
+
+    public boolean hasRetrySlots(Contention hotItem) {
+        return hotItem.schedule.countSlotsAfter(clock.getNanos() / 1e6) > 0;
     }
 
     /**
@@ -162,7 +179,8 @@ public final class ContentionTracker {
                 plannedMillis);
         return Double.isNaN(slotMillis)
                 ? OVERFLOW_MILLIS + random.nextInt(OVERFLOW_MILLIS)
-                : (int) Math.max(1, Math.round(slotMillis - plannedMillis - (nowMillis - deferralMillis)));
+                : Math.clamp(
+                        Math.round(slotMillis - plannedMillis - (nowMillis - deferralMillis)), 1, MAX_DELAY_MILLIS);
     }
 
     /**
@@ -173,10 +191,10 @@ public final class ContentionTracker {
         Contention contention = recordConflicts(key, 1);
         Hold hold = computeHold(contention);
         double ageMillis = (clock.getNanos() - markNanos) / 1e6;
-        return (int) Math.max(1, Math.round(hold.meanMillis() + 2 * hold.jitterMillis() - ageMillis));
+        return Math.clamp(Math.round(hold.meanMillis() + 2 * hold.jitterMillis() - ageMillis), 1, MAX_DELAY_MILLIS);
     }
 
-    /** Overlapping shared marks could starve a writer, so its rejection reserves the item until its retry is due. */
+    /** Successive shared marks could starve a writer, so its rejection reserves the item until its retry is due. */
     public void reserveForWriter(ItemKey key, int retryLatencyMillis) {
         Contention contention = recordConflicts(key, MIN_HOT_CONFLICT_COUNT);
         // A check beside a last agent holds its mark for two round trips.

@@ -19,9 +19,14 @@ final class HoldEstimate {
 
     private final long[] holdsNanos = new long[SAMPLE_COUNT];
     private long holdCount;
+    private long lastEndNanos = Long.MIN_VALUE;
 
-    void recordHold(long holdNanos) {
-        holdsNanos[(int) (holdCount++ % SAMPLE_COUNT)] = holdNanos;
+    /** Ignores a hold that overlaps the last sample, because one stall lengthens all concurrent holds. */
+    void recordHold(long startNanos, long endNanos) {
+        if (startNanos >= lastEndNanos) {
+            lastEndNanos = endNanos;
+            holdsNanos[(int) (holdCount++ % SAMPLE_COUNT)] = endNanos - startNanos;
+        }
     }
 
     boolean isEmpty() {

@@ -1,6 +1,8 @@
 package wold.transaction.coordinator;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
@@ -24,6 +26,10 @@ import wold.transaction.replica.ShardState;
 public final class Coordinator {
     private static final int FIRST_CHECK_MILLIS = 100;
     private static final int UNDECIDED_CHECK_MILLIS = 30;
+    private static final int MAX_VOTE_TIMEOUT_MILLIS = 90_000;
+
+    /** A Prepare is not repeated while a link of this rate would still be carrying it. */
+    private static final int SLOW_LINK_BYTES_PER_MILLISECOND = 512;
 
     private final LoopServices services;
     private final AttemptTable attempts;
@@ -32,6 +38,9 @@ public final class Coordinator {
     private final AttemptFinisher finisher;
     private final AttemptInspector inspector;
     private final Consumer<Attempt> check = this::checkAttempt;
+
+    /** The vote timeout for the successor of each recent attempt that timed out and was not its token's first. */
+    private final Map<Position, Integer> nextTimeoutMillisByAttempt = new HashMap<>();
 
     public Coordinator(LoopServices services) {
         this.services = services;
@@ -196,12 +205,14 @@ public final class Coordinator {
             return;
         }
         if (attempt.mayTimeOut() && hasTimedOut(attempt)) {
+            extendNextTimeout(attempt);
             decider.handleTimeout(attempt);
             return;
         }
         for (Part part : attempt.parts) {
             if (!part.voteDurable
                     && !attempt.isPrepareWithheld(part)
+                    && !mayBeInTransit(attempt, part)
                     && services.resends.isResendDue(
                             part.shard, part.lastTargetId, attempt.startMillis, part.lastSendMillis)) {
                 sendToPart(attempt, part);
@@ -218,8 +229,29 @@ public final class Coordinator {
         long waitMillis = services.timers.getNowMillis() - attempt.voteTimerStartMillis;
         return attempt.abandonedAttempt == null
                 ? waitMillis > services.settings.voteTimeoutMillis()
-                : waitMillis > 4L * services.settings.voteTimeoutMillis()
+                : waitMillis > getLaterTimeoutMillis(attempt)
                         && attempt.listVoteIds().size() < attempt.parts.length;
+    }
+
+    private int getLaterTimeoutMillis(Attempt attempt) {
+        return nextTimeoutMillisByAttempt.getOrDefault(
+                attempt.abandonedAttempt, 4 * services.settings.voteTimeoutMillis());
+    }
+
+    private void extendNextTimeout(Attempt attempt) {
+        if (attempt.abandonedAttempt != null) {
+            Position id = attempt.getId();
+            nextTimeoutMillisByAttempt.put(id, Math.min(2 * getLaterTimeoutMillis(attempt), MAX_VOTE_TIMEOUT_MILLIS));
+            services.timers.scheduleTask(2 * MAX_VOTE_TIMEOUT_MILLIS, () -> nextTimeoutMillisByAttempt.remove(id));
+        }
+    }
+
+    /** Returns whether a copy of a large Prepare would only queue behind the last one. */
+    private boolean mayBeInTransit(Attempt attempt, Part part) {
+        long carriedBytes = (services.timers.getNowMillis() - part.lastSendMillis) * SLOW_LINK_BYTES_PER_MILLISECOND;
+        return attempt.operations != null
+                && !services.resends.isMisrouted(part.shard, part.lastTargetId, part.lastSendMillis)
+                && carriedBytes < attempt.operations.getByteCount() / attempt.parts.length;
     }
 
     /** Sends the message whose answer the undecided attempt waits for. */

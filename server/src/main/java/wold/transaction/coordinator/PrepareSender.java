@@ -5,6 +5,7 @@ import wold.transaction.coordinator.Attempt.Part;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.OperationList;
+import wold.transaction.support.RequestMemory;
 
 /**
  * Decides when each participant gets which Prepare. Without hot items, all get theirs at once. Participants with hot
@@ -169,6 +170,9 @@ final class PrepareSender {
         boolean mustVote = attempt.isReleased()
                 || part.delegationDeclined
                 || (agent != null && isAgent && agent.finalPrepareCount == 0);
+        Message.Delegation delegation = agent != null && isAgent && agent.finalPrepareCount > 0
+                ? new Message.Delegation(agent.requestPosition, attempt.getEpoch())
+                : null;
         part.sendMessage(
                 services,
                 new Message.Prepare(
@@ -178,13 +182,17 @@ final class PrepareSender {
                         attempt.isReleased(),
                         attempt.reportsTentative || part.hot,
                         part.voteIndex != 0,
+                        attempt.firstCaller != null && attempt.leader.canUseNotice(attempt.firstCaller),
                         attempt.retryLatencyMillis,
                         (int) attempt.getPayload().low(),
                         mustVote ? Message.Prepare.Kind.MUST_VOTE : kind,
                         deferralMicros,
-                        part.allowedBytes,
-                        agent != null && isAgent && agent.finalPrepareCount > 0
-                                ? new Message.Delegation(agent.requestPosition, attempt.getEpoch())
-                                : null));
+                        delegation == null ? part.allowedBytes : getFinalAllowance(attempt, part),
+                        delegation));
+    }
+
+    /** The other votes are cast, so the last agent's items, which can grow with each commit, get the rest of the limit. */
+    private static int getFinalAllowance(Attempt attempt, Part part) {
+        return part.allowedBytes + (int) Math.max(0, RequestMemory.MAX_TRANSACTION_BYTES - attempt.sumAllowedBytes());
     }
 }

@@ -3,6 +3,8 @@ package wold.transaction.participant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WritePrograms;
 import wold.transaction.loop.LoopServices;
@@ -16,7 +18,8 @@ import wold.transaction.protocol.Request;
  * The selections of multi-shard reads between their two passes, on one leader in one term. A selection that is
  * missing, because it was written, expired or evicted, fails its second pass.
  *
- * <p>A last agent's installs would fail every round of a read, so final Prepares wait here for its second pass.
+ * <p>A last agent's installs would fail every round of a read, so final Prepares wait here for its second pass. So do
+ * plain writes, once a read of keys has failed several rounds.
  */
 public final class CollectedReads {
     private static final int MAX_READ_COUNT = 1024;
@@ -62,14 +65,17 @@ public final class CollectedReads {
         }
     }
 
-    private record PostponedPrepare(Message.Prepare prepare, long deadlineMillis, Runnable resume) {}
+    private record PostponedWrite(BooleanSupplier wouldFailRead, long deadlineMillis, Runnable resume) {}
 
     private final LoopServices services;
-    private final ArrayDeque<PostponedPrepare> postponedPrepares = new ArrayDeque<>();
+    private final ArrayDeque<PostponedWrite> postponedPrepares = new ArrayDeque<>();
+    private final ArrayDeque<PostponedWrite> postponedPlainWrites = new ArrayDeque<>();
     private final List<CollectedRead> reads = new ArrayList<>();
 
     /** The pages that are waiting for the votes of their marks' attempts. */
     private final List<Request.Range> waitingRanges = new ArrayList<>();
+
+    private long highestEvictedIndex = -1;
 
     public CollectedReads(LoopServices services) {
         this.services = services;
@@ -78,7 +84,7 @@ public final class CollectedReads {
     public void addRead(CollectedRead read) {
         read.collectedMillis = services.timers.getNowMillis();
         if (reads.size() == MAX_READ_COUNT) {
-            reads.removeFirst();
+            highestEvictedIndex = reads.removeFirst().position.index();
         }
         reads.add(read);
     }
@@ -92,6 +98,11 @@ public final class CollectedReads {
             }
         }
         return null;
+    }
+
+    /** Returns whether a first pass at {@code position} can be missing although nothing has written its selection. */
+    public boolean mayHaveEvicted(Position position) {
+        return position.index() <= highestEvictedIndex;
     }
 
     public void removeRead(long readId) {
@@ -151,37 +162,60 @@ public final class CollectedReads {
 
     /** Returns whether evaluating {@code finalPrepare} now could fail a read whose second pass is expected soon. */
     public boolean wouldFailRead(Message.Prepare finalPrepare) {
+        return expectsSecondPass(read -> read.isFailedBy(finalPrepare));
+    }
+
+    /** Like {@link #wouldFailRead}, for a plain write of {@code key} and the reads that have failed several rounds. */
+    boolean wouldFailRepeatedRead(byte[] key) {
+        return expectsSecondPass(read -> read.omitsReports && read.selection.coversKey(key));
+    }
+
+    private boolean expectsSecondPass(Predicate<CollectedRead> filter) {
         long oldestMillis = services.timers.getNowMillis() - services.settings.markWaitMillis();
         for (CollectedRead read : reads) {
-            if (!read.validated && read.collectedMillis >= oldestMillis && read.isFailedBy(finalPrepare)) {
+            if (!read.validated && read.collectedMillis >= oldestMillis && filter.test(read)) {
                 return true;
             }
         }
         return false;
     }
 
-    /**
-     * Runs {@code resume} when no read would fail, or at the next multiple of half of {@code markWaitMillis} in cluster
-     * time. All shards thus fail their reads at the same moment, and a round between two such moments succeeds.
-     */
     public void postponePrepare(Message.Prepare finalPrepare, Runnable resume) {
-        int periodMillis = services.settings.markWaitMillis() / 2;
-        long clusterMillis = services.timers.getNowMillis() + services.clusterClock.getOffsetMillis();
-        int maxDelayMillis = periodMillis - Math.floorMod(clusterMillis, periodMillis);
-        long deadlineMillis = services.timers.getNowMillis() + maxDelayMillis;
-        postponedPrepares.add(new PostponedPrepare(finalPrepare, deadlineMillis, resume));
-        // The timer can run a few milliseconds before deadlineMillis.
-        services.timers.scheduleTask(maxDelayMillis, () -> resumePrepares(deadlineMillis));
+        postponeWrite(
+                postponedPrepares, services.settings.markWaitMillis() / 2, () -> wouldFailRead(finalPrepare), resume);
     }
 
-    /** Resumes, in arrival order, the Prepares that would fail no read or whose deadline is at most {@code dueMillis}. */
-    public void resumePrepares(long dueMillis) {
-        while (!postponedPrepares.isEmpty()) {
-            PostponedPrepare first = postponedPrepares.getFirst();
-            if (dueMillis < first.deadlineMillis && wouldFailRead(first.prepare)) {
+    void postponePlainWrite(byte[] key, Runnable resume) {
+        postponeWrite(
+                postponedPlainWrites, services.settings.markWaitMillis(), () -> wouldFailRepeatedRead(key), resume);
+    }
+
+    /**
+     * Runs {@code resume} when no read would fail, or at the next multiple of {@code periodMillis} in cluster
+     * time. All shards thus fail their reads at the same moment, and a round between two such moments succeeds.
+     */
+    private void postponeWrite(
+            ArrayDeque<PostponedWrite> queue, int periodMillis, BooleanSupplier wouldFailRead, Runnable resume) {
+        int maxDelayMillis = periodMillis - Math.floorMod(services.getClusterMillis(), periodMillis);
+        long deadlineMillis = services.timers.getNowMillis() + maxDelayMillis;
+        queue.add(new PostponedWrite(wouldFailRead, deadlineMillis, resume));
+        // The timer can run a few milliseconds before deadlineMillis.
+        services.timers.scheduleTask(maxDelayMillis, () -> resumeQueue(queue, deadlineMillis));
+    }
+
+    /** Resumes, in arrival order, the writes that would fail no read or whose deadline is at most {@code dueMillis}. */
+    public void resumeWrites(long dueMillis) {
+        resumeQueue(postponedPrepares, dueMillis);
+        resumeQueue(postponedPlainWrites, dueMillis);
+    }
+
+    private static void resumeQueue(ArrayDeque<PostponedWrite> queue, long dueMillis) {
+        while (!queue.isEmpty()) {
+            PostponedWrite first = queue.getFirst();
+            if (dueMillis < first.deadlineMillis && first.wouldFailRead.getAsBoolean()) {
                 return;
             }
-            postponedPrepares.remove().resume.run();
+            queue.remove().resume.run();
         }
     }
 

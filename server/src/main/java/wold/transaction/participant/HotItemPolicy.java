@@ -135,7 +135,7 @@ final class HotItemPolicy {
         boolean needsSlot = !services.conflictModes.isPipelined(operation.key());
         if (!needsSlot && WritePrograms.isWrite(operation.program())) {
             needsSlot = writer.marksPipelinedItems;
-            if (items.hasOverlappingSharedMarks(leader, operation.key())) {
+            if (items.hasSharedMark(leader, operation.key())) {
                 services.contention.reserveForWriter(key, writer.retryLatencyMillis);
                 services.reachFaultPoint("participant.afterReservation");
             }

@@ -21,7 +21,6 @@ final class ItemMarks {
     // A key's value has the partition hash in its low half, then the index of the change in its mark, and these flags.
     private static final long EXCLUSIVE_FLAG = 1L << 48;
     private static final long SHARED_FLAG = 1L << 49;
-    private static final long OVERLAPS_FLAG = 1L << 50;
 
     /**
      * An item with an exclusive mark, an unapplied write, or both.
@@ -45,7 +44,6 @@ final class ItemMarks {
         marks.addKey(
                 isShared ? hash ^ SHARED_HASH_BIT : hash,
                 (isShared ? SHARED_FLAG : EXCLUSIVE_FLAG)
-                        | (hasSharedMark ? OVERLAPS_FLAG : 0)
                         | (long) changeIndex << Integer.SIZE
                         | Integer.toUnsignedLong((int) KeyLayout.getPrefix(change.key())));
     }
@@ -77,11 +75,6 @@ final class ItemMarks {
             }
         }
         return null;
-    }
-
-    /** Returns whether several checks have been pending at once, so that the item may never become free by itself. */
-    static boolean hasOverlappingSharedMarks(SweepList<Mark> marks, byte[] key, int hash) {
-        return findSharedMark(marks, key, hash) != null && (marks.getKeyValue() & OVERLAPS_FLAG) != 0;
     }
 
     /** Returns the items of {@code range} that a read cannot take from the store alone. */

@@ -14,6 +14,7 @@ import wold.transaction.protocol.Command;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Outcome;
+import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
@@ -31,6 +32,7 @@ public final class PlainWriter {
     private final TailItems items;
     private final TailTokens tokens;
     private final HotItemPolicy hotItems;
+    private final ResolutionWaits resolutionWaits;
     private final WriteEvaluator evaluator = new WriteEvaluator();
 
     public PlainWriter(LoopServices services, TailItems items, TailTokens tokens) {
@@ -39,9 +41,29 @@ public final class PlainWriter {
         this.items = items;
         this.tokens = tokens;
         hotItems = new HotItemPolicy(services, items);
+        resolutionWaits = new ResolutionWaits(services, items);
     }
 
     public void handleWrite(ShardLeader leader, Caller caller, Request.Write write) {
+        CollectedReads reads = leader.collectedReads;
+        if (reads == null || !reads.wouldFailRepeatedRead(write.operation().key())) {
+            evaluateWrite(leader, caller, write);
+            return;
+        }
+        int requestBytes = PayloadSizes.getOperationBytes(List.of(write.operation()));
+        if (services.admission.checkWriteMemory(requestBytes) != null) {
+            // Only a write that the ledger lacks may be refused.
+            evaluateWrite(leader, caller, write);
+            return;
+        }
+        services.memory.reserveWrite(requestBytes);
+        reads.postponePlainWrite(write.operation().key(), () -> {
+            services.memory.releaseWrite(requestBytes);
+            resumeWrite(leader, caller, write);
+        });
+    }
+
+    private void evaluateWrite(ShardLeader leader, Caller caller, Request.Write write) {
         Operation operation = write.operation();
         WriteId id = write.requestId();
         Digest payload = id == null ? TailTokens.NO_PAYLOAD : computePayload(operation);
@@ -96,8 +118,13 @@ public final class PlainWriter {
                     leader,
                     List.of(operation.key()),
                     operation.program().length,
-                    () -> handleWrite(leader, caller, write));
-        } else if (!refuseWithoutMemory(leader, caller, operation.key().length + effect.getItemBytes())) {
+                    () -> evaluateWrite(leader, caller, write));
+            return;
+        }
+        boolean isWaiting = effect.reason().code() == Reason.Code.CONFLICT
+                && resolutionWaits.awaitResolution(
+                        leader, List.of(operation), () -> resumeWrite(leader, caller, write));
+        if (!isWaiting && !refuseWithoutMemory(leader, caller, operation.key().length + effect.getItemBytes())) {
             appendWrite(leader, caller, write, freeKey, payload, effect);
         }
     }
@@ -129,7 +156,7 @@ public final class PlainWriter {
 
     private void resumeWrite(ShardLeader leader, Caller caller, Request.Write write) {
         if (leader.isServing()) {
-            handleWrite(leader, caller, write);
+            evaluateWrite(leader, caller, write);
         } else {
             leader.requestRetry(caller, false);
         }

@@ -86,8 +86,8 @@ public final class TailItems {
         return findConflictingMark(leader, operation, hash, ItemMarks.findItem(leader.marks, operation.key(), hash));
     }
 
-    boolean hasOverlappingSharedMarks(ShardLeader leader, byte[] key) {
-        return ItemMarks.hasOverlappingSharedMarks(leader.marks, key, hashKey(key));
+    boolean hasSharedMark(ShardLeader leader, byte[] key) {
+        return ItemMarks.findSharedMark(leader.marks, key, hashKey(key)) != null;
     }
 
     private @Nullable Mark findConflictingMark(ShardLeader leader, Operation operation, int hash, @Nullable Item item) {

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import wold.runtime.PeerStatus;
 import wold.transaction.contention.ContentionTracker;
 import wold.transaction.protocol.Command.Resolution;
+import wold.transaction.protocol.Message;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Reason;
@@ -31,6 +32,15 @@ public final class Vote extends Mark {
     /** Whether a last agent installed it directly after its append. */
     boolean installedAtOnce;
 
+    /** The {@code writerId} of its Prepare. It is not stored, so an inherited vote has none. */
+    int writerId;
+
+    /** See {@link ResolutionWaits}. */
+    @Nullable
+    List<Runnable> waitingWriters;
+
+    boolean usesNotice;
+    boolean hasWriterWaitEnded;
     boolean dropped;
     boolean watermarkQueued;
 
@@ -62,6 +72,14 @@ public final class Vote extends Mark {
     /** Returns whether a coordinator can know of this vote. Until then, its attempt has not taken effect. */
     public boolean isDisclosed() {
         return reportedTentative || leader.isCommitted(index);
+    }
+
+    /** Returns whether it may be of the token of {@code prepare}, from an attempt that lost its Begin or was abandoned. */
+    boolean mayShareToken(Message.Prepare prepare) {
+        Position abandoned = prepare.abandonedAttempt();
+        return attemptShard == prepare.attempt().shard()
+                && (term < leader.term || writerId == prepare.writerId())
+                && (attemptTerm < prepare.attempt().term() || (abandoned != null && attemptIndex < abandoned.index()));
     }
 
     public Position getAttempt() {

@@ -31,6 +31,7 @@ final class Voter {
     private final VoteReporter reporter;
     private final VoteResolver resolver;
     private final HotItemPolicy hotItems;
+    private final ResolutionWaits resolutionWaits;
 
     Voter(
             LoopServices services,
@@ -43,6 +44,7 @@ final class Voter {
         this.reporter = reporter;
         this.resolver = resolver;
         this.hotItems = hotItems;
+        resolutionWaits = new ResolutionWaits(services, items);
     }
 
     void handlePrepare(ShardLeader leader, int senderId, Message.Prepare prepare) {
@@ -129,8 +131,8 @@ final class Voter {
     }
 
     /**
-     * Evaluates the operations, appends the vote and marks the items. Returns null if an item must be loaded first or
-     * {@link #admitVote} fails.
+     * Evaluates the operations, appends the vote and marks the items. Returns null if an item must be loaded first,
+     * {@link #admitVote} fails, or a conflict may be with an attempt that has ended.
      */
     private @Nullable Vote castVote(
             ShardLeader leader, int senderId, Message.Prepare prepare, @Nullable Contention hotItem) {
@@ -168,6 +170,13 @@ final class Voter {
             return null;
         }
         boolean yes = changeCount == effects.length;
+        if (!yes
+                && (hasMarkOfSameToken(leader, prepare)
+                        || (!prepare.released()
+                                && resolutionWaits.awaitResolution(
+                                        leader, operations, () -> resumePrepare(leader, senderId, prepare))))) {
+            return null;
+        }
         List<Reason> reasons = yes
                 ? List.of()
                 : Stream.of(effects).map(TailItems.Effect::reason).toList();
@@ -176,6 +185,8 @@ final class Voter {
                 : leader.appendCommand(new Command.Vote(prepare.attempt(), reasons, ItemChange.NO_CHANGES), true);
         Vote vote = new Vote(leader, prepare.attempt(), leader.term, index, reasons, services.markClock.getNanos());
         vote.hasAllowance = prepare.allowedBytes() > 0;
+        vote.writerId = prepare.writerId();
+        vote.usesNotice = prepare.usesNotice();
         vote.isFinal = delegation != null;
         items.addMark(vote, yes ? effects : NO_EFFECTS, false);
         vote.hotItem = hotItem;
@@ -189,6 +200,16 @@ final class Voter {
         }
         hotItems.recordVote(vote, prepare);
         return vote;
+    }
+
+    /** A token must not cancel itself. The coordinator repeats the Prepare, by when the orphan vote is released. */
+    private boolean hasMarkOfSameToken(ShardLeader leader, Message.Prepare prepare) {
+        for (Operation operation : prepare.operations()) {
+            if (items.findConflictingMark(leader, operation) instanceof Vote vote && vote.mayShareToken(prepare)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private long appendYesVote(ShardLeader leader, Position attempt, TailItems.Effect[] effects) {

@@ -72,6 +72,7 @@ public sealed interface Message {
      * @param released whether the attempt is already released, so that a yes vote must not keep its marks
      * @param reportsTentative whether the coordinator has a use for a yes vote before it is durable
      * @param replacesVote whether the participant has reported a tentative vote, which a failover may have lost
+     * @param usesNotice whether the client can have the outcome before the participant knows that its vote is durable
      * @param retryLatencyMillis the least time from a conflict until the client's retry is back at the participant
      * @param writerId part of the payload digest, by which the participant recognizes a retry under a new token
      * @param deferralMicros the time of the Deferral that this answers, or 0
@@ -85,6 +86,7 @@ public sealed interface Message {
             boolean released,
             boolean reportsTentative,
             boolean replacesVote,
+            boolean usesNotice,
             int retryLatencyMillis,
             int writerId,
             Kind kind,

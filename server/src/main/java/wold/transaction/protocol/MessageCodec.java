@@ -46,6 +46,7 @@ public final class MessageCodec {
     private static final int RELEASED_FLAG = 1;
     private static final int REPORTS_TENTATIVE_FLAG = 2;
     private static final int DELEGATION_FLAG = 4;
+    private static final int USES_NOTICE_FLAG = 16;
     private static final int REPLACES_VOTE_FLAG = 8;
 
     private static final Message.Prepare.Kind[] PREPARE_KINDS = Message.Prepare.Kind.values();
@@ -167,6 +168,7 @@ public final class MessageCodec {
         writer.writeByte((prepare.released() ? RELEASED_FLAG : 0)
                         | (prepare.reportsTentative() ? REPORTS_TENTATIVE_FLAG : 0)
                         | (prepare.replacesVote() ? REPLACES_VOTE_FLAG : 0)
+                        | (prepare.usesNotice() ? USES_NOTICE_FLAG : 0)
                         | (delegation == null ? 0 : DELEGATION_FLAG))
                 .writeVarint(prepare.retryLatencyMillis())
                 .writeInt(prepare.writerId())
@@ -294,6 +296,7 @@ public final class MessageCodec {
                 (flags & RELEASED_FLAG) != 0,
                 (flags & REPORTS_TENTATIVE_FLAG) != 0,
                 (flags & REPLACES_VOTE_FLAG) != 0,
+                (flags & USES_NOTICE_FLAG) != 0,
                 reader.readVarint(),
                 reader.readInt(),
                 reader.readEnum(PREPARE_KINDS),

@@ -67,7 +67,7 @@ public sealed interface Request {
 
     /**
      * The second pass: Committed if the first pass saw committed state and, unless {@code ignoresWrites}, no write that it
-     * did not return can have taken effect since; else Absent.
+     * did not return can have taken effect since; else Absent. Unknown if the leader has changed.
      */
     record Validate(long readId, Position collectedAt, boolean ignoresWrites) implements Request {}
 

@@ -127,6 +127,8 @@ public sealed interface Result {
         /** The request is too old for the ledger to prove that it has not applied. */
         STALE,
         /** Between nodes only: the cluster map that authorized the request is older than the shard's fence. */
-        OLD_MAP
+        OLD_MAP,
+        /** A majority of the sites is reachable, but no leader answered the read or accepted the write in time. */
+        TIMEOUT
     }
 }

@@ -28,8 +28,14 @@ import wold.transaction.support.RequestMemory;
  * reserves those, for as many of the first keys as fit in the limit of a transaction.
  */
 final class MultiShardKeyRead {
-    /** Later rounds omit tentative reports, which costs a few writers the reply from their own site. */
+    /** Later rounds omit tentative reports, which costs a few writers the reply from their own site, and delay plain writes. */
     private static final int ROUNDS_WITH_REPORTS = 3;
+
+    /** A conflict is reported only after this many rounds, however long they take. */
+    private static final int MIN_ROUND_COUNT = ROUNDS_WITH_REPORTS + 3;
+
+    /** A first pass can return the items of the states before and after the pending writes. */
+    private static final int MAX_VERSION_BYTES = 2 * RequestMemory.MAX_TRANSACTION_BYTES;
 
     private static final int RETRY_DELAY_MILLIS = 20;
 
@@ -42,6 +48,7 @@ final class MultiShardKeyRead {
 
     private final long mapVersion;
     private final long lastRoundMillis;
+    private final long deadlineMillis;
     private final Map<Integer, List<Integer>> keyIndexesByShard = new TreeMap<>();
     private int roundCount;
     /** The current round reads this many of the first keys. */
@@ -58,6 +65,7 @@ final class MultiShardKeyRead {
         this.selection = selection;
         this.reservation = reservation;
         mapVersion = caller.mapVersion();
+        deadlineMillis = caller.deadlineMillis();
         itemBytes = new int[selection.keys().size()];
 
         // A subset is a useful answer and a conflict is not, so a read without subsets tries for longer.
@@ -66,10 +74,14 @@ final class MultiShardKeyRead {
     }
 
     void startRound() {
+        if (services.timers.getNowMillis() > deadlineMillis) {
+            reservation.finishRead(new Result.Refused(Result.Cause.TIMEOUT));
+            return;
+        }
+        int maxBytes = selection.allowSubset() ? RequestMemory.MAX_TRANSACTION_BYTES : MAX_VERSION_BYTES;
         int totalBytes = 0;
         for (roundKeyCount = 0;
-                roundKeyCount < itemBytes.length
-                        && totalBytes + itemBytes[roundKeyCount] <= RequestMemory.MAX_TRANSACTION_BYTES;
+                roundKeyCount < itemBytes.length && totalBytes + itemBytes[roundKeyCount] <= maxBytes;
                 roundKeyCount++) {
             totalBytes += itemBytes[roundKeyCount];
         }
@@ -117,12 +129,22 @@ final class MultiShardKeyRead {
         }
     }
 
+    /** A shard withholds items within its allowance only if they exceed the limit without their pending values. */
+    private static boolean exceedsLimit(ReadRound.Part part) {
+        return part.result instanceof Result.Sizes sizes
+                && sizes.byteCounts().stream().mapToInt(Integer::intValue).sum() <= part.allowedBytes;
+    }
+
     private void collectRound() {
         List<ReadRound.Part> parts = createParts();
         ReadRound round = new ReadRound(services, requests, mapVersion, roundCount++ >= ROUNDS_WITH_REPORTS);
         round.collectParts(parts, refusal -> {
             if (refusal != null) {
                 reservation.finishRead(refusal);
+                return;
+            }
+            if (!selection.allowSubset() && parts.stream().anyMatch(MultiShardKeyRead::exceedsLimit)) {
+                reservation.finishRead(new Result.Refused(Result.Cause.TOO_LARGE));
                 return;
             }
             if (parts.stream().anyMatch(part -> part.result instanceof Result.Sizes)) {
@@ -143,7 +165,8 @@ final class MultiShardKeyRead {
 
     /** The outcomes are awaited beside the second pass, since each takes up to a round trip between sites. */
     private void validateRound(ReadRound round, List<ReadRound.Part> parts, MarkOutcomes marks) {
-        boolean isLast = services.timers.getNowMillis() >= lastRoundMillis;
+        boolean isLast = services.timers.getNowMillis() >= lastRoundMillis
+                && (selection.allowSubset() || roundCount >= MIN_ROUND_COUNT || !marks.hasAllVotes());
         if (!isLast && !marks.hasAllVotes()) {
             startRound();
             return;
@@ -155,7 +178,15 @@ final class MultiShardKeyRead {
             }
         };
         round.validateParts(parts, !isLast, () -> {
-            if (isLast || parts.stream().allMatch(part -> part.valid)) {
+            Result refusal = parts.stream()
+                    .map(part -> part.validation)
+                    .filter(Result.Refused.class::isInstance)
+                    .findFirst()
+                    .orElse(null);
+            boolean hasNewLeader = parts.stream().anyMatch(part -> part.validation instanceof Result.Unknown);
+            if (refusal != null) {
+                reservation.finishRead(refusal);
+            } else if ((isLast && !hasNewLeader) || parts.stream().allMatch(part -> part.valid)) {
                 finishStep.run();
             } else {
                 startRound();
@@ -167,7 +198,11 @@ final class MultiShardKeyRead {
     private void finishRound(Result.Items result, boolean isLast) {
         BitSet unread = result.unread();
         int keyCount = selection.keys().size();
-        if (unread.isEmpty() || (isLast && selection.allowSubset() && unread.cardinality() < keyCount)) {
+        if (unread.isEmpty()
+                && !selection.allowSubset()
+                && PayloadSizes.getResultBytes(result) > RequestMemory.MAX_TRANSACTION_BYTES) {
+            reservation.finishRead(new Result.Refused(Result.Cause.TOO_LARGE));
+        } else if (unread.isEmpty() || (isLast && selection.allowSubset() && unread.cardinality() < keyCount)) {
             reservation.finishRead(result);
         } else if (!isLast) {
             // A mark is waiting for its orphan release or for a recovery.

@@ -27,6 +27,10 @@ final class ReadRound {
         /** Whether it was evaluated after every other part had answered, so that later writes do not matter. */
         boolean collectedLast;
 
+        /** The answer to the second pass. */
+        @Nullable
+        Result validation;
+
         boolean valid;
         int allowedBytes;
 
@@ -83,6 +87,7 @@ final class ReadRound {
                         if (outstandingCount == 0) {
                             return;
                         }
+                        part.validation = result;
                         part.valid = result instanceof Result.Committed;
                         outstandingCount = stopAtFailure && !part.valid ? 0 : outstandingCount - 1;
                         if (outstandingCount == 0) {

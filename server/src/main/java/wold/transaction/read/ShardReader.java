@@ -195,9 +195,15 @@ public final class ShardReader {
             leader.awaitConfirmation(() -> collectedReads.removeRead(validate.readId()));
         } else {
             collectedReads.removeRead(validate.readId());
-            leader.sendReply(caller, new Result.Absent());
+            if (validate.collectedAt().term() != leader.term) {
+                leader.sendReply(caller, new Result.Unknown());
+            } else if (read == null && collectedReads.mayHaveEvicted(validate.collectedAt())) {
+                leader.sendReply(caller, new Result.Refused(services.policy.refuseEvictedRead()));
+            } else {
+                leader.sendReply(caller, new Result.Absent());
+            }
         }
-        collectedReads.resumePrepares(services.timers.getNowMillis());
+        collectedReads.resumeWrites(services.timers.getNowMillis());
     }
 
     private CollectedReads getCollectedReads(ShardLeader leader) {
@@ -215,10 +221,12 @@ public final class ShardReader {
         }
         List<ItemVersions> versions = ((Result.Versions) result).items();
         int byteCount = 0;
+        int valueBytes = 0;
         for (ItemVersions item : versions) {
+            valueBytes += PayloadSizes.getItemBytes(item.value());
             byteCount += item.getMaxBytes();
         }
-        return byteCount <= Math.min(allowedBytes, RequestMemory.MAX_TRANSACTION_BYTES)
+        return byteCount <= allowedBytes && valueBytes <= RequestMemory.MAX_TRANSACTION_BYTES
                 ? result
                 : new Result.Sizes(
                         versions.stream().map(ItemVersions::getMaxBytes).toList());

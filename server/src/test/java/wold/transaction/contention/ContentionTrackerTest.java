@@ -90,6 +90,22 @@ class ContentionTrackerTest {
     }
 
     @Test
+    void countsTheHoldsOfOneStallAsOneSample() {
+        recordHold(42);
+        clock.nowNanos += 600 * MILLISECOND_NANOS;
+        IntStream.range(0, 20).forEach(_ -> tracker.recordHold(null, clock.nowNanos - 540 * MILLISECOND_NANOS));
+
+        assertThat(IntStream.of(assignSlots(11, 42)).max().orElseThrow()).isLessThan(550);
+    }
+
+    @Test
+    void boundsRetryDelaysAfterALastingFault() {
+        recordHold(20_000);
+
+        assertThat(IntStream.of(assignSlots(11, 42)).max().orElseThrow()).isLessThanOrEqualTo(4_000);
+    }
+
+    @Test
     void spreadsTheRetriesOfAnOversubscribedItem() {
         recordHold(42);
         int[] delays = assignSlots(1_000, 42);
