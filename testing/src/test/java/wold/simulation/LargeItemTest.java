@@ -31,6 +31,8 @@ import wold.transaction.client.Database;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
+import wold.transaction.snapshot.SnapshotClient;
+import wold.transaction.snapshot.SnapshotResult;
 import wold.transaction.support.TransactionSettings;
 
 /** Size limits and memory budgets with items of 400,000 bytes, in a table outside the recorded history. */
@@ -85,6 +87,34 @@ class LargeItemTest {
         assertThat(((Result.Items) readItems(ids.subList(0, 10), false)).items())
                 .extracting(item -> Items.getLong(item, "n"))
                 .containsOnly(1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, SHARD_COUNT})
+    void commitsBlindWritesOverLargeItemsWhileASnapshotIsOpen(int shardCount) {
+        List<Integer> ids = putItems(24, shardCount);
+        assertThat(callSnapshots((snapshots, answer) -> snapshots.createSnapshot(createToken(), 20_000, answer)))
+                .isEqualTo(new SnapshotResult.Created(1));
+        assertThat(commitTransaction(ids.stream()
+                        .map(id -> compileAction(WriteAction.createPut(Items.encode(Map.of("id", id)))))
+                        .toList()))
+                .isInstanceOf(Result.Committed.class);
+        scenario.scheduler.runFor(Scheduler.SECOND);
+        for (int id : ids) {
+            var range = new KeyRange(encodeKey(id), KeyRange.getSuccessor(encodeKey(id)));
+            var page = (SnapshotResult.Page)
+                    callSnapshots((snapshots, answer) -> snapshots.readPage(1, range, 100, answer));
+            assertThat(page.items().getFirst().length).isGreaterThan(ITEM_BYTES);
+        }
+    }
+
+    private SnapshotResult callSnapshots(BiConsumer<SnapshotClient, Consumer<SnapshotResult>> call) {
+        return scenario.cluster.awaitResult(
+                () -> "the snapshot call has no answer",
+                callback -> scenario.cluster.connectClient(
+                        0,
+                        selectSite(SITE_A),
+                        loop -> call.accept(loop.getNodeLoop().getTransactions().getSnapshots(), callback)));
     }
 
     @Test

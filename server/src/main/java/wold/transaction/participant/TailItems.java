@@ -198,7 +198,8 @@ public final class TailItems {
     }
 
     static boolean readsItem(ShardLeader leader, Operation operation) {
-        return WritePrograms.readsItem(operation.program()) || leader.hasOpenSnapshot;
+        return WritePrograms.readsItem(operation.program())
+                || (leader.hasOpenSnapshot && !leader.snapshot.hasEarlyImage(operation.key()));
     }
 
     /** Must precede the entry that holds the change of {@code effect}. It appends nothing unless a snapshot is open. */
@@ -207,7 +208,15 @@ public final class TailItems {
             return;
         }
         leader.snapshot.appendBeforeImage(effect.change.key(), effect.oldItem);
-        int imageBytes = PayloadSizes.getItemBytes(effect.oldItem);
+        reserveImageMemory(leader, PayloadSizes.getItemBytes(effect.oldItem));
+    }
+
+    void appendEarlyImage(ShardLeader leader, byte[] key, byte[] item) {
+        leader.snapshot.appendEarlyImage(key, item);
+        reserveImageMemory(leader, PayloadSizes.getItemBytes(item));
+    }
+
+    private void reserveImageMemory(ShardLeader leader, int imageBytes) {
         if (imageBytes > memory.getSmallWriteBytes()) {
             long index = leader.getTailPosition().index();
             memory.reserveWrite(imageBytes);

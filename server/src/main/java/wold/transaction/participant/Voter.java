@@ -144,7 +144,7 @@ final class Voter {
         int knownBytes = 0;
         for (int index = 0; index < operations.size(); index++) {
             Operation operation = operations.get(index);
-            knownBytes += items.getKnownBytes(leader, operation) - operation.key().length;
+            knownBytes += isBlind(operation) ? 0 : items.getKnownBytes(leader, operation.key());
         }
         if (prepare.allowedBytes() != Message.Prepare.TOO_LARGE
                 && !admitVote(
@@ -153,20 +153,35 @@ final class Voter {
         }
         TailItems.Effect[] effects = new TailItems.Effect[operations.size()];
         int changeCount = 0;
+        int imageBytes = 0;
         int itemBytes = 0;
         for (int index = 0; index < operations.size() && itemBytes <= RequestMemory.MAX_TRANSACTION_BYTES; index++) {
+            if (itemBytes + imageBytes > ShardStore.MAX_LOAD_BYTES) {
+                if (admitImages(prepare, imageBytes)) {
+                    appendEarlyImages(leader, operations.subList(0, index), effects);
+                    loadItems(leader, senderId, prepare, true);
+                }
+                return null;
+            }
             TailItems.Effect effect = prepare.allowedBytes() == Message.Prepare.TOO_LARGE
                     ? TOO_LARGE
                     : items.evaluateOperation(leader, operations.get(index));
             if (effect == null) {
-                loadItems(leader, senderId, prepare);
+                loadItems(leader, senderId, prepare, true);
                 return null;
             }
-            itemBytes += effect.getItemBytes();
+            if (leader.hasOpenSnapshot && isBlind(operations.get(index))) {
+                itemBytes += effect.change() == null
+                        ? 0
+                        : PayloadSizes.getItemBytes(effect.change().value());
+                imageBytes += PayloadSizes.getItemBytes(effect.oldItem());
+            } else {
+                itemBytes += effect.getItemBytes();
+            }
             effects[index] = effect;
             changeCount += effect.change() == null ? 0 : 1;
         }
-        if (!admitVote(leader, senderId, prepare, itemBytes)) {
+        if (!admitVote(leader, senderId, prepare, itemBytes) || !admitImages(prepare, imageBytes)) {
             return null;
         }
         boolean yes = changeCount == effects.length;
@@ -212,6 +227,29 @@ final class Voter {
         return false;
     }
 
+    /** The old item of a blind write is read only for a snapshot, so it does not count against the transaction's limit. */
+    private static boolean isBlind(Operation operation) {
+        return !WritePrograms.readsItem(operation.program());
+    }
+
+    /** Without memory, the Prepare is dropped, and is repeated. An attempt that cannot time out must not wait for it. */
+    private boolean admitImages(Message.Prepare prepare, int imageBytes) {
+        return imageBytes <= services.memory.getSmallWriteBytes()
+                || prepare.delegation() != null
+                || prepare.replacesVote()
+                || services.admission.checkVoteMemory(services.memory.getWriteBudget(imageBytes)) == null;
+    }
+
+    /** The old items exceed one load together, so their before-images are appended in several steps. */
+    private void appendEarlyImages(ShardLeader leader, List<Operation> operations, TailItems.Effect[] effects) {
+        for (int index = 0; index < operations.size(); index++) {
+            byte[] oldItem = effects[index].oldItem();
+            if (oldItem != null && isBlind(operations.get(index))) {
+                items.appendEarlyImage(leader, operations.get(index).key(), oldItem);
+            }
+        }
+    }
+
     private long appendYesVote(ShardLeader leader, Position attempt, TailItems.Effect[] effects) {
         for (TailItems.Effect effect : effects) {
             items.appendBeforeImage(leader, effect);
@@ -231,9 +269,11 @@ final class Voter {
                 index < prepare.operations().size() && itemBytes <= RequestMemory.MAX_TRANSACTION_BYTES;
                 index++) {
             Operation operation = prepare.operations().get(index);
-            byte[] value = needsItem(leader, operation) ? items.getValue(leader, operation.key()) : null;
+            byte[] value = !isBlind(operation) && needsItem(leader, operation)
+                    ? items.getValue(leader, operation.key())
+                    : null;
             if (value == ShardStore.NOT_CACHED) {
-                loadItems(leader, senderId, prepare);
+                loadItems(leader, senderId, prepare, false);
                 return false;
             }
             itemBytes += PayloadSizes.getItemBytes(value);
@@ -248,9 +288,9 @@ final class Voter {
     }
 
     /** Loads only the items that the evaluation reads, since a load has a size limit. */
-    private void loadItems(ShardLeader leader, int senderId, Message.Prepare prepare) {
+    private void loadItems(ShardLeader leader, int senderId, Message.Prepare prepare, boolean includesImages) {
         List<byte[]> keys = prepare.operations().stream()
-                .filter(operation -> needsItem(leader, operation))
+                .filter(operation -> (includesImages || !isBlind(operation)) && needsItem(leader, operation))
                 .map(Operation::key)
                 .toList();
         int requestBytes = PayloadSizes.getOperationBytes(prepare.operations());

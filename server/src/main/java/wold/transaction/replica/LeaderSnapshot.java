@@ -2,6 +2,8 @@ package wold.transaction.replica;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.transaction.loop.LoopServices;
@@ -13,6 +15,7 @@ import wold.transaction.protocol.SnapshotState.Phase;
 /** The snapshot part of a leader's tail state. It appends the phase changes and the before-images. */
 public final class LeaderSnapshot {
     private static final int RECENT_KEY_COUNT = 64;
+    private static final int MAX_EARLY_KEY_COUNT = 1024;
 
     private final ShardLeader leader;
     private final LoopServices services;
@@ -23,6 +26,9 @@ public final class LeaderSnapshot {
 
     /** A direct-mapped cache of keys that have a before-image after the cut, so that a hot item gets few. */
     private byte @Nullable [] @Nullable [] recentKeys;
+
+    /** The keys whose next write already has its before-image in the current phase. */
+    private final Set<byte[]> earlyKeys = new TreeSet<>(Arrays::compareUnsigned);
 
     public LeaderSnapshot(ShardLeader leader, LoopServices services, AppliedSnapshot applied) {
         this.leader = leader;
@@ -45,12 +51,28 @@ public final class LeaderSnapshot {
      * follows. The item must have no write mark, and {@code value} is its tail value.
      */
     public void appendBeforeImage(byte[] key, byte @Nullable [] value) {
+        if (earlyKeys.remove(key)) {
+            return;
+        }
         byte[] image = value == null ? BeforeImages.ABSENT : value;
         if (!isCut()) {
             appendRow(key, BeforeImages.PRE_CUT_VERSION, image);
         } else if (addRecentKey(key)) {
             appendRow(key, getNextIndex(), image);
         }
+    }
+
+    /** Appends the before-image for the item's next write, which then need not read the item. */
+    public void appendEarlyImage(byte[] key, byte[] value) {
+        appendBeforeImage(key, value);
+        if (earlyKeys.size() >= MAX_EARLY_KEY_COUNT) {
+            earlyKeys.clear();
+        }
+        earlyKeys.add(key);
+    }
+
+    public boolean hasEarlyImage(byte[] key) {
+        return earlyKeys.contains(key);
     }
 
     /** Cuts the log if {@code epoch} shows that another shard has cut its own. */
@@ -145,6 +167,7 @@ public final class LeaderSnapshot {
     private void appendState(SnapshotState newState) {
         leader.appendCommand(new Command.SetSnapshot(newState), true);
         state = newState;
+        earlyKeys.clear();
         leader.hasOpenSnapshot = newState.isOpen();
         if (!newState.isOpen()) {
             recentKeys = null;

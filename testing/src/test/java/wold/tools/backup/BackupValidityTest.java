@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -13,6 +15,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -20,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.util.RawValue;
+import wold.tools.cluster.AdminClient;
+import wold.tools.cluster.ClusterFile;
 
 /** A backup that succeeds is current, complete and restorable, whatever its items are. */
 class BackupValidityTest extends BackupTestBase {
@@ -120,6 +126,25 @@ class BackupValidityTest extends BackupTestBase {
                                     proxy.clusterFile, directory.resolve("backup"))
                             .requireFailure())
                     .contains("time to live of table expiring changed");
+        }
+    }
+
+    @Test
+    void renewsAtThePaceOfTheCreatorsLease() throws Exception {
+        client.callCluster("CreateSnapshot", Map.of("ClientRequestToken", "leases", "LeaseSeconds", 6));
+        var creationAndRenewal = new CountDownLatch(2);
+        try (var proxy = new InterceptingProxy(client, directory, (operation, _) -> {
+                    if (operation.equals("CreateSnapshot")) {
+                        creationAndRenewal.countDown();
+                    }
+                    return Optional.empty();
+                });
+                var proxyClient = new AdminClient(ClusterFile.read(proxy.clusterFile));
+                var _ = SnapshotLease.createSnapshot(
+                        new ClusterClient(proxyClient), "leases", 3600, new PrintWriter(new StringWriter()))) {
+            assertThat(creationAndRenewal.await(1, TimeUnit.MINUTES)).isTrue();
+        } finally {
+            client.callCluster("ReleaseSnapshot", Map.of("ClientRequestToken", "leases"));
         }
     }
 
