@@ -1,10 +1,15 @@
 package wold.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import wold.placement.catalog.Catalog;
 import wold.placement.map.AccessKey;
+import wold.placement.map.ClusterMap;
+import wold.placement.map.MapCache;
+import wold.placement.map.MapFiles;
 import wold.placement.map.MapStatus;
 import wold.routing.Topologies;
 
@@ -41,6 +46,18 @@ class RevokedKeyTest {
 
         cluster.startNode(Topologies.createMember("c", 1));
         assertThat(cluster.getHost(6).getMap().accessKeys()).containsOnlyKeys("next");
+    }
+
+    @Test
+    void refusesToStartWithAnEditedSecret() {
+        cluster.awaitStatus(
+                callback -> catalog.createTable(CatalogTest.createDefinition("events", false, null), callback));
+        ClusterMap edited = ClusterMap.createFounding(
+                Topologies.createTopology(2, 8, 3), new AccessKey("initial", "edited", true, true));
+        var files = new MapFiles(cluster.diskByNodeId.get(6), Runnable::run);
+
+        assertThatThrownBy(() -> new MapCache(edited, List.of(), files, null))
+                .hasMessageContaining("secret_access_key");
     }
 
     private void replaceFirstKey() {

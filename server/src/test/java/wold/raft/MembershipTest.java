@@ -50,6 +50,18 @@ class MembershipTest {
     }
 
     @Test
+    void finishesAMoveWhileTheTargetOfAnotherSiteIsDown() {
+        TestCluster fiveVoters = TestCluster.startCluster(5, 9, 1, RaftSettings.DEFAULT);
+        fiveVoters.getNode(8).crash();
+        fiveVoters.desiredVoters = new int[] {1, 4, 5, 6, 8};
+
+        fiveVoters.runUnderLoad(10_000);
+
+        assertThat(fiveVoters.getNode(1).getStatus(0).configuration().voters())
+                .containsExactlyInAnyOrder(1, 2, 4, 5, 6);
+    }
+
+    @Test
     void movesEveryReplicaAndBack() {
         cluster.appendCommands(10);
         moveVoters(4, 5, 6);

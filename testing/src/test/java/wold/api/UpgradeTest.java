@@ -19,10 +19,12 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.SdkBytes;
@@ -34,7 +36,9 @@ import software.amazon.awssdk.services.dynamodb.model.TransactWriteItem;
 import software.amazon.awssdk.services.dynamodb.model.TransactWriteItemsRequest;
 import software.amazon.awssdk.services.dynamodb.model.TransactionCanceledException;
 import software.amazon.awssdk.services.dynamodb.model.TransactionInProgressException;
+import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterFile;
+import wold.tools.cluster.ClusterStatus;
 import wold.tools.cluster.LocalCluster;
 import wold.tools.cluster.LocalClusterOptions;
 
@@ -60,6 +64,36 @@ class UpgradeTest {
             lock.lock();
             extractArchive(dataFormat);
             checkUpgradedCluster();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "H17: the witness files of the first upgrade outlive the rollback",
+            withExceptions = AssertionError.class)
+    void upgradesAgainAfterARollbackOfTheDataDirectories() throws Exception {
+        try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            lock.lock();
+            extractArchive(1);
+            try (LocalCluster _ = LocalCluster.start(directory, LocalClusterOptions.DEFAULT)) {
+                // A witness is written twice a second.
+                Thread.sleep(2_000);
+            }
+            new ProcessBuilder("rm", "-r", "a0/data", "b0/data", "c0/data")
+                    .directory(directory.toFile())
+                    .start()
+                    .waitFor();
+            extractArchive(1);
+            try (LocalCluster cluster = LocalCluster.open(directory);
+                    AdminClient client = new AdminClient(cluster.getClusterFile())) {
+                cluster.getClusterFile().nodes().forEach(node -> cluster.launchNode(node.name(), false));
+                for (int count = 0;
+                        count < 80 && !ClusterStatus.fetchStatus(client).isSettled();
+                        count++) {
+                    Thread.sleep(200);
+                }
+                assertThat(ClusterStatus.fetchStatus(client).isSettled()).isTrue();
+            }
         }
     }
 

@@ -51,6 +51,16 @@ public final class MapFiles {
                 nextFileIndex = 1 - fileIndex;
             }
         }
+        for (AccessKey configured : foundingMap.accessKeys().values()) {
+            if (!newest.accessKeys()
+                    .getOrDefault(configured.id(), configured)
+                    .secret()
+                    .equals(configured.secret())) {
+                throw new IllegalArgumentException(
+                        "secret_access_key is not the secret of access_key_id=" + configured.id()
+                                + ". Restore it, and replace the key with `wold key add` and `wold key revoke`");
+            }
+        }
         return newest;
     }
 

@@ -1,6 +1,7 @@
 package wold.raft.membership;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import wold.raft.RaftGroup;
@@ -143,7 +144,11 @@ public final class Reconciler {
     /** Returns the voter that {@code learnerId} replaces, and the learner; or nothing if it is an addition. */
     private List<Integer> findExchangedVoters(int learnerId) {
         if (voters.size() == desiredVoters.size() && voters.size() % 2 == 1) {
-            for (int nodeId : listUndesiredNodes(voters)) {
+            // Replacing another site's voter would leave this site's move waiting for that site.
+            int site = loop.placement.getSite(learnerId);
+            for (int nodeId : listUndesiredNodes(voters).stream()
+                    .sorted(Comparator.comparing(id -> loop.placement.getSite(id) != site))
+                    .toList()) {
                 List<Integer> newVoters = addNode(removeNode(voters, nodeId), learnerId);
                 if (isAllowed(newVoters) && canCommit(newVoters)) {
                     return List.of(nodeId, learnerId);
