@@ -38,8 +38,8 @@ class NodeIdentityClusterTest {
 
     @Test
     void refusesAPeerWithTheIdOfAnotherMember() throws IOException {
-        try (LocalCluster cluster = LocalCluster.start(directory, OPTIONS.withBasePort(FreePorts.findRange(8)));
-                AdminClient client = new AdminClient(cluster.getClusterFile())) {
+        int basePort = FreePorts.findRange(10);
+        try (LocalCluster cluster = LocalCluster.start(directory, OPTIONS.withBasePort(basePort))) {
             cluster.addNode("b");
             LocalClusterTest.waitForStatus(
                     cluster,
@@ -51,7 +51,11 @@ class NodeIdentityClusterTest {
                                     == 1);
             cluster.killNode("b1");
             Path configFile = cluster.getConfigFile("b1");
-            Files.writeString(configFile, Files.readString(configFile).replace("site = \"b\"", "site = \"a\""));
+            Files.writeString(
+                    configFile,
+                    Files.readString(configFile)
+                            .replace(":" + (basePort + 7), ":" + (basePort + 9))
+                            .replace("site = \"b\"", "site = \"a\""));
             Files.move(directory.resolve("b1/data"), directory.resolve("b1/original"));
             cluster.startNode("b1");
             assertThat(
@@ -62,10 +66,11 @@ class NodeIdentityClusterTest {
                                             .contains(
                                                     "refuses this node: id=4 belongs to the node with name=b1, site=b, not to name=b1, site=a")))
                     .isTrue();
-            NodeReport report =
-                    client.fetchReport(cluster.getClusterFile().getNode("b1"), "DescribeNode", NodeReport.class);
-            assertThat(report.replicaCount()).isZero();
-            assertThat(report.mapVersion()).isZero();
+            LocalClusterTest.waitForStatus(
+                    cluster,
+                    status -> status.listReports().stream()
+                            .anyMatch(report ->
+                                    report.id() == 4 && report.replicaCount() == 0 && report.mapVersion() == 0));
         }
     }
 }
