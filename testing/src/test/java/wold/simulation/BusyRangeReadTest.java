@@ -48,6 +48,22 @@ class BusyRangeReadTest {
         assertFullPages(true);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {20, 30, 40})
+    void readsNewestRowsWhileADistantCoordinatorAppends(int delayMillis) {
+        String name = scenario.createKey(table, Scenario.REMOTE_SHARD).replace("/0", "");
+        scenario.cluster.network.inSiteDelayNanos = delayMillis * MILLISECOND;
+        startWrites(IntStream.range(1_000, 2_500)
+                .mapToObj(index -> scenario.createTransaction(scenario.client.model.addKey(table, name, index)))
+                .toList());
+        var range = new KeyRange(
+                KeyLayout.createBound(table.id(), Scenario.REMOTE_SHARD, 3), KeyLayout.createBound(table.id(), 3, 3));
+
+        for (int count = 0; count < 3; count++) {
+            assertThat(readPage(range, true, 10, 800).rows()).isNotEmpty();
+        }
+    }
+
     @Test
     void readsOldestRowsDuringDeletes() {
         List<Write> deletes = new ArrayList<>();
@@ -119,6 +135,10 @@ class BusyRangeReadTest {
     }
 
     private Result.Page readPage(KeyRange range, boolean descending, int maxRows) {
+        return readPage(range, descending, maxRows, 400);
+    }
+
+    private Result.Page readPage(KeyRange range, boolean descending, int maxRows, int timeoutMillis) {
         long startNanos = scheduler.getNanos();
         Result result = scenario.cluster.awaitResult(
                 () -> "no page",
@@ -127,7 +147,7 @@ class BusyRangeReadTest {
                         Scenario.selectSite(SITE_A),
                         loop -> scenario.client.readRange(loop, range, descending, maxRows, callback)));
         assertThat(result).isInstanceOf(Result.Page.class);
-        assertThat(scheduler.getNanos() - startNanos).isLessThan(400 * MILLISECOND);
+        assertThat(scheduler.getNanos() - startNanos).isLessThan(timeoutMillis * MILLISECOND);
         return (Result.Page) result;
     }
 }

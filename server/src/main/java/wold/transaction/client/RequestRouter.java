@@ -12,8 +12,10 @@ import wold.load.Refusal;
 import wold.routing.Router;
 import wold.runtime.PeerStatus;
 import wold.transaction.loop.LoopServices;
+import wold.transaction.loop.ResendPolicy;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Message;
+import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Request;
@@ -338,6 +340,11 @@ public final class RequestRouter {
 
     /** A read of several shards retries by itself, and a second copy would only double its work. */
     private int getResendMillis(@Nullable Request request) {
+        if (request instanceof Request.Submit submit) {
+            return Math.max(
+                    services.settings.resendMillis(),
+                    ResendPolicy.getTransferMillis(PayloadSizes.getOperationBytes(submit.operations())));
+        }
         return request instanceof Request.ReadShards
                 ? services.settings.requestTimeoutMillis() / 2
                 : services.settings.resendMillis();

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.transaction.coordinator.Attempt.Part;
 import wold.transaction.loop.LoopServices;
+import wold.transaction.loop.ResendPolicy;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Message;
@@ -27,9 +28,6 @@ public final class Coordinator {
     private static final int FIRST_CHECK_MILLIS = 100;
     private static final int UNDECIDED_CHECK_MILLIS = 30;
     private static final int MAX_VOTE_TIMEOUT_MILLIS = 90_000;
-
-    /** A Prepare is not repeated while a link of this rate would still be carrying it. */
-    private static final int SLOW_LINK_BYTES_PER_MILLISECOND = 512;
 
     private final LoopServices services;
     private final AttemptTable attempts;
@@ -248,10 +246,10 @@ public final class Coordinator {
 
     /** Returns whether a copy of a large Prepare would only queue behind the last one. */
     private boolean mayBeInTransit(Attempt attempt, Part part) {
-        long carriedBytes = (services.timers.getNowMillis() - part.lastSendMillis) * SLOW_LINK_BYTES_PER_MILLISECOND;
         return attempt.operations != null
-                && !services.resends.isMisrouted(part.shard, part.lastTargetId, part.lastSendMillis)
-                && carriedBytes < attempt.operations.getByteCount() / attempt.parts.length;
+                && services.timers.getNowMillis() - part.lastSendMillis
+                        < ResendPolicy.getTransferMillis(attempt.operations.getByteCount() / attempt.parts.length)
+                && !services.resends.isMisrouted(part.shard, part.lastTargetId, part.lastSendMillis);
     }
 
     /** Sends the message whose answer the undecided attempt waits for. */

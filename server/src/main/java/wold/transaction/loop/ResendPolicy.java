@@ -11,6 +11,8 @@ public final class ResendPolicy {
     /** A leader rejects each Prepare for about 150 ms while it transfers its shard. */
     private static final int REJECTION_BACKOFF_MILLIS = 80;
 
+    private static final int SLOW_LINK_BYTES_PER_MILLISECOND = 512;
+
     private final Router router;
     private final TimerWheel timers;
     private final Supplier<TransactionSettings> settings;
@@ -37,6 +39,11 @@ public final class ResendPolicy {
         return router.getTarget(shard) != lastTargetId
                 || (elapsedMillis >= REJECTION_BACKOFF_MILLIS && isMisrouted(shard, lastTargetId, lastSendMillis))
                 || elapsedMillis >= settings.get().getResendIntervalMillis(lastSendMillis - firstMillis);
+    }
+
+    /** Returns the time that a slow link needs for {@code byteCount}. An earlier copy would only lengthen its queue. */
+    public static int getTransferMillis(int byteCount) {
+        return byteCount / SLOW_LINK_BYTES_PER_MILLISECOND;
     }
 
     public boolean isMisrouted(int shard, int lastTargetId, long lastSendMillis) {

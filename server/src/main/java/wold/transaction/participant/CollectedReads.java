@@ -56,24 +56,23 @@ public final class CollectedReads {
         }
 
         private boolean isFailedBy(Message.Prepare finalPrepare) {
-            for (Operation operation : finalPrepare.operations()) {
-                if (WritePrograms.isWrite(operation.program()) && selection.coversKey(operation.key())) {
-                    return true;
-                }
-            }
-            return finalPrepare.attempt().equals(excludedAttempt);
+            return writesSelection(finalPrepare, selection)
+                    || finalPrepare.attempt().equals(excludedAttempt);
         }
     }
 
     private record PostponedWrite(BooleanSupplier wouldFailRead, long deadlineMillis, Runnable resume) {}
 
+    private record WaitingPage(Request.Range range, boolean isStarving) {}
+
     private final LoopServices services;
     private final ArrayDeque<PostponedWrite> postponedPrepares = new ArrayDeque<>();
     private final ArrayDeque<PostponedWrite> postponedPlainWrites = new ArrayDeque<>();
+    private final ArrayDeque<PostponedWrite> preparesAfterPages = new ArrayDeque<>();
     private final List<CollectedRead> reads = new ArrayList<>();
 
     /** The pages that are waiting for the votes of their marks' attempts. */
-    private final List<Request.Range> waitingRanges = new ArrayList<>();
+    private final List<WaitingPage> waitingPages = new ArrayList<>();
 
     private long highestEvictedIndex = -1;
 
@@ -116,10 +115,28 @@ public final class CollectedReads {
         }
     }
 
-    /** Omits the tentative reports of new votes in {@code range} until the returned action runs. */
-    public Runnable omitReports(Request.Range range) {
-        waitingRanges.add(range);
-        return () -> waitingRanges.remove(range);
+    /** Until the returned action runs, new votes in {@code range} get no tentative report, or wait if {@code isStarving}. */
+    public Runnable omitReports(Request.Range range, boolean isStarving) {
+        var page = new WaitingPage(range, isStarving);
+        waitingPages.add(page);
+        return () -> {
+            waitingPages.remove(page);
+            resumeQueue(preparesAfterPages, services.timers.getNowMillis());
+        };
+    }
+
+    boolean wouldFailStarvingPage(Message.Prepare prepare) {
+        for (WaitingPage page : waitingPages) {
+            if (page.isStarving && writesSelection(prepare, page.range)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void postponeForPage(Message.Prepare prepare, Runnable resume) {
+        postponeWrite(
+                preparesAfterPages, services.settings.markWaitMillis(), () -> wouldFailStarvingPage(prepare), resume);
     }
 
     /** Returns whether a new vote should be reported only when it is durable. Its writer never waits for the read. */
@@ -129,8 +146,17 @@ public final class CollectedReads {
                 return true;
             }
         }
-        for (Request.Range range : waitingRanges) {
-            if (writesSelection(vote, range)) {
+        for (WaitingPage page : waitingPages) {
+            if (writesSelection(vote, page.range)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean writesSelection(Message.Prepare prepare, Request.Selection selection) {
+        for (Operation operation : prepare.operations()) {
+            if (WritePrograms.isWrite(operation.program()) && selection.coversKey(operation.key())) {
                 return true;
             }
         }
@@ -222,6 +248,6 @@ public final class CollectedReads {
     /** Returns whether none is left. */
     public boolean removeExpired(long nowMillis) {
         reads.removeIf(read -> read.deadlineMillis < nowMillis);
-        return reads.isEmpty() && waitingRanges.isEmpty();
+        return reads.isEmpty() && waitingPages.isEmpty();
     }
 }

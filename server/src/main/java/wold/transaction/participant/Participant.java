@@ -7,6 +7,7 @@ import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Message;
+import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Position;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.replica.ShardState;
@@ -58,7 +59,7 @@ public final class Participant {
             return;
         }
         switch (message) {
-            case Message.Prepare prepare -> voter.handlePrepare(leader, senderId, prepare);
+            case Message.Prepare prepare -> handlePrepare(leader, senderId, prepare);
             case Message.Resolve resolve -> resolver.handleResolve(leader, senderId, resolve);
             case Message.ConditionalCommit commit -> resolver.handleConditionalCommit(leader, commit);
             case Message.Query query -> handleQuery(leader, senderId, query);
@@ -72,6 +73,27 @@ public final class Participant {
 
     public void handleOrphanRelease(ShardLeader leader, Message.OrphanRelease release) {
         resolver.handleOrphanRelease(leader, release);
+    }
+
+    /** A new vote waits for a starving page, because it could become durable before a distant coordinator answers. */
+    private void handlePrepare(ShardLeader leader, int senderId, Message.Prepare prepare) {
+        CollectedReads reads = leader.collectedReads;
+        if (reads != null
+                && reads.wouldFailStarvingPage(prepare)
+                && VoteTable.findVote(leader, prepare.attempt()) == null) {
+            int requestBytes = PayloadSizes.getOperationBytes(prepare.operations());
+            if (services.admission.checkVoteMemory(services.memory.getWriteBudget(requestBytes)) == null) {
+                services.memory.reserveWrite(requestBytes);
+                reads.postponeForPage(prepare, () -> {
+                    services.memory.releaseWrite(requestBytes);
+                    if (leader.isServing() && !leader.isFenced(prepare.attempt().shard(), prepare.senderTerm())) {
+                        voter.handlePrepare(leader, senderId, prepare);
+                    }
+                });
+                return;
+            }
+        }
+        voter.handlePrepare(leader, senderId, prepare);
     }
 
     private void handleQuery(ShardLeader leader, int senderId, Message.Query query) {

@@ -471,14 +471,16 @@ public final class ShardReader {
                 marks.addMark(new ItemVersions.PendingWrite(vote.getAttempt(), vote.getId(), null));
             }
         }
-        Runnable resumeReports = getCollectedReads(read.leader).omitReports(selection);
+        boolean isStarving =
+                services.timers.getNowMillis() - read.startMillis >= services.settings.markWaitMillis() / 2;
+        Runnable resumeReports = getCollectedReads(read.leader).omitReports(selection, isStarving);
         marks.awaitVotes(() -> {
-            resumeReports.run();
             if (hasExpired(read)) {
                 freeSlot.run();
             } else {
                 evaluateRange(read, selection, scanBytes, marks, freeSlot);
             }
+            resumeReports.run();
         });
     }
 
