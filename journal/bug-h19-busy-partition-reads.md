@@ -14,4 +14,4 @@
   A nonempty page of a shard with marks is now returned at once.
 - **Test.** All five cases of `BusyRangeReadTest` fail with the old reader. The three scripts pass.
 - **Cost.** A page that covers a disclosed mark reads its rows twice, and waits for that transaction, where a Scan page ended early.
-- **Limit.** With `leader_sites = 2` a coordinator's answer can take longer than a new vote needs to commit, so such pages can still starve (H8).
+- **Limit.** With `leader_sites = 2` a coordinator's answer can take longer than a new vote needs to commit, so such pages still starved until [H8](bug-h8-reads-starve.md) was fixed.

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.simulation.RecordingClient.Write;
 import wold.simulation.SimulatedNetwork.MessageFilter;
 
@@ -51,6 +52,13 @@ class FalseConflictTest {
 
         scenario.commitWrite(SITE_B, write);
         scenario.assertApplied(key, write);
+    }
+
+    @Test
+    @ExpectedToFail("L25: the marks of a reported transaction reject writers until a lost Resolve is repeated")
+    void appliesWriteAfterThePreviousCommitWasLost() {
+        scenario.scheduler.scheduleTask(300 * MILLISECOND, scenario.dropMessages(Scenario.RESOLVE));
+        writeInSequence(SITE_A, true);
     }
 
     private void writeInSequence(int site, boolean isPlain) {
