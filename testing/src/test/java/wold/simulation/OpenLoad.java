@@ -60,7 +60,6 @@ final class OpenLoad {
     final SimulatedMachine slowMachine;
 
     private final BitSet slowShards = new BitSet();
-    private final List<SimulatedLoop> loops;
     private final int[] inFlightCountByLoop;
     private final List<Operation> checks;
     private final int itemCount;
@@ -84,8 +83,7 @@ final class OpenLoad {
         IntStream.range(0, SHARD_COUNT)
                 .filter(shard -> slowMachine.equals(simulation.inspector.findLeader(shard)))
                 .forEach(slowShards::set);
-        loops = cluster.listLoops();
-        inFlightCountByLoop = new int[loops.size()];
+        inFlightCountByLoop = new int[cluster.machines.size()];
         ItemModel model = simulation.client.model;
         // A check takes the same mark as a write, and its item does not grow.
         checks = IntStream.range(0, KEY_COUNT)
@@ -107,8 +105,8 @@ final class OpenLoad {
                     .mapToObj(checks::get)
                     .toList();
             phase.arrivalCount++;
-            sendNewToken(
-                    new Transaction(phase, scheduler.random.nextInt(loops.size()), operations, scheduler.getNanos()));
+            sendNewToken(new Transaction(
+                    phase, scheduler.random.nextInt(inFlightCountByLoop.length), operations, scheduler.getNanos()));
             scheduler.runFor((long) (scheduler.random.nextExponential() * SECOND / ratePerSecond));
         }
         return phase;
@@ -119,8 +117,8 @@ final class OpenLoad {
     }
 
     private void sendRequest(Transaction transaction, Digest token, int retryCount) {
-        int loopIndex = transaction.loopIndex;
-        SimulatedLoop loop = loops.get(loopIndex);
+        int loopIndex = selectRunningLoop(transaction.loopIndex);
+        SimulatedLoop loop = cluster.machines.get(loopIndex).getProcess().loops.getFirst();
         AdmissionPolicy policy = loop.getNodeLoop().getLoadControl().getPolicy();
         loop.chargeCpu(REFUSAL_COST_NANOS);
         Refusal refusal = policy.checkRank(retryCount > 0, inFlightCountByLoop[loopIndex]);
@@ -140,12 +138,21 @@ final class OpenLoad {
         policy.clearRank();
     }
 
+    /** Each machine has one loop, so a loop's index is its machine's. At least one machine must be running. */
+    private int selectRunningLoop(int preferredIndex) {
+        return cluster.machines.get(preferredIndex).isRunning()
+                ? preferredIndex
+                : cluster.machines.indexOf(scheduler.drawElement(cluster.listLoops()).process.machine);
+    }
+
     private void handleResult(Transaction transaction, Digest token, int retryCount, Result result) {
         long elapsedNanos = scheduler.getNanos() - transaction.arrivalNanos;
         if (result instanceof Result.Committed) {
             transaction.phase.onTimeCount += elapsedNanos <= SECOND ? 1 : 0;
         } else if (result instanceof Result.Cancelled && elapsedNanos < 5 * SECOND) {
             scheduler.scheduleTask(0, () -> sendNewToken(transaction));
+        } else if (result instanceof Result.Unknown && elapsedNanos < SECOND) {
+            scheduler.scheduleTask(BACKOFF_NANOS, () -> sendRequest(transaction, token, retryCount + 1));
         } else if (result instanceof Result.Refused) {
             transaction.phase.refusalCount++;
             transaction.phase.unrelatedRefusalCount += usesSlowMachine(transaction, token) ? 0 : 1;
@@ -161,6 +168,6 @@ final class OpenLoad {
                 IntStream.of(KeyLayout.getShardOfHash((int) (token.high() >>> Integer.SIZE), SHARD_COUNT)),
                 transaction.operations.stream()
                         .mapToInt(operation -> KeyLayout.getShard(operation.key(), SHARD_COUNT)));
-        return loops.get(transaction.loopIndex).process.machine.equals(slowMachine) || shards.anyMatch(slowShards::get);
+        return cluster.machines.get(transaction.loopIndex).equals(slowMachine) || shards.anyMatch(slowShards::get);
     }
 }

@@ -1,0 +1,19 @@
+# H10: one starved node collapses goodput
+
+**Found by** benchmarks on real machines ([stable-leadership.md](stable-leadership.md)). **Open.** No further fix was attempted.
+
+**Reproduced** in the simulator, with two nodes per site at 8% of full load. The starved node is also the gateway of a sixth of the clients.
+The cells are the shares within 1 s, by second, from 5 s after the fault.
+
+| starved node | longest loop iteration | all sites up | leader site lost |
+| --- | --- | --- | --- |
+| none | | 100% | 100% |
+| a follower in the second site | 200 ms | 91 to 95% | 73 to 88% |
+| the same | 800 ms | 82 to 89% | 0.2 to 8% |
+| a leader | 400 ms | 25 to 55% in the sixth second, and about 86% from the ninth (12 seeds) | |
+
+**Cause.** With a site lost, the starved node is in every quorum of its shards, so moving leaders cannot help; its replicas would have to move. A starved
+leader does shed its shards, but takes 7 to 8 s where the target is 5 s. Why it takes that long was not traced.
+
+**Tests.** `RecoveryUnderLoadTest.holdsGoodputWithAStarvedFollowerAndALostSite` and `holdsGoodputWithAStarvedLeader` are expected to fail.
+Their control starves a follower while all sites are up, and passes.

@@ -1,0 +1,111 @@
+package wold.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scenario.SITE_A;
+import static wold.simulation.Scenario.SITE_B;
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import wold.simulation.OpenLoad.Phase;
+
+/** Goodput after faults. Expected failures follow their control. Times are virtual. */
+class RecoveryUnderLoadTest {
+    /** Transactions of 25 items per second: 40% of the rate that two nodes per site sustain. */
+    private static final int WIDE_TRANSACTION_RATE = 400;
+    /** Transactions of two items per second: 8% of the sustained rate. */
+    private static final int NARROW_TRANSACTION_RATE = 1_000;
+
+    private static final long STARVED_ITERATION_NANOS = 400 * MILLISECOND;
+
+    @Test
+    void recoversFromRestartOfAllNodesOnceTheirCpuCostIsNormal() {
+        var load = new OpenLoad(1, 25);
+        load.runPhase(250, 3 * SECOND);
+        for (SimulatedMachine machine : load.cluster.machines) {
+            Scenario.killMachine(machine);
+            machine.stepCostNanos = 10 * OpenLoad.STEP_COST_NANOS;
+        }
+        load.cluster.machines.forEach(SimulatedMachine::startProcess);
+        Phase overload = load.runPhase(250, 10 * SECOND);
+        load.cluster.machines.forEach(machine -> machine.stepCostNanos = OpenLoad.STEP_COST_NANOS);
+        Phase recovered = load.runPhase(250, 5 * SECOND);
+        load.scheduler.runFor(SECOND);
+
+        assertThat(overload.refusalCount).isPositive();
+        assertThat(recovered.getOnTimeShare()).isGreaterThanOrEqualTo(0.99);
+    }
+
+    @Test
+    void staysOnTimeWhileTheLeaderSiteIsDown() {
+        assertWideTransactionsAreOnTime(createLoadWithoutSiteA());
+    }
+
+    @Test
+    @ExpectedToFail(value = "H3: transactions are late while the leaders return", withExceptions = AssertionError.class)
+    void staysOnTimeWhileTheLeaderSiteReturns() {
+        OpenLoad load = createLoadWithoutSiteA();
+        load.cluster.listSite(SITE_A).forEach(SimulatedMachine::startProcess);
+        assertWideTransactionsAreOnTime(load);
+    }
+
+    @Test
+    void holdsGoodputWithAStarvedFollower() {
+        assertGoodputHolds(createLoadWithStarvedFollower());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "H10: the starved node is in every quorum of its shards",
+            withExceptions = AssertionError.class)
+    void holdsGoodputWithAStarvedFollowerAndALostSite() {
+        OpenLoad load = createLoadWithStarvedFollower();
+        load.cluster.listSite(SITE_A).forEach(Scenario::killMachine);
+        assertGoodputHolds(load);
+    }
+
+    @Test
+    @ExpectedToFail(value = "H10: a starved leader sheds its shards too late", withExceptions = AssertionError.class)
+    void holdsGoodputWithAStarvedLeader() {
+        var load = new OpenLoad(2, 2);
+        // Without shorter stalls before it, a stall of over 300 ms causes a failover instead.
+        load.slowMachine.maxIterationNanos = STARVED_ITERATION_NANOS / 2;
+        load.scheduler.runFor(2 * SECOND);
+        load.slowMachine.maxIterationNanos = STARVED_ITERATION_NANOS;
+        assertGoodputHolds(load);
+    }
+
+    private static OpenLoad createLoadWithoutSiteA() {
+        var load = new OpenLoad(2, 25);
+        load.runPhase(WIDE_TRANSACTION_RATE, 2 * SECOND);
+        load.cluster.listSite(SITE_A).forEach(Scenario::killMachine);
+        load.runPhase(WIDE_TRANSACTION_RATE, 5 * SECOND);
+        return load;
+    }
+
+    private static OpenLoad createLoadWithStarvedFollower() {
+        var load = new OpenLoad(2, 2);
+        load.cluster.listSite(SITE_B).getFirst().maxIterationNanos = STARVED_ITERATION_NANOS;
+        load.runPhase(NARROW_TRANSACTION_RATE, 3 * SECOND);
+        return load;
+    }
+
+    private static void assertWideTransactionsAreOnTime(OpenLoad load) {
+        Phase phase = load.runPhase(WIDE_TRANSACTION_RATE, 10 * SECOND);
+        load.scheduler.runFor(SECOND);
+        assertThat(phase.getOnTimeShare()).isGreaterThanOrEqualTo(0.999);
+    }
+
+    /** Counts from 5 s after the fault. The starved node is the gateway of a sixth of the transactions. */
+    private static void assertGoodputHolds(OpenLoad load) {
+        load.runPhase(NARROW_TRANSACTION_RATE, 5 * SECOND);
+        List<Phase> phases = Stream.generate(() -> load.runPhase(NARROW_TRANSACTION_RATE, SECOND))
+                .limit(3)
+                .toList();
+        load.scheduler.runFor(SECOND);
+        assertThat(phases).map(Phase::getOnTimeShare).allMatch(share -> share > 0.75);
+    }
+}
