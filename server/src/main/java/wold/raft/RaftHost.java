@@ -107,7 +107,8 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         loop.nowNanos += elapsedNanos;
         tickClockNanos = clockNanos;
         loop.isDiskFull = loop.storage.getPressure() == LoopStorage.Pressure.DISK_FULL;
-        loop.isDiskStalled = loop.syncQueue.measureStallNanos(elapsedNanos) > 2 * loop.settings.heartbeatNanos();
+        long stallNanos = Math.max(loop.syncQueue.measureStallNanos(elapsedNanos), loop.storage.getStallNanos());
+        loop.isDiskStalled = stallNanos > 2 * loop.settings.heartbeatNanos();
         pollRollback();
         pollPeers();
         for (int remaining = loop.tickingGroups.size(); remaining > 0; remaining--) {

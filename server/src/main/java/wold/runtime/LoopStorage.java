@@ -47,6 +47,16 @@ public interface LoopStorage {
         return 0;
     }
 
+    /** Returns how long the oldest running disk operation of the node has blocked. */
+    default long getStallNanos() {
+        return 0;
+    }
+
+    /** Returns false while the write buffers are full and the checkpoint that empties them waits for another task. */
+    default boolean canAcceptEntries() {
+        return true;
+    }
+
     /** Why new writes should be refused. */
     enum Pressure {
         NONE,

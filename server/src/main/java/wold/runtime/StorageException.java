@@ -10,7 +10,7 @@ public final class StorageException extends RuntimeException {
         FULL,
         /** Stored bytes are missing, unreadable or fail their checksum. */
         CORRUPT,
-        /** The device or the file system reported an error, such as EIO, in an operation other than a read. */
+        /** The device or the file system reported an error, such as EIO. The stored bytes may be intact. */
         DEVICE_ERROR,
         /** Any other failure. */
         FAILED

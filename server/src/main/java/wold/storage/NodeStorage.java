@@ -14,6 +14,7 @@ import wold.storage.checkpoint.Checkpointer;
 import wold.storage.checkpoint.InstallCommitter;
 import wold.storage.checkpoint.RecoveredDisk;
 import wold.storage.environment.DiskMonitor;
+import wold.storage.environment.StallDetectingDisk;
 import wold.storage.environment.StorageContext;
 import wold.storage.environment.StorageEnvironment;
 import wold.storage.environment.StorageSettings;
@@ -25,6 +26,7 @@ public final class NodeStorage implements AutoCloseable {
 
     private final StorageContext context;
     private final RecoveredDisk disk;
+    private final StallDetectingDisk stallDetector;
 
     private final PagePool pool;
     private final MemoryPrefaulter prefaulter;
@@ -37,7 +39,12 @@ public final class NodeStorage implements AutoCloseable {
     private final AtomicBoolean isFillingReserve = new AtomicBoolean();
     private long nextPollNanos;
 
-    private NodeStorage(StorageContext context, RecoveredDisk disk, List<LoopContext> loopContexts) {
+    private NodeStorage(
+            StorageContext context,
+            RecoveredDisk disk,
+            StallDetectingDisk stallDetector,
+            List<LoopContext> loopContexts) {
+        this.stallDetector = stallDetector;
         this.context = context;
         this.disk = disk;
         this.pool = new PagePool(
@@ -54,6 +61,7 @@ public final class NodeStorage implements AutoCloseable {
                         disk,
                         checkpointer,
                         committer,
+                        stallDetector,
                         new LoopRows(context, loop, disk.engine(), filter, pool, prefaulter)))
                 .toList();
         this.filterStore = new KeyFilterStore(context, disk.engine(), filter);
@@ -69,10 +77,15 @@ public final class NodeStorage implements AutoCloseable {
     public static NodeStorage open(
             StorageEnvironment environment, StorageSettings settings, String clusterId, List<LoopContext> loops) {
         LoopContext first = loops.getFirst();
+        StallDetectingDisk stallDetector = new StallDetectingDisk(environment.disk());
         StorageContext context = new StorageContext(
-                environment, settings, first.clock(), first.faults(), new DiskMonitor(environment.disk()));
+                environment.withDisk(stallDetector),
+                settings,
+                first.clock(),
+                first.faults(),
+                new DiskMonitor(stallDetector));
         try {
-            return new NodeStorage(context, RecoveredDisk.open(context, clusterId, first), loops);
+            return new NodeStorage(context, RecoveredDisk.open(context, clusterId, first), stallDetector, loops);
         } catch (RuntimeException e) {
             environment.shutdown().run();
             environment.disk().close();
@@ -95,7 +108,7 @@ public final class NodeStorage implements AutoCloseable {
 
     /** Each loop calls it every few milliseconds. */
     public void tick(int loopIndex) {
-        checkpointer.tick(!loops.get(loopIndex).getRows().getActiveBuffer().isEmpty());
+        checkpointer.tick(loops.get(loopIndex).getRows().getActiveBuffer());
         loops.get(loopIndex).getRows().preloader.tick();
         if (loopIndex != 0) {
             return;
@@ -111,6 +124,7 @@ public final class NodeStorage implements AutoCloseable {
         filterStore.tick(nowNanos);
         if (nowNanos >= nextPollNanos) {
             nextPollNanos = nowNanos + DISK_POLL_INTERVAL_NANOS;
+            stallDetector.pollOperations(DISK_POLL_INTERVAL_NANOS);
             submitExclusiveTask(isPolling, context.environment().maintenanceExecutor(), context.monitor()::pollDisk);
             if (prefaulter.pollStep()) {
                 context.environment().readExecutor().execute(prefaulter::runStep);

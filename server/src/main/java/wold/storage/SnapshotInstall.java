@@ -5,6 +5,7 @@ import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.DecodingException;
 import wold.runtime.ShardStore;
+import wold.runtime.StorageException;
 import wold.storage.checkpoint.InstallCommitter;
 import wold.storage.engine.SortedFileWriter;
 import wold.storage.environment.TaskBarrier;
@@ -21,6 +22,12 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
 
     /** Only the maintenance executor uses it. */
     private final SortedFileWriter writer;
+
+    /** The key and the received part of the value of the next row, or empty. Only the maintenance executor uses it. */
+    private ByteWriter row = new ByteWriter(256);
+
+    private int keyLength;
+    private int valueLength;
 
     private boolean isCommitted;
     private volatile boolean isAborted;
@@ -43,37 +50,67 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
         if (body == null) {
             throw new DecodingException("a snapshot chunk of shard=" + shard + " fails its checksum");
         }
-        rows.submitTask(rows.context.environment().maintenanceExecutor(), () -> writeRows(body), _ -> {
-            if (!isAborted) {
-                onWritten.run();
-            }
+        // It bypasses the task barrier, because a chunk that waits for space must not delay the checkpoint that frees
+        // some.
+        rows.context.monitor().submitTask(rows.context.environment().maintenanceExecutor(), () -> {
+            writeRows(body);
+            rows.loopExecutor.execute(() -> {
+                if (!isAborted) {
+                    onWritten.run();
+                }
+            });
         });
     }
 
-    /** {@code body} advances only past rows that were written, so a retry after a full disk continues there. */
-    private int writeRows(ByteReader body) {
-        ByteWriter row = new ByteWriter(256)
-                .writeRaw(EngineLayout.createPrefix(shard, generation), 0, EngineLayout.PREFIX_BYTES);
-        ByteReader reader =
-                new ByteReader(body.getArray()).wrap(body.getArray(), body.getPosition(), body.getRemaining());
+    /** A retry after a full disk continues with {@link #row} and the remainder of {@code body}. */
+    private void writeRows(ByteReader body) {
+        if (isAborted) {
+            return;
+        }
+        if (body.hasRemaining()) {
+            checkFreeSpace();
+        }
         LongArrayList hashes = new LongArrayList();
         try {
-            while (reader.hasRemaining() && !isAborted) {
-                int rowKeyLength = reader.readVarint();
-                row.truncate(EngineLayout.PREFIX_BYTES)
-                        .writeRaw(reader.getArray(), reader.skip(rowKeyLength), rowKeyLength);
-                int keyLength = row.getLength();
-                int valueLength = reader.readVarint();
-                row.writeRaw(reader.getArray(), reader.skip(valueLength), valueLength);
+            while ((row.getLength() > 0 || body.hasRemaining()) && readRow(body)) {
                 writer.addRow(row.getArray(), 0, keyLength, valueLength);
                 hashes.addLong(rows.filter.getHasher().hashEngineKey(row.getArray(), 0, keyLength));
-                body.skip(body.getRemaining() - reader.getRemaining());
+                row.truncate(0);
             }
         } finally {
             rows.filter.addKeys(hashes.toLongArray(), hashes.size());
         }
         rows.context.faults().reachFaultPoint("storage.chunkWritten");
-        return hashes.size();
+    }
+
+    /** The other half of the reserve is for the log, and for the compactions that free the replaced rows. */
+    private void checkFreeSpace() {
+        long freeBytes = rows.context.environment().disk().getFreeBytes();
+        if (freeBytes < rows.context.settings().reserveBytes() / 2) {
+            throw new StorageException(
+                    StorageException.Kind.FULL,
+                    "a snapshot of shard=" + shard + " waits, because freeBytes=" + freeBytes
+                            + " is below half of the reserve");
+        }
+    }
+
+    /** Moves the bytes of {@link #row} out of {@code body}, and returns whether the row is complete. */
+    private boolean readRow(ByteReader body) {
+        if (row.getLength() == 0) {
+            int rowKeyLength = body.readVarint();
+            int keyOffset = body.skip(rowKeyLength);
+            keyLength = EngineLayout.PREFIX_BYTES + rowKeyLength;
+            valueLength = body.readVarint();
+            if (row.getArray().length < keyLength + valueLength) {
+                row = new ByteWriter(keyLength + valueLength);
+            }
+            row.writeRaw(EngineLayout.createPrefix(shard, generation), 0, EngineLayout.PREFIX_BYTES)
+                    .writeRaw(body.getArray(), keyOffset, rowKeyLength);
+        }
+        int missingBytes = keyLength + valueLength - row.getLength();
+        int byteCount = Math.min(missingBytes, body.getRemaining());
+        row.writeRaw(body.getArray(), body.skip(byteCount), byteCount);
+        return byteCount == missingBytes;
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.Row;
 import wold.runtime.ShardStore;
@@ -11,9 +12,15 @@ import wold.storage.engine.RowCursor;
 import wold.storage.format.EngineLayout;
 import wold.storage.format.Envelope;
 
-/** Encodes a shard's rows as chunks: an {@link Envelope} of length-prefixed keys and values. */
+/**
+ * Encodes a shard's rows as chunks: an {@link Envelope} of length-prefixed keys and values. The last value of a chunk may
+ * continue at the start of the next.
+ */
 final class SnapshotSource implements ShardStore.SnapshotReader {
-    static final int CHUNK_VERSION = 1;
+    static final int CHUNK_VERSION = 2;
+
+    /** The most bytes of one value in a chunk. A shard's saved state is one row, which can exceed a peer frame. */
+    private static final int MAX_FRAGMENT_BYTES = 512 << 10;
 
     private final LoopRows rows;
     private final Executor executor;
@@ -21,6 +28,9 @@ final class SnapshotSource implements ShardStore.SnapshotReader {
 
     /** Only the maintenance executor uses it. */
     private @Nullable RowCursor cursor;
+
+    /** The part of the last row's value that is in no chunk yet. Only the maintenance executor uses it. */
+    private ByteReader unsentValue = new ByteReader(new byte[0]);
 
     SnapshotSource(LoopRows rows, Supplier<RowCursor> view) {
         this.rows = rows;
@@ -46,7 +56,10 @@ final class SnapshotSource implements ShardStore.SnapshotReader {
     private byte[] encodeChunk(int maxBytes) {
         ByteWriter chunk = Envelope.begin(CHUNK_VERSION);
         int emptyLength = chunk.getLength();
-        while (cursor != null && chunk.getLength() - emptyLength < Math.max(1, maxBytes)) {
+        writeFragment(chunk);
+        while (cursor != null
+                && !unsentValue.hasRemaining()
+                && chunk.getLength() - emptyLength < Math.max(1, maxBytes)) {
             Row row = cursor.readRow();
             if (row == null) {
                 closeCursor();
@@ -54,10 +67,17 @@ final class SnapshotSource implements ShardStore.SnapshotReader {
                 int keyLength = row.key().length - EngineLayout.PREFIX_BYTES;
                 chunk.writeVarint(keyLength)
                         .writeRaw(row.key(), EngineLayout.PREFIX_BYTES, keyLength)
-                        .writeBytes(row.value());
+                        .writeVarint(row.value().length);
+                unsentValue = new ByteReader(row.value());
+                writeFragment(chunk);
             }
         }
         return chunk.getLength() == emptyLength ? new byte[0] : Envelope.appendChecksum(chunk);
+    }
+
+    private void writeFragment(ByteWriter chunk) {
+        int byteCount = Math.min(MAX_FRAGMENT_BYTES, unsentValue.getRemaining());
+        chunk.writeRaw(unsentValue.getArray(), unsentValue.skip(byteCount), byteCount);
     }
 
     private void closeCursor() {

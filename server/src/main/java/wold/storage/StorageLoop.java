@@ -22,6 +22,7 @@ import wold.storage.buffer.WriteBuffer;
 import wold.storage.checkpoint.Checkpointer;
 import wold.storage.checkpoint.InstallCommitter;
 import wold.storage.checkpoint.RecoveredDisk;
+import wold.storage.environment.StallDetectingDisk;
 import wold.storage.format.EngineLayout;
 
 /** One loop's log batches and stores. A record is its length (four bytes), its shard (a varint) and its body. */
@@ -35,6 +36,7 @@ public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
     private final RecoveredDisk disk;
     private final Checkpointer checkpointer;
     private final InstallCommitter committer;
+    private final StallDetectingDisk stallDetector;
     private final LoopRows rows;
     private final RowLoader loader;
     final DiskScratchFile scratchFile;
@@ -54,7 +56,9 @@ public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
             RecoveredDisk disk,
             Checkpointer checkpointer,
             InstallCommitter committer,
+            StallDetectingDisk stallDetector,
             LoopRows rows) {
+        this.stallDetector = stallDetector;
         this.loop = loop;
         this.disk = disk;
         this.checkpointer = checkpointer;
@@ -206,6 +210,16 @@ public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
         MemorySegment memory = rows.context.environment().allocator().apply(byteCount);
         // The allocator of a simulated node uses the heap.
         return memory.isNative() ? memory : LoopStorage.super.allocateMemory(byteCount);
+    }
+
+    @Override
+    public long getStallNanos() {
+        return stallDetector.getStallNanos();
+    }
+
+    @Override
+    public boolean canAcceptEntries() {
+        return checkpointer.canAcceptEntries();
     }
 
     @Override

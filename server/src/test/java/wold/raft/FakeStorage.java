@@ -38,6 +38,8 @@ final class FakeStorage implements LoopStorage {
     }
 
     final FakeScratchFile scratchFile;
+    long stallNanos;
+    boolean canAcceptEntries = true;
 
     private final TestNode node;
     private final Disk disk;
@@ -118,6 +120,16 @@ final class FakeStorage implements LoopStorage {
         return unsyncedRecords.stream()
                 .mapToLong(unsynced -> unsynced.body().length)
                 .sum();
+    }
+
+    @Override
+    public long getStallNanos() {
+        return stallNanos;
+    }
+
+    @Override
+    public boolean canAcceptEntries() {
+        return canAcceptEntries;
     }
 
     @Override

@@ -253,6 +253,18 @@ class DiskFaultTest {
     }
 
     @Test
+    void keepsDataIfSyncsFailDuringStart() {
+        runNode(node -> node.commitRecords("first"));
+        assertThatThrownBy(() -> new StorageTestNode(root, StorageTestNode.SETTINGS, "cluster", 1, 100, disk -> {
+                    disk.isSyncFailing = true;
+                    disk.syncFailureKind = StorageException.Kind.DEVICE_ERROR;
+                }))
+                .isInstanceOf(StorageException.class);
+        assertThat(root.resolve("data/damaged")).doesNotExist();
+        assertIdentityKept("first");
+    }
+
+    @Test
     void refusesWritesWhileReserveIsInUse() {
         runNode(node -> {
             node.disk.freeBytes = StorageTestNode.SETTINGS.reserveBytes() - 1;
@@ -370,7 +382,7 @@ class DiskFaultTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"owner", "manifest-", "log-"})
-    void quarantinesDiskWithDeviceErrorAtStart(String filePrefix) {
+    void quarantinesDiskWithBadBlockAtStart(String filePrefix) {
         runNode(node -> node.commitRecords("first"));
         try (StorageTestNode node = new StorageTestNode(
                 root, StorageTestNode.SETTINGS, "cluster", 1, 100, disk -> disk.unreadablePrefix = filePrefix)) {

@@ -13,10 +13,16 @@ final class FaultyDisk implements Disk {
     boolean areFilesFull;
     boolean isEngineFull;
     boolean isSyncFailing;
+    StorageException.Kind syncFailureKind = StorageException.Kind.FULL;
     long sequentialRowReadCount;
+    long readCount;
+
+    /** Runs inside each read. */
+    Runnable onRead = () -> {};
+
     Consumer<Consumer<Row>> format1Store = _ -> {};
 
-    /** Reads of the files whose names start with this fail with a device error, until the disk is quarantined. */
+    /** Reads of the files whose names start with this fail as on a bad block, until the disk is quarantined. */
     String unreadablePrefix = "none";
 
     long freeBytes = Long.MAX_VALUE;
@@ -47,7 +53,9 @@ final class FaultyDisk implements Disk {
 
             @Override
             public void read(ByteBuffer target, long offset) {
-                failIf(name.startsWith(unreadablePrefix), StorageException.Kind.DEVICE_ERROR);
+                failIf(name.startsWith(unreadablePrefix), StorageException.Kind.CORRUPT);
+                readCount++;
+                onRead.run();
                 file.read(target, offset);
             }
 
@@ -71,7 +79,7 @@ final class FaultyDisk implements Disk {
 
             @Override
             public void sync() {
-                failIf(isSyncFailing, StorageException.Kind.FULL);
+                failIf(isSyncFailing, syncFailureKind);
                 file.sync();
             }
 

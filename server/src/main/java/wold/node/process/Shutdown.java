@@ -34,7 +34,7 @@ final class Shutdown {
 
     /** Everything acknowledged is in the log, so the process halts after the drain without closing the storage. */
     void drainAndExit(Channel clientListener) {
-        LOG.info("draining");
+        ExitLog.logWithTimeout(() -> LOG.info("draining"));
         draining = true;
         loops.forEach(loop -> loop.thread.execute(loop.components.getRaft()::beginShutdown));
         waitUntilZero(
@@ -50,7 +50,7 @@ final class Shutdown {
                 REQUEST_TIMEOUT_NANOS,
                 loop -> loop.gateway.getStatistics().inFlightCount());
         LockSupport.parkNanos(DRAIN_SETTLE_NANOS);
-        LOG.info("stopped");
+        ExitLog.logWithTimeout(() -> LOG.info("stopped"));
         Runtime.getRuntime().halt(0);
     }
 
@@ -62,7 +62,7 @@ final class Shutdown {
                 return;
             }
             if (System.nanoTime() - deadlineNanos > 0) {
-                LOG.warn("stopping with {} {} left", count, description);
+                ExitLog.logWithTimeout(() -> LOG.warn("stopping with {} {} left", count, description));
                 return;
             }
             LockSupport.parkNanos(POLL_INTERVAL_NANOS);

@@ -93,9 +93,7 @@ public final class Follower {
             }
             return;
         }
-        if (body.hasRemaining()
-                && loop.storage.getUnsyncedBytes()
-                        > Math.max(loop.settings.maxLogBytes() / 2, loop.settings.maxUncommittedBytes())) {
+        if (body.hasRemaining() && !hasMemoryForEntries()) {
             // The other members commit without this disk, so nothing else bounds its queue. The leader sends the
             // entries again.
             return;
@@ -128,6 +126,12 @@ public final class Follower {
         acknowledgeThrough(endIndex);
         group.applier.commitThrough(Math.min(commitIndex, matchIndex));
         group.applier.limitBacklog(body.getPosition() - spanOffset);
+    }
+
+    private boolean hasMemoryForEntries() {
+        return loop.storage.canAcceptEntries()
+                && loop.storage.getUnsyncedBytes()
+                        <= Math.max(loop.settings.maxLogBytes() / 2, loop.settings.maxUncommittedBytes());
     }
 
     /** Records that the log matches the leader's through {@code index}, and tells the leader once that is durable. */

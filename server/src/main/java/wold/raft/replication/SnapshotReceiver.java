@@ -44,9 +44,8 @@ final class SnapshotReceiver {
 
     void abort() {
         isAborted = true;
-        if (!isWriting) {
-            writer.abort();
-        }
+        // A running write may wait for space that only the deletion of its own file frees.
+        writer.abort();
     }
 
     private void writeNextChunk() {
@@ -70,7 +69,6 @@ final class SnapshotReceiver {
     private void onChunkWritten() {
         isWriting = false;
         if (isAborted) {
-            writer.abort();
             return;
         }
         waitingChunks.remove(writtenChunkCount++);

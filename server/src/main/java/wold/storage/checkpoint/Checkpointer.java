@@ -47,6 +47,9 @@ public final class Checkpointer {
     /** A longer step has waited for the core or the disk, and earns no longer pause. */
     private static final long MAX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+    /** Compaction can free a deleted table or a replaced generation only after a checkpoint. */
+    private static final long FULL_DISK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final long BACKLOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     /** The first checkpoints run code that is not compiled yet, so they are small, each twice the one before. */
     private static final int SMALL_CHECKPOINT_COUNT = 5;
@@ -96,6 +99,7 @@ public final class Checkpointer {
     private long checkpointCount;
     private long checkpointRowCount;
     private volatile Pressure pressure = Pressure.NONE;
+    private volatile boolean canAcceptEntries = true;
 
     public Checkpointer(StorageContext context, RecoveredDisk disk, PagePool pool, long seed) {
         random = new SplittableRandom(seed);
@@ -110,6 +114,10 @@ public final class Checkpointer {
 
     public Pressure getPressure() {
         return pressure;
+    }
+
+    public boolean canAcceptEntries() {
+        return canAcceptEntries;
     }
 
     public synchronized long getCheckpointCount() {
@@ -128,8 +136,8 @@ public final class Checkpointer {
         }
     }
 
-    /** Updates the pressure, and starts a checkpoint if one is due. */
-    public synchronized void tick(boolean hasBufferedWrites) {
+    /** Updates the pressure, and starts a checkpoint if one is due. {@code activeBuffer} is the calling loop's. */
+    public synchronized void tick(WriteBuffer activeBuffer) {
         StorageSettings settings = context.settings();
         WriteAheadLog.Progress progress = disk.log().getProgress();
         long logBytes = progress.writtenBytes() - frozenLogBytes;
@@ -151,15 +159,21 @@ public final class Checkpointer {
             // log.
             disk.log().setPaused(true);
         }
+        // These phases wait for log syncs and snapshot installs, so they cannot pause the log.
+        canAcceptEntries = bufferPercent < 100 || (phase != Phase.FREEZING && phase != Phase.RELEASING);
 
         long nowNanos = context.clock().getNanos();
         isUrgent = utilization >= URGENT_UTILIZATION;
         writeTask.tick(nowNanos);
-        boolean isIntervalOver = nowNanos - lastCheckpointNanos >= settings.checkpointIntervalNanos();
+        boolean canFreeSpace =
+                pressure == Pressure.DISK_FULL && !activeBuffer.getDeletions().isEmpty();
+        boolean isIntervalOver = nowNanos - lastCheckpointNanos
+                >= Math.min(
+                        settings.checkpointIntervalNanos(), canFreeSpace ? FULL_DISK_INTERVAL_NANOS : Long.MAX_VALUE);
         if (phase == Phase.IDLE
                 && (bufferPercent >= TRIGGER_PERCENT
                         || logBytes >= computeLogTrigger(nowNanos)
-                        || (isIntervalOver && (logBytes > 0 || hasBufferedWrites)))) {
+                        || (isIntervalOver && (logBytes > 0 || !activeBuffer.isEmpty())))) {
             phase = Phase.FREEZING;
             triggerFraction = random.nextDouble(0.7, 1);
             replaySequence = progress.sequence();

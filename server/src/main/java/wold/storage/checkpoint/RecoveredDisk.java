@@ -68,11 +68,11 @@ public record RecoveredDisk(
         return recover(context, newLineage, loop.random(), true);
     }
 
-    /** A device error during a start would otherwise recur at every start. */
+    /** A device error may be transient, and the disk may hold the last copy of a commit. */
     private static boolean isDamage(StorageException failure) {
         return switch (failure.getKind()) {
-            case CORRUPT, DEVICE_ERROR -> true;
-            case FULL -> false;
+            case CORRUPT -> true;
+            case FULL, DEVICE_ERROR -> false;
             case FAILED -> failure.getCause() instanceof StorageException cause && isDamage(cause);
         };
     }

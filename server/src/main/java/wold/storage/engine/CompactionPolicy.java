@@ -18,6 +18,7 @@ record CompactionPolicy(int fanIn, long minFileBytes) {
 
     private static final double MAX_GARBAGE_FRACTION_WITH_LOW_SPACE = 0.15;
     private static final double MAX_DELETED_FRACTION = 0.25;
+    private static final double MAX_DELETED_FRACTION_WITH_LOW_SPACE = 0.1;
 
     /** With low space, a partition's files are compressed while more than this fraction of it is uncompressed. */
     private static final double MAX_UNCOMPRESSED_FRACTION = 0.05;
@@ -52,8 +53,9 @@ record CompactionPolicy(int fanIn, long minFileBytes) {
 
         Selection tier = selectTier(files);
         List<Selection> selections = new ArrayList<>();
+        double maxDeletedFraction = isSpaceLow ? MAX_DELETED_FRACTION_WITH_LOW_SPACE : MAX_DELETED_FRACTION;
         if (estimateDeletedBytes(files, totalBytes)
-                > Math.max((double) minFileBytes, MAX_DELETED_FRACTION * totalBytes)) {
+                > Math.max((double) minFileBytes, maxDeletedFraction * totalBytes)) {
             selections.add(new Selection(0, Math.min(files.size(), getMaxWidth())));
         }
         double maxFraction = isSpaceLow ? MAX_GARBAGE_FRACTION_WITH_LOW_SPACE : MAX_GARBAGE_FRACTION;

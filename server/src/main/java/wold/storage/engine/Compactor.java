@@ -117,11 +117,13 @@ final class Compactor {
 
     /** Starts a due merge in the partition with the most files, and returns the result of this step. */
     private long startCompaction() {
-        long spareBytes = context.monitor().getFreeBytes()
-                - context.settings().reserveBytes()
-                - context.settings().getWriteBufferBytes();
+        long freeBytes = context.monitor().getFreeBytes();
+        long reserveBytes = context.settings().reserveBytes();
+        long spareBytes = freeBytes - reserveBytes - context.settings().getWriteBufferBytes();
+        // While writes are refused anyway, a merge may use most of the reserve to free more.
+        long maxOutputBytes = spareBytes > 0 ? spareBytes : Math.max(freeBytes / 2, freeBytes - reserveBytes / 4);
         long storeBytes = IntStream.range(0, partitions.size())
-                .mapToLong(index -> estimateOutputBytes(measureFiles(index)))
+                .mapToLong(index -> estimateOutputBytes(measureFiles(index), false))
                 .sum();
         boolean isSpaceLow = spareBytes < storeBytes / 2;
         // Compression adds a third to the CPU of a merge, so it starts once the store takes a third of its space.
@@ -141,10 +143,11 @@ final class Compactor {
                             isMergeDue || isSpaceLow ? PRECISE_SAMPLING_GROWTH : SAMPLING_GROWTH);
             List<CompactionPolicy.FileSize> sizes = measureFiles(index);
             for (CompactionPolicy.Selection selection : policy.selectMerges(sizes, isSpaceLow)) {
-                long outputBytes = estimateOutputBytes(sizes.subList(selection.startIndex(), selection.endIndex()));
-                // While writes are refused anyway, a merge may use half of the reserve to free more.
-                if (outputBytes
-                        <= (spareBytes > 0 ? spareBytes : context.monitor().getFreeBytes() / 2)) {
+                // The newer file that supersedes a row may lie outside a selection that ends earlier.
+                long outputBytes = estimateOutputBytes(
+                        sizes.subList(selection.startIndex(), selection.endIndex()),
+                        selection.endIndex() == sizes.size());
+                if (outputBytes <= maxOutputBytes) {
                     compaction = new Compaction(
                             directory, index, partitions.get(index).getFiles(), selection, compressesBlocks);
                     return 0;
@@ -163,9 +166,10 @@ final class Compactor {
         return fileCount;
     }
 
-    private static long estimateOutputBytes(List<CompactionPolicy.FileSize> inputs) {
+    private static long estimateOutputBytes(List<CompactionPolicy.FileSize> inputs, boolean dropsGarbage) {
         return (long) inputs.stream()
-                .mapToDouble(size -> size.fileBytes() * (1 - (double) size.deletedBytes() / size.rowBytes()))
+                .mapToDouble(size -> (size.fileBytes() - (dropsGarbage ? size.garbageBytes() : 0))
+                        * (1 - (double) size.deletedBytes() / size.rowBytes()))
                 .sum();
     }
 

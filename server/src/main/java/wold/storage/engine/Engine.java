@@ -1,7 +1,9 @@
 package wold.storage.engine;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -76,14 +78,24 @@ public final class Engine implements AutoCloseable {
 
     /**
      * Commits {@code newMetadata} and deletes what a crash has left behind. Called once, before any file is written. The
-     * commit comes first, because the manifest that was read may never have been synced.
+     * commit comes first if the manifest that was read still has a predecessor, because it may then never have been synced.
      */
     public void completeRecovery(StoreMetadata newMetadata) {
         Disk disk = context.environment().disk();
         Set<Long> orphanNumbers = new TreeSet<>(FileDirectory.listFileNumbers(disk, SortedFile.NAME_PREFIX));
         listFiles().forEach(file -> orphanNumbers.remove(file.descriptor.number()));
+        Runnable deleteOrphans =
+                () -> orphanNumbers.forEach(number -> disk.deleteFile(SortedFile.NAME_PREFIX + number));
+        boolean hasPredecessor = FileDirectory.listFileNumbers(disk, Manifest.NAME_PREFIX).stream()
+                .anyMatch(number -> number < manifestNumber);
+        if (!hasPredecessor) {
+            // On a full disk the commit needs their space.
+            deleteOrphans.run();
+        }
         commitChanges(List.of(), newMetadata.obsoleteRanges(), newMetadata);
-        orphanNumbers.forEach(number -> disk.deleteFile(SortedFile.NAME_PREFIX + number));
+        if (hasPredecessor) {
+            deleteOrphans.run();
+        }
         for (long number : FileDirectory.listFileNumbers(disk, Manifest.NAME_PREFIX)) {
             if (number != manifestNumber) {
                 disk.deleteFile(Manifest.NAME_PREFIX + number);
@@ -151,8 +163,8 @@ public final class Engine implements AutoCloseable {
         List<List<LiveFile>> fileLists = copyFileLists();
         newFiles.forEach(
                 file -> fileLists.get(getPartitionIndex(file.getFirstKey())).add(new LiveFile(file)));
-        for (KeyRange range : deletedRanges) {
-            fileLists.get(getPartitionIndex(range.start())).replaceAll(live -> deleteRange(live, range));
+        for (int index = 0; index < fileLists.size(); index++) {
+            deleteRanges(index, fileLists.get(index), deletedRanges);
         }
         commitManifest(fileLists, newMetadata.withoutObsoleteRanges(deletedRanges));
         compactor.recordCommit(newFiles, deletedRanges);
@@ -178,14 +190,18 @@ public final class Engine implements AutoCloseable {
         inputs.clear();
         if (output != null) {
             inputs.add(new LiveFile(output));
-            compaction.laterDeletions.forEach(range -> inputs.replaceAll(live -> deleteRange(live, range)));
+            deleteRanges(compaction.partitionIndex, inputs, compaction.laterDeletions);
         }
         context.faults().reachFaultPoint("storage.compactionWritten");
         commitManifest(fileLists, metadata);
     }
 
-    private LiveFile deleteRange(LiveFile live, KeyRange range) {
-        return reader.hasRows(live, range) ? live.withDeletedRange(range) : live;
+    private void deleteRanges(int partitionIndex, List<LiveFile> files, List<KeyRange> ranges) {
+        List<KeyRange> sortedRanges = ranges.stream()
+                .filter(range -> getPartitionIndex(range.start()) == partitionIndex)
+                .sorted(Comparator.comparing(KeyRange::start, Arrays::compareUnsigned))
+                .toList();
+        files.replaceAll(live -> reader.deleteRanges(live, sortedRanges));
     }
 
     private List<List<LiveFile>> copyFileLists() {

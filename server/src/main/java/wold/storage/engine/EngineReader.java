@@ -1,12 +1,12 @@
 package wold.storage.engine;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.KeyRange;
-import wold.runtime.Row;
 
 /** Serves the point reads and range reads of an {@link Engine}. Any thread but a loop may call it. */
 final class EngineReader {
@@ -36,47 +36,53 @@ final class EngineReader {
 
     RowCursor openCursor(Partition partition, KeyRange range, boolean descending) {
         Partition.Version version = partition.pinVersion();
+        List<KeyRange> parts = version.excludeEmptyRanges(range);
         List<FileCursor> cursors = new ArrayList<>();
         for (LiveFile live : version.files) {
-            if (mayOverlap(live.file(), range)) {
-                cursors.add(new FileCursor(live.file(), acquireReader(), live.listVisibleRanges(range), descending));
+            List<KeyRange> visibleRanges = new ArrayList<>();
+            for (KeyRange part : parts) {
+                if (mayOverlap(live.file(), part)) {
+                    visibleRanges.addAll(live.listVisibleRanges(part));
+                }
+            }
+            if (!visibleRanges.isEmpty()) {
+                cursors.add(new FileCursor(live.file(), acquireReader(), visibleRanges, descending));
             }
         }
-        CursorMerger merger = new CursorMerger(cursors, descending);
-        return new RowCursor() {
-            private boolean isClosed;
-
-            @Override
-            public @Nullable Row readRow() {
-                for (FileCursor cursor = merger.moveToNextKey(); cursor != null; cursor = merger.moveToNextKey()) {
-                    Row row = cursor.copyRow();
-                    if (row != null) {
-                        return row;
-                    }
-                }
-                return null;
-            }
-
-            @Override
-            public void close() {
-                if (!isClosed) {
-                    isClosed = true;
-                    cursors.forEach(cursor -> releaseReader(cursor.reader));
-                    version.close();
-                }
-            }
-        };
+        return new DeletionSkippingCursor(
+                version,
+                new CursorMerger(cursors, descending),
+                range,
+                descending,
+                () -> cursors.forEach(cursor -> releaseReader(cursor.reader)));
     }
 
-    /** Returns whether {@code live} has a visible row or deletion in {@code range}. */
-    boolean hasRows(LiveFile live, KeyRange range) {
-        if (!mayOverlap(live.file(), range)) {
-            return false;
-        }
+    /**
+     * Hides those {@code ranges}, which are ordered by their starts, in which {@code live} has a visible row or deletion.
+     * One read covers all ranges between two adjacent keys of the file.
+     */
+    LiveFile deleteRanges(LiveFile live, List<KeyRange> ranges) {
         BlockReader reader = acquireReader();
-        boolean hasRows = new FileCursor(live.file(), reader, live.listVisibleRanges(range), false).moveToNextRow();
+        KeyRange fileRange = live.getKeyRange();
+        LiveFile result = live;
+        // The file has no visible key from the start of the current range up to this one.
+        byte[] nextKey = fileRange.start();
+        for (KeyRange range : ranges) {
+            if (Arrays.compareUnsigned(range.end(), nextKey) <= 0) {
+                continue;
+            }
+            List<KeyRange> remainder = result.listVisibleRanges(new KeyRange(range.start(), fileRange.end()));
+            FileCursor cursor = new FileCursor(live.file(), reader, remainder, false);
+            if (!cursor.moveToNextRow()) {
+                break;
+            }
+            nextKey = cursor.copyKey();
+            if (range.contains(nextKey)) {
+                result = result.withDeletedRange(range);
+            }
+        }
         releaseReader(reader);
-        return hasRows;
+        return result;
     }
 
     /** Returns whether {@code newerFiles} hold the key of an arbitrary row in the block at {@code offset} of {@code file}. */

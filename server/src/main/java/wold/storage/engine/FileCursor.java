@@ -55,6 +55,10 @@ public final class FileCursor {
         return block.getValueLength(rowIndex);
     }
 
+    byte[] copyKey() {
+        return block.copyKey(rowIndex);
+    }
+
     /** Returns null for a deletion. */
     @Nullable
     Row copyRow() {

@@ -32,6 +32,11 @@ record LiveFile(SortedFile file, List<KeyRange> deletedRanges, long deletedBytes
 
     /** Returns the parts of {@code range} that are not deleted, in ascending order. */
     List<KeyRange> listVisibleRanges(KeyRange range) {
+        return subtractRanges(range, deletedRanges);
+    }
+
+    /** Returns the parts of {@code range} outside {@code deletedRanges}, which are ordered by their starts. */
+    static List<KeyRange> subtractRanges(KeyRange range, List<KeyRange> deletedRanges) {
         List<KeyRange> ranges = new ArrayList<>(1);
         byte[] start = range.start();
         for (KeyRange deleted : deletedRanges) {

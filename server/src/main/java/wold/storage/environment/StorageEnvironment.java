@@ -28,4 +28,17 @@ public record StorageEnvironment(
         Executor checkpointExecutor,
         Executor maintenanceExecutor,
         Executor readExecutor,
-        Runnable shutdown) {}
+        Runnable shutdown) {
+    public StorageEnvironment withDisk(Disk newDisk) {
+        return new StorageEnvironment(
+                newDisk,
+                marker,
+                allocator,
+                prefaulter,
+                logExecutor,
+                checkpointExecutor,
+                maintenanceExecutor,
+                readExecutor,
+                shutdown);
+    }
+}

@@ -25,9 +25,11 @@ final class ChannelFile implements Disk.File {
     private final Path path;
     private final FileChannel channel;
     private final FileChannel directChannel;
+    private final ReadRetrier retrier;
 
     /** Without {@code directOption}, uncached writes use the page cache too. */
-    ChannelFile(Path path, @Nullable OpenOption directOption) throws IOException {
+    ChannelFile(Path path, @Nullable OpenOption directOption, ReadRetrier retrier) throws IOException {
+        this.retrier = retrier;
         this.path = path;
         this.channel = FileChannel.open(path, CREATE, READ, WRITE);
         this.directChannel = directOption == null ? channel : FileChannel.open(path, READ, WRITE, directOption);
@@ -56,20 +58,23 @@ final class ChannelFile implements Disk.File {
     }
 
     private void readFully(FileChannel source, ByteBuffer target, long offset) {
+        long origin = offset - target.position();
         try {
-            for (long origin = offset - target.position(); target.hasRemaining(); ) {
-                if (source.read(target, origin + target.position()) < 0) {
-                    throw StorageException.createDamage(
-                            "path=" + path + " ends before offset=" + (origin + target.limit()));
-                }
-            }
+            readRemaining(source, target, origin);
         } catch (IOException e) {
-            boolean isUnreadable = FileDisk.classifyFailure(e) == StorageException.Kind.DEVICE_ERROR;
-            throw new StorageException(
-                    isUnreadable ? StorageException.Kind.CORRUPT : StorageException.Kind.FAILED,
-                    "cannot read path=" + path + " at offset=" + offset + ": " + e,
-                    e);
+            retrier.retryRead("path=" + path + " at offset=" + offset, e, () -> readRemaining(source, target, origin));
         }
+    }
+
+    /** {@code origin} is the file offset that corresponds to position 0 of {@code target}. */
+    private ByteBuffer readRemaining(FileChannel source, ByteBuffer target, long origin) throws IOException {
+        while (target.hasRemaining()) {
+            if (source.read(target, origin + target.position()) < 0) {
+                throw StorageException.createDamage(
+                        "path=" + path + " ends before offset=" + (origin + target.limit()));
+            }
+        }
+        return target;
     }
 
     @Override

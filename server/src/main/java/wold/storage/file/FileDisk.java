@@ -1,10 +1,13 @@
 package wold.storage.file;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static wold.storage.file.Directories.syncDirectory;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -14,6 +17,9 @@ import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -22,10 +28,12 @@ import org.jspecify.annotations.Nullable;
 import wold.runtime.Disk;
 import wold.runtime.Row;
 import wold.runtime.StorageException;
-import wold.storage.engine.SortedFile;
 
-/** A data directory: {@code lock}, the files under {@code state}, and the last quarantined state. */
+/** A data directory: {@code lock}, the files under {@code state}, and the quarantined states. */
 public final class FileDisk implements Disk {
+    private static final String PROBE_NAME = "direct-io-probe";
+    private static final String QUARANTINE_NAME = "damaged";
+
     private static final int EIO = 5;
     private static final int ENOSPC = 28;
     private static final int EDQUOT = 122;
@@ -43,6 +51,8 @@ public final class FileDisk implements Disk {
 
     private final @Nullable OpenOption directOption;
     private final FileChannel lockChannel;
+    private final ReadRetrier retrier =
+            new ReadRetrier(this::probeDevice, () -> LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1)));
 
     interface FileOperation<T> {
         T run() throws IOException;
@@ -50,11 +60,11 @@ public final class FileDisk implements Disk {
 
     private FileDisk(Path dataDirectory) throws IOException {
         this.dataDirectory = dataDirectory;
-        this.stateDirectory = Files.createDirectories(dataDirectory.resolve("state"), OWNER_ONLY);
+        this.stateDirectory = Directories.createDirectories(dataDirectory.resolve("state"), OWNER_ONLY);
 
         syncDirectory(dataDirectory);
         syncDirectory(dataDirectory.resolve(".."));
-        this.directOption = findDirectOption(dataDirectory.resolve("direct-io-probe"));
+        this.directOption = findDirectOption(dataDirectory.resolve(PROBE_NAME));
         this.lockChannel = FileChannel.open(dataDirectory.resolve("lock"), CREATE, WRITE);
     }
 
@@ -71,6 +81,19 @@ public final class FileDisk implements Disk {
             return null;
         } finally {
             Files.deleteIfExists(probeFile);
+        }
+    }
+
+    /** Writes, syncs and reads one block of a temporary file, past the page cache if possible. */
+    private synchronized int probeDevice() throws IOException {
+        ByteBuffer block = ByteBuffer.allocateDirect(2 * BLOCK_BYTES)
+                .alignedSlice(BLOCK_BYTES)
+                .limit(BLOCK_BYTES);
+        OpenOption[] options = {CREATE, READ, WRITE, DELETE_ON_CLOSE, Objects.requireNonNullElse(directOption, READ)};
+        try (FileChannel channel = FileChannel.open(stateDirectory.resolve(PROBE_NAME), options)) {
+            channel.write(block, 0);
+            channel.force(false);
+            return channel.read(block.rewind(), 0);
         }
     }
 
@@ -108,7 +131,7 @@ public final class FileDisk implements Disk {
     public File openFile(String name) {
         Path path = stateDirectory.resolve(name);
         return performOperation("open", path, () -> {
-            File file = new ChannelFile(path, directOption);
+            File file = new ChannelFile(path, directOption, retrier);
             syncDirectory(stateDirectory);
             return file;
         });
@@ -133,27 +156,37 @@ public final class FileDisk implements Disk {
         for (Path directory : List.of(stateDirectory.resolve("store"), stateDirectory.resolve("staging"))) {
             performOperation("delete", directory, () -> deleteTree(directory));
         }
+        performOperation("sync", stateDirectory, () -> syncDirectory(stateDirectory));
     }
 
     @Override
     public void quarantineContents() {
-        boolean hasRows = Files.exists(stateDirectory.resolve("store"))
-                || listFiles().stream().anyMatch(name -> name.startsWith(SortedFile.NAME_PREFIX));
-        if (listFiles().isEmpty() && !hasRows) {
+        if (listFiles().isEmpty() && !Files.exists(stateDirectory.resolve("store"))) {
             return;
         }
-        Path quarantineDirectory = dataDirectory.resolve("damaged");
         performOperation("quarantine", stateDirectory, () -> {
-            if (hasRows || !Files.exists(quarantineDirectory)) {
-                deleteTree(quarantineDirectory);
-                Files.move(stateDirectory, quarantineDirectory);
-            } else {
-                // This state was formatted after the earlier quarantine, which may hold the last copy of a commit.
-                deleteTree(stateDirectory);
+            // Any earlier state may hold the last copy of a commit.
+            Path quarantineDirectory = dataDirectory.resolve(QUARANTINE_NAME);
+            for (int number = 2; Files.exists(quarantineDirectory); number++) {
+                quarantineDirectory = dataDirectory.resolve(QUARANTINE_NAME + "-" + number);
             }
+            Files.move(stateDirectory, quarantineDirectory);
             Files.createDirectory(stateDirectory, OWNER_ONLY);
             return syncDirectory(dataDirectory);
         });
+    }
+
+    public static List<Path> listQuarantinedStates(Path dataDirectory) {
+        return performOperation("list", dataDirectory, () -> {
+            try (Stream<Path> paths = Files.list(dataDirectory)) {
+                return paths.filter(path -> path.getFileName().toString().matches(QUARANTINE_NAME + "(-[0-9]+)?"))
+                        .toList();
+            }
+        });
+    }
+
+    public static void deleteQuarantinedStates(Path dataDirectory) {
+        listQuarantinedStates(dataDirectory).forEach(path -> performOperation("delete", path, () -> deleteTree(path)));
     }
 
     @Override
@@ -194,13 +227,6 @@ public final class FileDisk implements Disk {
         return IntStream.of(EIO, EBADMSG, EUCLEAN).anyMatch(isErrorNumber)
                 ? StorageException.Kind.DEVICE_ERROR
                 : StorageException.Kind.FAILED;
-    }
-
-    private static Path syncDirectory(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory, READ)) {
-            channel.force(true);
-        }
-        return directory;
     }
 
     static <T> T performOperation(String verb, Path path, FileOperation<T> operation) {

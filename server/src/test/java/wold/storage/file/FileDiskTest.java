@@ -17,17 +17,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 import wold.runtime.StorageException;
 
 class FileDiskTest {
-    /** A device error that outlasts one start quarantines the newly formatted state too. */
     @Test
-    void replacesQuarantinedStateOnlyByOneWithRows(@TempDir Path root) {
+    void keepsEveryQuarantinedState(@TempDir Path root) {
         try (FileDisk disk = FileDisk.open(root)) {
-            for (String name : List.of("rows-1", "rows-2", "manifest-1")) {
+            for (String name : List.of("rows-1", "rows-2", "log-000000")) {
                 disk.openFile(name).close();
                 disk.quarantineContents();
             }
 
             assertThat(disk.listFiles()).isEmpty();
-            assertThat(root.resolve("damaged").toFile().list()).containsExactly("rows-2");
+            assertThat(root.resolve("damaged").toFile().list()).containsExactly("rows-1");
+            assertThat(root.resolve("damaged-2").toFile().list()).containsExactly("rows-2");
+            assertThat(root.resolve("damaged-3").toFile().list()).containsExactly("log-000000");
         }
     }
 

@@ -1,0 +1,115 @@
+package wold.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import wold.runtime.LoopStorage.Pressure;
+import wold.runtime.StorageException;
+import wold.storage.engine.SortedFile;
+import wold.storage.environment.StorageSettings;
+
+/** What a node does while its free space is below the reserve of 1 MiB. */
+class LowSpaceTest {
+    private static final StorageSettings SETTINGS = StorageTestNode.SETTINGS.withMemoryBytes(32 << 20);
+    private static final int ROW_COUNT = 600;
+    private static final int VALUE_BYTES = 1000;
+    private static final long SHARD_BYTES = ROW_COUNT * VALUE_BYTES;
+
+    @TempDir
+    Path root;
+
+    @Test
+    void delaysASnapshotButNoCheckpointWhileTheReserveIsHalfUsed() {
+        try (StorageTestNode node = startNode()) {
+            writeRows(node, 0);
+            setFreeBytes(node, SETTINGS.reserveBytes() / 3);
+            var transfer = new SnapshotTransfer(node, 0, 1);
+            node.runSteps(2000);
+            assertThat(transfer.isInstalled).isFalse();
+
+            writeRows(node, 2);
+            node.disk.freeBytes = Long.MAX_VALUE;
+            node.runUntil(() -> transfer.isInstalled);
+            assertThat(node.readRows(1)).hasSize(ROW_COUNT);
+        }
+    }
+
+    @Test
+    void freesReplacedRowsBeforeTheCheckpointInterval() {
+        try (StorageTestNode node = startNode()) {
+            writeRows(node, 1);
+            setFreeBytes(node, SETTINGS.reserveBytes() - 1);
+            var transfer = new SnapshotTransfer(node, 0, 1);
+            node.runUntil(() -> transfer.isInstalled);
+            node.runSteps(2000);
+
+            assertThat(countStoredBytes(node)).isZero();
+        }
+    }
+
+    @Test
+    void compactsAPartitionWhoseLiveRowsFitIntoTheFreeSpace() {
+        assertOverwrittenRowsAreFreed(SETTINGS.reserveBytes() - 1);
+    }
+
+    @Test
+    @ExpectedToFail("H23: a merge needs free space for all live rows of its partition")
+    void compactsAPartitionWhoseLiveRowsExceedTheFreeSpace() {
+        assertOverwrittenRowsAreFreed(SHARD_BYTES * 3 / 4);
+    }
+
+    @Test
+    void deletesOrphanFilesBeforeAStartNeedsSpace() throws IOException {
+        startNode().close();
+        Path orphan = Files.write(root.resolve("data/state/rows-99"), new byte[VALUE_BYTES]);
+
+        assertThatThrownBy(() -> new StorageTestNode(root, SETTINGS, "cluster", 1, 2, disk -> disk.isEngineFull = true))
+                .isInstanceOf(StorageException.class);
+        assertThat(orphan).doesNotExist();
+    }
+
+    private void assertOverwrittenRowsAreFreed(long freeBytes) {
+        try (StorageTestNode node = startNode()) {
+            setFreeBytes(node, freeBytes);
+            writeRows(node, 0);
+            writeRows(node, 0);
+            node.runSteps(20_000);
+
+            assertThat(countStoredBytes(node)).isBetween(SHARD_BYTES, SHARD_BYTES * 5 / 4);
+        }
+    }
+
+    private StorageTestNode startNode() {
+        return new StorageTestNode(root, SETTINGS, "cluster", 1, 1);
+    }
+
+    private static void setFreeBytes(StorageTestNode node, long freeBytes) {
+        node.disk.freeBytes = freeBytes;
+        node.runUntil(() -> node.getLoop(0).getPressure() == Pressure.DISK_FULL);
+    }
+
+    private static long countStoredBytes(StorageTestNode node) {
+        return node.getEngine().listFiles().stream()
+                .mapToLong(SortedFile::getRowBytes)
+                .sum();
+    }
+
+    private static void writeRows(StorageTestNode node, int shard) {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int index = 0; index < ROW_COUNT; index++) {
+            byte[] value = new byte[VALUE_BYTES];
+            random.nextBytes(value);
+            node.getStore(shard)
+                    .put(ByteBuffer.allocate(Integer.BYTES).putInt(index).array(), value);
+        }
+        node.completeCheckpoint();
+    }
+}
