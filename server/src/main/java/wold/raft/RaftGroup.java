@@ -128,6 +128,11 @@ public final class RaftGroup implements Replica {
     }
 
     @Override
+    public boolean lacksQuorumSpace() {
+        return leader != null && leader.lacksQuorumSpace();
+    }
+
+    @Override
     public ByteWriter beginEntry() {
         return loop.beginEntry();
     }

@@ -43,6 +43,8 @@ public sealed interface RaftMessage {
     int LAGGING_FLAG = 4;
     /** Flag of an acknowledgement: the sender has yet to compile the leader's code, so optional transfers must wait. */
     int WARMING_UP_FLAG = 8;
+    /** Flag of an acknowledgement: the sender's free disk space is below its reserve. */
+    int DISK_FULL_FLAG = 16;
 
     int getType();
 

@@ -33,6 +33,9 @@ public interface Replica {
      */
     boolean isAcceptingWork();
 
+    /** Returns whether this leader can commit only through a follower whose disk is full. New writes would use up its reserve. */
+    boolean lacksQuorumSpace();
+
     /** A hint that this replica is about to append, so that the cache misses of several replicas can overlap. */
     void queueAppendPrefetch();
 

@@ -38,6 +38,7 @@ final class FakeStorage implements LoopStorage {
     }
 
     final FakeScratchFile scratchFile;
+    Pressure pressure = Pressure.NONE;
     long stallNanos;
     boolean canAcceptEntries = true;
 
@@ -139,7 +140,7 @@ final class FakeStorage implements LoopStorage {
 
     @Override
     public Pressure getPressure() {
-        return Pressure.NONE;
+        return pressure;
     }
 
     /** A crash keeps an arbitrary prefix of the unsynced records. */

@@ -413,6 +413,11 @@ final class CommitCpuBenchmark {
         }
 
         @Override
+        public boolean lacksQuorumSpace() {
+            return false;
+        }
+
+        @Override
         public boolean isAcceptingWork() {
             return true;
         }

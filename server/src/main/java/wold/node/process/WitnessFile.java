@@ -16,6 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.node.StartupException;
 import wold.runtime.CommitWitness;
+import wold.storage.file.Directories;
 
 /** Stores a node's {@link CommitWitness}, on a thread of its own so that no loop waits for that file system. */
 final class WitnessFile {
@@ -31,7 +32,7 @@ final class WitnessFile {
 
     WitnessFile(Path path, int groupCount) throws IOException {
         this.path = path;
-        Files.createDirectories(path.toAbsolutePath().getParent());
+        Directories.createDirectories(path.toAbsolutePath().getParent());
         FileChannel.open(path, CREATE, WRITE).close();
         witness = CommitWitness.decodeRecords(groupCount, Files.readAllBytes(path));
     }

@@ -163,6 +163,7 @@ public final class Follower {
                 .writeVarint(round)
                 .writeByte((group.isRecovering() ? RaftMessage.RECOVERING_FLAG : 0)
                         | (isBusy ? RaftMessage.BUSY_FLAG : 0)
+                        | (loop.isDiskFull ? RaftMessage.DISK_FULL_FLAG : 0)
                         | (loop.isLagging() ? RaftMessage.LAGGING_FLAG : 0)
                         | (loop.isWarmingUp ? RaftMessage.WARMING_UP_FLAG : 0))
                 .writeVarint(group.diskFence.getOwnEpoch());

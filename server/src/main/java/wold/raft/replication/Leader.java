@@ -104,6 +104,18 @@ public final class Leader {
                         group.getCommitIndex(), log.getLastIndex(), loop.settings.maxUncommittedBytes());
     }
 
+    public boolean lacksQuorumSpace() {
+        boolean hasFullVoter = false;
+        int weightWithSpace = 0;
+        for (Progress member : members) {
+            if (member.isVoter() && member.isReachable()) {
+                hasFullVoter |= member.isDiskFull();
+                weightWithSpace += member.isDiskFull() ? 0 : member.weight;
+            }
+        }
+        return hasFullVoter && weightWithSpace < requiredWeight;
+    }
+
     /** Returns whether nothing was appended recently, so that a transfer delays no request and moves little load. */
     public boolean isIdle() {
         return idleCheckIndex == log.getLastIndex() && loop.nowNanos >= idleFromNanos;

@@ -113,6 +113,10 @@ public final class Progress {
         return (flags & RaftMessage.WARMING_UP_FLAG) != 0 || (isLagging() && peer.isRecentlyStarted());
     }
 
+    boolean isDiskFull() {
+        return (flags & RaftMessage.DISK_FULL_FLAG) != 0;
+    }
+
     public boolean isLagging() {
         return (flags & RaftMessage.LAGGING_FLAG) != 0;
     }

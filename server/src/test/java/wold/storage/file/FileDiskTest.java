@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +32,21 @@ class FileDiskTest {
             assertThat(root.resolve("damaged-2").toFile().list()).containsExactly("rows-2");
             assertThat(root.resolve("damaged-3").toFile().list()).containsExactly("log-000000");
         }
+    }
+
+    @Test
+    void syncsTheParentOfEachCreatedDirectory(@TempDir Path root) throws IOException {
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            FileDisk.open(root.resolve("first/second/data")).close();
+            recording.stop();
+            recording.dump(root.resolve("syncs.jfr"));
+        }
+
+        assertThat(RecordingFile.readAllEvents(root.resolve("syncs.jfr")))
+                .map(event -> event.getString("path"))
+                .contains(root.toString(), root + "/first", root + "/first/second/data");
     }
 
     @ParameterizedTest
