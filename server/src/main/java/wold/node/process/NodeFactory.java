@@ -6,7 +6,6 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.Thread.UncaughtExceptionHandler;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
 import java.util.List;
@@ -27,6 +26,7 @@ import wold.runtime.LoopContext;
 import wold.runtime.StorageException;
 import wold.storage.FileStorage;
 import wold.storage.environment.ClusterIdFile;
+import wold.storage.file.Directories;
 import wold.transport.netty.InjectedConditions;
 import wold.transport.netty.PeerIdentity;
 import wold.transport.netty.TcpNetwork;
@@ -34,6 +34,11 @@ import wold.transport.netty.TcpSettings;
 
 /** Translates a {@link NodeConfig} into the settings of each layer, and opens the node's files. */
 final class NodeFactory {
+    private static final long MIN_FILE_LIMIT = 4096;
+
+    /** Two for each of the 3,072 sorted files at which checkpoints wait; the rest is for the log, snapshots and peers. */
+    private static final long RESERVED_DESCRIPTOR_COUNT = 8192;
+
     private NodeFactory() {}
 
     static TcpSettings createTcpSettings(NodeConfig config, @Nullable TlsReloader tls) {
@@ -45,12 +50,20 @@ final class NodeFactory {
                 createConditions(config));
     }
 
-    /** Client connections leave an eighth of the file descriptors, and at least 512, to the storage and the peers. */
+    /** Returns how many of the process's {@code maxFileCount} descriptors client connections may use. */
+    static long computeConnectionLimit(long maxFileCount) {
+        if (maxFileCount < MIN_FILE_LIMIT) {
+            throw new StartupException("the open-file limit=" + maxFileCount + " is below " + MIN_FILE_LIMIT
+                    + "; raise it with ulimit -n or LimitNOFILE");
+        }
+        return Math.max(maxFileCount / 4, maxFileCount - Math.max(RESERVED_DESCRIPTOR_COUNT, maxFileCount / 8));
+    }
+
     static GatewaySettings createGatewaySettings(NodeConfig config) {
         long maxFileCount = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
                 .getMaxFileDescriptorCount();
-        long connectionLimit = (maxFileCount - Math.max(512, maxFileCount / 8))
-                / config.resources().loopCount();
+        long connectionLimit =
+                computeConnectionLimit(maxFileCount) / config.resources().loopCount();
         return new GatewaySettings(
                 GatewaySettings.DEFAULT.maxInFlightRequests(),
                 HttpSettings.DEFAULT.withClientLimits(
@@ -84,7 +97,7 @@ final class NodeFactory {
                                 config.cluster().leaderSiteCount()));
         try {
             // The directory holds the access keys.
-            Files.createDirectories(
+            Directories.createDirectories(
                     config.dataDirectory(),
                     PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
 

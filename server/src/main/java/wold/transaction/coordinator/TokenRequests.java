@@ -112,7 +112,7 @@ public final class TokenRequests {
 
     /** Appends a new record even if the ledger has {@code result}, because the old record may be about to expire. */
     private void recordCancellation(ShardLeader leader, Caller caller, Digest token, Digest payload, Result result) {
-        Result refusal = services.admission.findRefusal(caller);
+        Result refusal = services.admission.findRefusal(caller, leader.lacksQuorumSpace());
         if (refusal != null) {
             leader.sendReply(caller, refusal);
             return;
@@ -163,7 +163,7 @@ public final class TokenRequests {
             leader.requestRetry(caller, false);
             return;
         }
-        Result refusal = services.admission.findRefusal(caller);
+        Result refusal = services.admission.findRefusal(caller, leader.lacksQuorumSpace());
         if (refusal != null) {
             leader.sendReply(caller, refusal);
             return;

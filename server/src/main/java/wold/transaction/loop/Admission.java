@@ -50,12 +50,14 @@ public final class Admission {
     }
 
     /** Returns the refusal of a write that is stale, or for which the disk or the ledger has no space; otherwise null. */
-    public @Nullable Result findRefusal(Caller caller) {
+    public @Nullable Result findRefusal(Caller caller, boolean lacksQuorumSpace) {
         if (services.isStale(caller)) {
             return new Result.Refused(Result.Cause.STALE);
         }
         Refusal refusal = services.policy.checkStorage(
-                storage.getPressure(), services.ledgerPages.getNodeUsedBytes(), services.settings.maxLedgerBytes());
+                lacksQuorumSpace ? LoopStorage.Pressure.DISK_FULL : storage.getPressure(),
+                services.ledgerPages.getNodeUsedBytes(),
+                services.settings.maxLedgerBytes());
         return refusal == null ? null : createResult(refusal);
     }
 

@@ -181,7 +181,7 @@ public final class PlainWriter {
         if (leader.shard == services.router.getShardCount() && !services.isStale(caller)) {
             return null;
         }
-        return services.admission.findRefusal(caller);
+        return services.admission.findRefusal(caller, leader.lacksQuorumSpace());
     }
 
     /** Returns false if the write was queued or refused. */

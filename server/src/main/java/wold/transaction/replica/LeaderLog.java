@@ -79,6 +79,10 @@ public abstract class LeaderLog {
         return replica.isAcceptingWork();
     }
 
+    public boolean lacksQuorumSpace() {
+        return replica.lacksQuorumSpace();
+    }
+
     /** Returns the shard's clock. It stood still between the previous leader's last entry and this term. */
     public long getClockMillis() {
         return clockOriginMillis + (services.context.clock().getNanos() - startNanos) / 1_000_000;

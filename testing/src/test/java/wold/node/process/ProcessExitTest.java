@@ -29,6 +29,7 @@ class ProcessExitTest {
         Process process = new ProcessBuilder(
                         System.getProperty("java.home") + "/bin/java",
                         "-Djava.io.tmpdir=" + temporaryDirectory,
+                        "-Dorg.slf4j.simpleLogger.log.wold=error",
                         "-cp",
                         System.getProperty("java.class.path"),
                         ProcessExitTest.class.getName(),
