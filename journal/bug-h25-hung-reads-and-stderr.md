@@ -1,0 +1,14 @@
+# H25: a hung disk read or a blocked standard error caused no failover
+
+**Found by** a model tester (review).
+
+| script | cause | fix |
+| --- | --- | --- |
+| `review/stalled_disk_reads_no_failover`, `review/stalled_read_stops_all_writes` | Only log syncs counted as a stall | `StallDetectingDisk` measures every running disk operation, and Raft treats one of over 2 s like a stalled sync |
+| `review/stalled_read_unbounded_memory` | The read held the checkpoint in a phase that cannot pause the log | A follower drops entries in those phases while its write buffers are full |
+| `review/blocked_stderr_disables_watchdog` | The halt and the shutdown logged first | `ExitLog` waits at most 2 s for each such line |
+
+**Tests**, each seen failing with its fix disabled: `StalledReadTest`, `StorageStallTest`, `ProcessExitTest.haltsWhileStandardErrorBlocks`.
+
+**Cost.** An insertion into a concurrent set for each disk operation (not measured). A checkpoint's sync of over 2 s now also suspends the node's leaders.
+A blocked standard error still stops the node, through the watchdog.
