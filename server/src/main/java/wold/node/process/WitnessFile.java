@@ -32,7 +32,7 @@ final class WitnessFile {
 
     WitnessFile(Path path, int groupCount) throws IOException {
         this.path = path;
-        Directories.createDirectories(path.toAbsolutePath().getParent());
+        Directories.createDirectories(path.toAbsolutePath().resolveSibling(""));
         FileChannel.open(path, CREATE, WRITE).close();
         witness = CommitWitness.decodeRecords(groupCount, Files.readAllBytes(path));
     }
