@@ -49,6 +49,20 @@ class FullDiskTest {
     }
 
     @Test
+    void refusesWritesWhileTwoSitesAreFull() {
+        SimulatedMachine leader = scenario.getLeader(COORDINATOR_SHARD);
+        var fullMachines =
+                scenario.cluster.listMachines(machine -> !machine.member.site().equals(leader.member.site()));
+        fullMachines.forEach(machine -> machine.disk.space = SimulatedDisk.Space.LOW);
+        scenario.scheduler.runFor(3 * SECOND);
+        assertThat(scenario.sendOnce(SITE_B, scenario.createTransaction(key)))
+                .isEqualTo(new Result.Refused(Refusal.DISK_FULL));
+        fullMachines.forEach(machine -> machine.disk.space = SimulatedDisk.Space.AMPLE);
+        scenario.scheduler.runFor(3 * SECOND);
+        assertThat(scenario.sendOnce(SITE_B, scenario.createTransaction(key))).isInstanceOf(Result.Committed.class);
+    }
+
+    @Test
     void refusesWritesAndServesReadsWhileEveryDiskIsFull() {
         var write = scenario.createTransaction(key);
         scenario.commitWrite(SITE_B, write);
