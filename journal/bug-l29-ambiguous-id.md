@@ -15,3 +15,6 @@ Only the script covers the locale in `wold`.
 Without either, it leaves a permanent item in every idempotency table.
 
 **Rerun.** The scripts pass.
+
+The model tester of this fix found that `./wold java` under `LC_ALL=C` replaced the non-ASCII bytes of an order id, so that the Java example
+used another key than `cancel`. The launcher now sets a UTF-8 locale there too (`LauncherTest`), and the example refuses a replaced character.
