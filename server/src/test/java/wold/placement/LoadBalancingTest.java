@@ -6,6 +6,7 @@ import static wold.routing.Topologies.createMember;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.placement.map.PlacementSettings;
 import wold.routing.NodeEntry;
 import wold.routing.Topologies;
@@ -17,16 +18,36 @@ class LoadBalancingTest {
 
     @Test
     void nodeWithHalfOfItsCpuShedsLeadersWithinSecondsAndKeepsNoneUntilItRecovers() {
-        setLeaderUtilization(0.6);
-        cluster.runFor(5_000);
-        cluster.cpuShareByNodeId.put(1, 0.5);
+        halveCpuOfFirstLeader();
         cluster.runUntil(4_000, () -> cluster.getUtilization(1) < 1);
         assertThat(getTopology().getLeaderPlacement().shedShards().stream())
                 .hasSize(64)
                 .allMatch(shard -> getTopology().getCandidates(shard)[0] == 2);
+        for (int second = 0; second < 180; second++) {
+            cluster.runFor(1_000);
+            assertThat(getTopology().getNodes()).allMatch(node -> cluster.getUtilization(node.getId()) < 1);
+        }
         assertMapIsStable();
         cluster.cpuShareByNodeId.clear();
         cluster.runUntil(8_000, () -> countShedShards() == 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "T3: shedding takes over 3 s", withExceptions = AssertionError.class)
+    void nodeWithHalfOfItsCpuShedsLeadersWithinThreeSeconds() {
+        halveCpuOfFirstLeader();
+        cluster.runUntil(3_000, () -> cluster.getUtilization(1) < 1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "T3: a starved node's leaders stay in the second site",
+            withExceptions = AssertionError.class)
+    void shedLeadersReturnToTheirSiteWithinThreeMinutes() {
+        halveCpuOfFirstLeader();
+        cluster.runFor(183_000);
+        assertThat(countShedShards()).isZero();
+        assertMapIsStable();
     }
 
     @Test
@@ -42,9 +63,7 @@ class LoadBalancingTest {
 
     @Test
     void weightsRelieveTheSlowestOfMachinesThatDifferTwofold() {
-        cluster = new ControlPlaneCluster(10, 255);
-        IntStream.range(0, 10).forEach(index -> cluster.cpuShareByNodeId.put(3 * index + 1, 0.5 + index / 18.0));
-        setLeaderUtilization(0.48);
+        createUnequalMachines();
         cluster.runFor(700_000);
         getTopology().getNodes().forEach(node -> {
             assertThat(cluster.getUtilization(node.getId())).isLessThan(0.85);
@@ -55,6 +74,19 @@ class LoadBalancingTest {
                 .average()
                 .orElseThrow();
         assertThat(meanPeerCount).isLessThan(6);
+        assertMapIsStable();
+    }
+
+    @Test
+    @ExpectedToFail(value = "T3: weights change only on minutes of evidence", withExceptions = AssertionError.class)
+    void weightsEqualizeMachinesWithinTwoMinutesAndAddFewReplicaPeers() {
+        createUnequalMachines();
+        cluster.runFor(120_000);
+        getTopology().getNodes().forEach(node -> {
+            assertThat(cluster.getUtilization(node.getId())).isLessThan(0.75);
+            assertThat(countReplicaPeers(node.getId())).isLessThanOrEqualTo(6);
+        });
+        assertMapIsStable();
     }
 
     @Test
@@ -75,8 +107,11 @@ class LoadBalancingTest {
         IntStream.rangeClosed(1, 3).forEach(nodeId -> cluster.cpuShareByNodeId.put(nodeId, 0.5));
         assertMapIsStable();
         cluster.cpuShareByNodeId.keySet().removeIf(nodeId -> nodeId > 1);
-        cluster.runUntil(4_000, () -> countShedShards() == 256);
+        cluster.runUntil(3_000, () -> countShedShards() == 256);
         assertMapIsStable();
+        cluster.cpuShareByNodeId.clear();
+        cluster.runUntil(3_000, () -> countShedShards() < 256);
+        cluster.runUntil(3_000, () -> countShedShards() == 0);
     }
 
     @Test
@@ -114,6 +149,15 @@ class LoadBalancingTest {
     }
 
     @Test
+    @ExpectedToFail(value = "T3: weights change only on minutes of evidence", withExceptions = AssertionError.class)
+    void nodeWithSmallDiskGetsSmallerShareWithinTwoMinutes() {
+        cluster.diskCapacityByNodeId.put(1, 80L);
+        cluster.runFor(120_000);
+        assertThat(cluster.countReplicas(1)).isLessThan(48);
+        assertMapIsStable();
+    }
+
+    @Test
     void repairsOnlyOntoDisksWithRoomAndFinishesWhenANodeJoins() {
         Topologies.createMembers(4).forEach(member -> cluster.diskCapacityByNodeId.put(member.id(), 90L));
         cluster.stopNode(3);
@@ -122,6 +166,18 @@ class LoadBalancingTest {
         cluster.startNode(createMember("c", 4));
         cluster.runUntil(10_000, () -> cluster.countReplicas(3) == 0);
         assertThat(getTopology().hasState(3, NodeEntry.State.DEAD)).isTrue();
+    }
+
+    private void halveCpuOfFirstLeader() {
+        setLeaderUtilization(0.6);
+        cluster.runFor(5_000);
+        cluster.cpuShareByNodeId.put(1, 0.5);
+    }
+
+    private void createUnequalMachines() {
+        cluster = new ControlPlaneCluster(10, 255);
+        IntStream.range(0, 10).forEach(index -> cluster.cpuShareByNodeId.put(3 * index + 1, 0.5 + index / 18.0));
+        setLeaderUtilization(0.48);
     }
 
     private void setLeaderUtilization(double utilization) {

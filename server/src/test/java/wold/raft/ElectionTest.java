@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Timeouts are in simulated time, with round trips of 80 ms and suspicion after 300 ms. */
 class ElectionTest {
@@ -145,13 +146,23 @@ class ElectionTest {
 
     @Test
     void spacesTheTransfersOfBusyShards() {
+        assertHandoverEndsWithin(4_700);
+    }
+
+    @Test
+    @ExpectedToFail(value = "T8: busy shards are transferred over 4 s", withExceptions = AssertionError.class)
+    void transfersAllBusyShardsInUnderThreeSeconds() {
+        assertHandoverEndsWithin(2_700);
+    }
+
+    private void assertHandoverEndsWithin(int timeoutMillis) {
         cluster.runFor(1_000);
         runUnderLoad(200, () -> {});
         cluster.leaderPreference = List.of(2, 1, 3);
 
         runUnderLoad(400, () -> {});
         assertThat(cluster.getNode(2).host.getLeaderCount()).isBetween(1, 5);
-        runUnderLoad(4_300, () -> {});
+        runUnderLoad(timeoutMillis - 400, () -> {});
         assertThat(cluster.isEveryShardServedBy(2)).isTrue();
     }
 

@@ -40,6 +40,19 @@ class SyncOverlapTest {
     }
 
     @Test
+    void commitsNowhereUntilAFollowerHasSynced() {
+        follower.isDiskStalled = true;
+        cluster.getNode(3).isDiskStalled = true;
+        cluster.appendCommands(1);
+
+        cluster.runFor(200);
+        assertThat(cluster.nodes).allMatch(node -> countUncommittedEntries(node) == 1);
+        follower.isDiskStalled = false;
+        cluster.runFor(50);
+        assertThat(countUncommittedEntries(leader)).isZero();
+    }
+
+    @Test
     void commitsSyncedEntriesWhileLaterOnesAreUnsynced() {
         cluster.appendCommands(1);
         cluster.runFor(2);

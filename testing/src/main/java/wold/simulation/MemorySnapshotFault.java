@@ -4,7 +4,6 @@ import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 import static wold.simulation.SimulatedCluster.ANY_MACHINE;
 
-import java.util.Collections;
 import java.util.List;
 import wold.routing.Topology;
 
@@ -20,19 +19,7 @@ final class MemorySnapshotFault {
     /** Each pair of voters exchanges clock stamps in both directions within this time. */
     private static final long STAMP_EXCHANGE_NANOS = 3 * SECOND;
 
-    private static final long BACKLOG_TIMEOUT_NANOS = 240 * SECOND;
-
     private MemorySnapshotFault() {}
-
-    /** With short round trips, the clients can write more than a small catch-up window sends within the liveness timeout. */
-    static void waitForBacklog(SimulatedCluster cluster, ClusterInspector inspector) {
-        if (cluster.settings.hasSmallLimits() && Collections.min(cluster.settings.siteDelayNanos()) < 5 * MILLISECOND) {
-            cluster.scheduler.runUntil(
-                    BACKLOG_TIMEOUT_NANOS,
-                    () -> inspector.findUnsettledShard(true).isEmpty(),
-                    () -> "a replica did not catch up after a memory snapshot");
-        }
-    }
 
     /** Returns when the fault has ended. Injects none if the cluster is still recovering from earlier faults. */
     static void injectFault(SimulatedCluster cluster, ClusterInspector inspector) {

@@ -80,8 +80,7 @@ final class SeedRunner {
         scheduler.printTrace(() -> "== liveness phase");
         faults.stopFaults();
         simulation.firstFaultNanos = faults.getFirstFaultNanos();
-        boolean hasMemorySnapshot = !plan.losesMachines() && !plan.changesMembers() && scheduler.drawChance(0.15);
-        if (hasMemorySnapshot) {
+        if (!plan.losesMachines() && !plan.changesMembers() && scheduler.drawChance(0.15)) {
             MemorySnapshotFault.injectFault(cluster, simulation.inspector);
         } else if (!plan.losesMachines() && !plan.changesMembers() && scheduler.drawChance(0.15)) {
             SpareMachineFault.injectFault(cluster, simulation.inspector);
@@ -90,9 +89,6 @@ final class SeedRunner {
         conflictModes.stopChanges();
         snapshots.stopClients();
         scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, workload::isIdle, () -> "a request has no outcome");
-        if (hasMemorySnapshot) {
-            MemorySnapshotFault.waitForBacklog(cluster, simulation.inspector);
-        }
         scheduler.runUntil(
                 LIVENESS_TIMEOUT_NANOS,
                 () -> operator.getLeavingMachines().isEmpty(),

@@ -19,6 +19,9 @@ class MutationTest {
     @ValueSource(
             strings = {
                 "DURABLE_VOTE",
+                "NO_ABANDON_AFTER_NOTICE",
+                "SHARED_MARKS_EXCLUDE_WRITES",
+                "READ_WAITS_FOR_MARK",
                 "FINAL_AFTER_BEGIN_COMMITS",
                 "DECIDED_WATERMARK",
                 "NOTICE_EXACT_POSITION",

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.placement.map.ClusterMap;
 import wold.raft.RaftHost;
 import wold.simulation.RecordingClient.Write;
@@ -71,6 +72,16 @@ class SlowNodeTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "T3: a node that refuses nothing is saturated only after 15 s",
+            withExceptions = AssertionError.class)
+    void leadersLeaveASlowNodeWithinSixSeconds() {
+        scheduler.runFor(5 * SECOND);
+        firstLeader.maxIterationNanos = 50 * MILLISECOND;
+        scheduler.runUntil(6 * SECOND, this::hasFirstLeaderShedAll, () -> "the slow node still leads");
+    }
+
+    @Test
     void leadersReturnEverLaterToANodeThatIsSlowOnlyWhileItLeads() {
         scheduler.runFor(5 * SECOND);
         for (long delaySeconds : new long[] {5, 20, 80, 320}) {
@@ -119,6 +130,19 @@ class SlowNodeTest {
 
     @Test
     void siteOrderStaysWhileLeadingMakesTheMachinesSlow() {
+        // One node may take its leaders back, the other may shed its own in two steps, and weights may change.
+        assertSiteOrderStaysUnderStarvation(5);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "T4: leaders are shed and returned while all machines are starved",
+            withExceptions = AssertionError.class)
+    void mapStaysWhileLeadingMakesTheMachinesSlow() {
+        assertSiteOrderStaysUnderStarvation(0);
+    }
+
+    private void assertSiteOrderStaysUnderStarvation(int maxMapChangesPerRound) {
         scheduler.runFor(10 * SECOND);
         for (int round = 0; round < 10; round++) {
             for (SimulatedMachine machine : cluster.machines) {
@@ -130,8 +154,7 @@ class SlowNodeTest {
                 scheduler.runFor(SECOND);
                 assertThat(getMap().topology().getLeaderSites()).containsExactly("a", "b", "c");
             }
-            // One node may take its leaders back, the other may shed its own in two steps, and weights may change.
-            assertThat(getMap().version() - mapVersion).isLessThanOrEqualTo(5);
+            assertThat(getMap().version() - mapVersion).isLessThanOrEqualTo(maxMapChangesPerRound);
         }
     }
 
