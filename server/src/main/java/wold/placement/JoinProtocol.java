@@ -1,7 +1,9 @@
 package wold.placement;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -10,6 +12,8 @@ import wold.placement.map.ControlMessage.Join;
 import wold.placement.map.ControlMessage.JoinRefusal;
 import wold.placement.map.MetadataClient;
 import wold.routing.Member;
+import wold.routing.NodeEntry;
+import wold.routing.Topology;
 
 /** A node that its map does not list as configured asks seeds to add it; any member can act as a seed. */
 final class JoinProtocol {
@@ -74,7 +78,14 @@ final class JoinProtocol {
             refusal = null;
             return;
         }
-        context.sendMessage(seedIds[seedIndex], new Join(context.self()));
-        seedIndex = (seedIndex + 1) % seedIds.length;
+        // The seeds may all have been removed.
+        Topology topology = context.getTopology();
+        int[] contactIds = IntStream.concat(
+                        Arrays.stream(seedIds), Arrays.stream(topology.getCandidates(topology.getShardCount())))
+                .filter(nodeId -> nodeId != context.self().id() && !topology.hasState(nodeId, NodeEntry.State.REMOVED))
+                .distinct()
+                .toArray();
+        seedIndex %= contactIds.length;
+        context.sendMessage(contactIds[seedIndex++], new Join(context.self()));
     }
 }

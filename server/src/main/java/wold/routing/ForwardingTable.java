@@ -40,6 +40,7 @@ public final class ForwardingTable implements Routes {
     private final Int2ObjectHashMap<EntryPath> entryPathByNodeId = new Int2ObjectHashMap<>();
 
     private final Int2IntHashMap exitIdByNodeId = new Int2IntHashMap(PeerStatus.NO_NODE);
+    private final Int2ObjectHashMap<int[]> detourRelayIdsByNodeId = new Int2ObjectHashMap<>();
     private SiteGrid grid;
     private double crossSiteWeight;
     private boolean forwardsMessages;
@@ -66,6 +67,7 @@ public final class ForwardingTable implements Routes {
                 membersBySite.values().stream().mapToInt(List::size).max().orElseThrow();
         forwardsMessages = largestNodeCount >= settings.minForwardingNodeCount();
         hasRelays = settings.needsRelays(largestNodeCount);
+        assignDetourRelays(topology, membersBySite);
         List<Member> ownMembers = Objects.requireNonNull(membersBySite.remove(self.site()));
         grid = new SiteGrid(self.id(), ownMembers, settings.maxLinkCount(), links);
         Int2IntCounterMap shardCountByPeerId = countCommonShards(topology);
@@ -113,6 +115,11 @@ public final class ForwardingTable implements Routes {
     }
 
     @Override
+    public int[] listDetourRelays(int nodeId) {
+        return detourRelayIdsByNodeId.getOrDefault(nodeId, new int[0]);
+    }
+
+    @Override
     public boolean sharesLinks() {
         return forwardsMessages;
     }
@@ -130,6 +137,17 @@ public final class ForwardingTable implements Routes {
     /** Returns whether paths inside some site pass through relays, so that their round trips are longer and vary more. */
     public boolean hasRelays() {
         return hasRelays;
+    }
+
+    private void assignDetourRelays(Topology topology, Map<String, List<Member>> membersBySite) {
+        detourRelayIdsByNodeId.clear();
+        membersBySite.forEach((destinationSite, members) -> {
+            int[] relayIds = topology.getSites().stream()
+                    .filter(site -> !site.equals(self.site()) && !site.equals(destinationSite))
+                    .flatMapToInt(site -> Arrays.stream(topology.selectCounterparts(self, site, ENTRY_NODE_COUNT)))
+                    .toArray();
+            members.forEach(member -> detourRelayIdsByNodeId.put(member.id(), relayIds));
+        });
     }
 
     /** Returns, for each replica peer, the number of shards that it and this node both hold. */
@@ -174,7 +192,9 @@ public final class ForwardingTable implements Routes {
             return;
         }
         int[] fallbackIds = Arrays.stream(
-                        topology.getActiveNodeIds(members.getFirst().site()))
+                        topology.listNodeIds(members.getFirst().site()))
+                .filter(nodeId -> topology.hasState(nodeId, NodeEntry.State.ACTIVE)
+                        || topology.hasState(nodeId, NodeEntry.State.DRAINING))
                 .filter(nodeId -> Arrays.stream(entryIds).noneMatch(entryId -> entryId == nodeId))
                 .boxed()
                 // Consecutive ids share a machine, and the senders must not all probe the same node.

@@ -35,7 +35,7 @@ public record NodeEntry(Member member, State state, int weight) {
         DEAD,
         /** Its removal was requested, and it still holds replicas. */
         DRAINING,
-        /** Holds no replica. The entry remains so that the node learns of its removal and its id is not reused. */
+        /** Holds no replica. The entry remains so that peers refuse the node and its id is not reused. */
         REMOVED
     }
 }

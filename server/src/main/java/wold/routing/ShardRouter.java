@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.agrona.collections.IntHashSet;
 import wold.runtime.Clock;
 
@@ -93,11 +94,14 @@ public final class ShardRouter implements Router {
                 .filter(site -> !site.equals(self.site()))
                 .flatMapToInt(site -> Arrays.stream(topology.selectCounterparts(self, site, PROBES_PER_SITE)))
                 .toArray();
+        // A DRAINING or DEAD node votes until its replicas have moved.
         fallbackProbeIds = topology.getLeaderSites().stream()
                 .filter(site -> !site.equals(self.site()))
-                .flatMapToInt(site -> Arrays.stream(topology.getActiveNodeIds(site))
-                        .filter(nodeId -> Arrays.stream(probeIds).noneMatch(probeId -> probeId == nodeId))
-                        .limit(PROBES_PER_SITE))
+                .flatMapToInt(site -> Stream.of(NodeEntry.State.DRAINING, NodeEntry.State.ACTIVE, NodeEntry.State.DEAD)
+                        .flatMapToInt(state -> Arrays.stream(topology.listNodeIds(site))
+                                .filter(nodeId -> topology.hasState(nodeId, state))
+                                .filter(nodeId -> Arrays.stream(probeIds).noneMatch(probeId -> probeId == nodeId))
+                                .limit(PROBES_PER_SITE)))
                 .toArray();
     }
 

@@ -1,5 +1,7 @@
 package wold.runtime;
 
+import java.util.Set;
+
 /** Carries frames between nodes. A frame arrives intact or not at all; it can be delayed, reordered and duplicated. */
 public interface Network {
     /** The lane of the failure detector, which loop 0 uses and which never queues behind another lane. */
@@ -22,6 +24,12 @@ public interface Network {
      * or has connected to this one.
      */
     void registerPeer(int nodeId, String address);
+
+    /** Sets a second {@code host:port}, for a network that dials. It alternates with the first while neither connects. */
+    default void registerConfiguredAddress(int nodeId, String address) {}
+
+    /** Sets the nodes with which a network that authenticates its peers exchanges no frames. Any loop may call it. */
+    default void setRemovedPeers(Set<Integer> nodeIds) {}
 
     /** The inbound side. Any thread may call it. */
     interface Receiver {

@@ -21,4 +21,7 @@ public interface Routes {
     double getLinkWeight(int nodeId);
 
     boolean isInOwnSite(int nodeId);
+
+    /** Returns a few nodes outside this node's site and that of {@code nodeId}, for a detour around a failed link. */
+    int[] listDetourRelays(int nodeId);
 }

@@ -12,12 +12,21 @@ import wold.runtime.Routes;
 /**
  * One loop's outbox for messages that follow {@link Routes}. On an indirect path a message travels in an envelope with
  * the same address: the destination, the source, the exit node that it has yet to pass, the number of hops so far, the type and the body.
+ * On one of the {@link Detours} the exit is the destination, and the relay sends the envelope directly to it.
  */
 public final class Forwarder implements Outbox {
     static final int ENVELOPE = 2;
 
     /** The body is the id of a node whose next hop a forwarding node suspects. */
     private static final int UNREACHABLE = 3;
+
+    /** The body of both is the relay's id and the time of the ping. */
+    private static final int DETOUR_PING = 4;
+
+    private static final int DETOUR_PONG = 5;
+
+    /** Has no body. It renews the {@link #UNREACHABLE} report of a path whose messages take a detour. */
+    private static final int PATH_CHECK = 6;
 
     /** A path has up to 7 hops in four dimensions, or 19 if its exit node returns it. Nodes with different maps can form a cycle. */
     private static final int MAX_HOP_COUNT = 20;
@@ -27,6 +36,7 @@ public final class Forwarder implements Outbox {
     private final Routes routes;
     private final FailureDetector detector;
     private final TransportCounters counters;
+    private final Detours detours;
 
     Forwarder(LoopContext context, LoopTransport links, Routes routes, Transport transport) {
         this.context = context;
@@ -34,10 +44,17 @@ public final class Forwarder implements Outbox {
         this.routes = routes;
         detector = transport.getDetector();
         counters = transport.getCounters();
+        detours = transport.getDetours();
     }
 
     @Override
     public ByteWriter beginMessage(int nodeId, int address, int type) {
+        if (detours.hasRelay(nodeId) && isPathSuspected(nodeId)) {
+            int relayId = requestRelay(nodeId);
+            if (relayId != PeerStatus.NO_NODE) {
+                return beginDetour(relayId, address, nodeId, type);
+            }
+        }
         int exitId = updateExit(routes.getExit(nodeId), nodeId, context.nodeId());
         int hopId = getNextHop(nodeId, exitId);
         return hopId == nodeId
@@ -50,10 +67,40 @@ public final class Forwarder implements Outbox {
         links.endMessage();
     }
 
-    /** Returns whether this node suspects the first hop to {@code nodeId}, or the last hop suspects {@code nodeId}. */
+    /** Returns whether the regular path to {@code nodeId} is suspected, and no detour reaches it. */
     public boolean isSuspected(int nodeId) {
+        return isPathSuspected(nodeId) && requestRelay(nodeId) == PeerStatus.NO_NODE;
+    }
+
+    /** Returns whether this node suspects the first hop to {@code nodeId}, or the last hop suspects {@code nodeId}. */
+    boolean isPathSuspected(int nodeId) {
         int hopId = routes.getNextHop(nodeId);
         return detector.isSuspected(hopId) || (hopId != nodeId && detector.isSuspectedByLastHop(nodeId));
+    }
+
+    /** Pings the destination through the unsuspected relay that {@code attemptIndex} selects. */
+    void searchRelay(int destinationId, int attemptIndex) {
+        int[] relayIds = routes.listDetourRelays(destinationId);
+        for (int offset = 0; offset < relayIds.length; offset++) {
+            int relayId = relayIds[Math.floorMod(attemptIndex + offset, relayIds.length)];
+            if (!detector.isSuspected(relayId)) {
+                sendDetourPing(destinationId, relayId);
+                return;
+            }
+        }
+    }
+
+    void sendDetourPing(int destinationId, int relayId) {
+        sendDetourProbe(destinationId, relayId, DETOUR_PING, context.clock().getNanos());
+    }
+
+    void checkRegularPath(int destinationId) {
+        int exitId = updateExit(routes.getExit(destinationId), destinationId, context.nodeId());
+        int hopId = getNextHop(destinationId, exitId);
+        if (hopId != destinationId) {
+            beginEnvelope(hopId, 0, destinationId, context.nodeId(), exitId, 1, PATH_CHECK);
+            links.endMessage();
+        }
     }
 
     /** Hands the message to {@code handler} at its destination, and sends it to the next hop elsewhere. */
@@ -71,23 +118,52 @@ public final class Forwarder implements Outbox {
                 counters.droppedFrames().increment();
                 return;
             }
-            exitId = updateExit(exitId, destinationId, sourceId);
-            int hopId = getNextHop(destinationId, exitId);
+            boolean isDetour = exitId == destinationId;
+            exitId = isDetour ? exitId : updateExit(exitId, destinationId, sourceId);
+            int hopId = isDetour ? destinationId : getNextHop(destinationId, exitId);
             beginEnvelope(hopId, address, destinationId, sourceId, exitId, hopCount + 1, type)
                     .writeRaw(envelope.getArray(), envelope.getPosition(), envelope.getRemaining());
             links.endMessage();
-            if (type > Transport.MAX_TRANSPORT_TYPE && sourceId != context.nodeId() && detector.isSuspected(hopId)) {
+            boolean needsReport = !isDetour && (type > Transport.MAX_TRANSPORT_TYPE || type == PATH_CHECK);
+            if (needsReport && sourceId != context.nodeId() && detector.isSuspected(hopId)) {
                 reportUnreachable(destinationId, sourceId);
             }
             return;
         }
         if (type == UNREACHABLE && address == 0) {
             detector.recordLastHopSuspicion(envelope.readVarint());
+        } else if ((type == DETOUR_PING || type == DETOUR_PONG) && address == 0) {
+            handleDetourProbe(sourceId, type, envelope);
         } else if (type > Transport.MAX_TRANSPORT_TYPE) {
             handler.handleMessage(sourceId, address, type, envelope);
-        } else {
+        } else if (type != PATH_CHECK) {
             throw new DecodingException("unknown forwarded message type=" + type);
         }
+    }
+
+    private void handleDetourProbe(int sourceId, int type, ByteReader body) {
+        int relayId = body.readVarint();
+        long pingNanos = body.readLong();
+        if (type == DETOUR_PONG) {
+            detours.recordPong(sourceId, relayId, pingNanos, context.clock().getNanos());
+            return;
+        }
+        sendDetourProbe(sourceId, relayId, DETOUR_PONG, pingNanos);
+        // Replies to the source may need a detour too, and only a query starts the search.
+        boolean _ = isSuspected(sourceId);
+    }
+
+    private void sendDetourProbe(int destinationId, int relayId, int type, long pingNanos) {
+        beginDetour(relayId, 0, destinationId, type).writeVarint(relayId).writeLong(pingNanos);
+        links.endMessage();
+    }
+
+    private ByteWriter beginDetour(int relayId, int address, int destinationId, int type) {
+        return beginEnvelope(relayId, address, destinationId, context.nodeId(), destinationId, 1, type);
+    }
+
+    private int requestRelay(int nodeId) {
+        return detours.requestRelay(nodeId, context.clock().getNanos());
     }
 
     private int getNextHop(int destinationId, int exitId) {

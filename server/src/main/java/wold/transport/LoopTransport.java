@@ -124,6 +124,9 @@ public final class LoopTransport implements Outbox {
     public void tick() {
         if (context.loopIndex() == 0) {
             transport.getDetector().tick();
+            if (forwarder != null) {
+                transport.getDetours().tick(context.clock().getNanos(), forwarder);
+            }
         }
     }
 

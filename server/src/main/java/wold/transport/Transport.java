@@ -28,6 +28,7 @@ public final class Transport implements Network.Receiver {
     private final TransportCounters counters = new TransportCounters();
 
     private final FailureDetector detector;
+    private final Detours detours = new Detours();
     private final Network network;
     private final Clock clock;
     private final int sharedFramesPerSecond;
@@ -130,5 +131,9 @@ public final class Transport implements Network.Receiver {
 
     FailureDetector getDetector() {
         return detector;
+    }
+
+    Detours getDetours() {
+        return detours;
     }
 }

@@ -21,6 +21,27 @@ class ControllerTest {
     private ControlPlaneCluster cluster = new ControlPlaneCluster(2, 255);
 
     @Test
+    void deadNodeWithEmptyDiskRejoinsAfterItsSeedsWereRemoved() {
+        cluster = new ControlPlaneCluster(1, 255);
+        Topologies.SITES.forEach(site -> cluster.startNode(createMember(site, 1)));
+        Member returning = createMember("a", 2);
+        cluster.startNode(returning);
+        cluster.runFor(3_000);
+        for (Member founder : Topologies.createMembers(1)) {
+            cluster.awaitStatus(callback -> cluster.getHost(4).removeNode(null, founder.name(), callback));
+            cluster.runUntil(
+                    60_000, () -> cluster.getHost(4).getMap().topology().hasState(founder.id(), State.REMOVED));
+            cluster.stopNode(founder.id());
+        }
+        cluster.stopNode(returning.id());
+        cluster.diskByNodeId.remove(returning.id());
+        cluster.runUntil(60_000, () -> cluster.getHost(4).getMap().topology().hasState(returning.id(), State.DEAD));
+        cluster.runFor(5_000);
+        cluster.startNode(returning);
+        cluster.runUntil(30_000, () -> cluster.getHost(4).getMap().topology().hasState(returning.id(), State.ACTIVE));
+    }
+
+    @Test
     void healthyClusterNeverWritesMap() {
         cluster.runFor(60_000);
         assertThat(cluster.listMaps()).allMatch(map -> map.version() == 0);

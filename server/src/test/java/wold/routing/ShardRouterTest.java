@@ -22,6 +22,17 @@ class ShardRouterTest implements LocalReplicas {
             new ShardRouter(Topologies.createMember("a", 0), topology, clock, suspectedIds::contains, this);
 
     @Test
+    void drainingVoterCountsForMajority() {
+        router.setTopology(Topologies.setState(topology, 2, NodeEntry.State.DRAINING));
+        suspectedIds.addAll(List.of(3, 5, 6));
+        router.tick();
+        assertThat(router.canReachMajority()).isTrue();
+        suspectedIds.add(2);
+        router.tick();
+        assertThat(router.canReachMajority()).isFalse();
+    }
+
+    @Test
     void prefersLocalReplicaThenHintThenMap() {
         assertThat(router.getTarget(0)).isEqualTo(1);
         router.recordLeader(0, 3);

@@ -169,6 +169,11 @@ class ForwarderTest {
         }
 
         @Override
+        public int[] listDetourRelays(int destinationId) {
+            return new int[0];
+        }
+
+        @Override
         public boolean sharesLinks() {
             return true;
         }

@@ -22,9 +22,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.X509TrustManager;
+import javax.net.ssl.X509ExtendedTrustManager;
 import wold.node.StartupException;
 import wold.routing.Member;
+import wold.transport.netty.CertificateNames;
 import wold.transport.netty.HostAndPort;
 
 /**
@@ -32,23 +33,29 @@ import wold.transport.netty.HostAndPort;
  *
  * @param expiry the earliest end of validity in the node's certificate chain, the authority included
  */
-record TlsContexts(SslContext api, SslContext peerClient, SslContext peerServer, Instant expiry) {
+record TlsContexts(SslContext api, SslContext peerClient, SslContext peerServer, Instant expiry, boolean hasNodeIds) {
     /** Throws {@link StartupException} unless a peer with the same {@code ca} would accept {@code self}. */
     static TlsContexts createVerified(PemFile certificate, PemFile key, PemFile ca, Member self) {
         Instant expiry = verifyChain(certificate, ca);
-        X509Certificate[] authorities = ca.parseCertificates();
+        var trustManager = new PeerTrustManager(createTrustManager(ca));
+        CertificateNames names = CertificateNames.readFrom(certificate.parseCertificates()[0]);
+        if (names.excludesNodeId(self.id())) {
+            throw new StartupException(
+                    certificate + " has names=" + names.names() + ", and was not issued for id=" + self.id());
+        }
         TlsContexts contexts;
         try {
             contexts = new TlsContexts(
                     buildApiContext(SslContextBuilder.forServer(certificate.openStream(), key.openStream())),
                     buildPeerContext(
                             SslContextBuilder.forClient().keyManager(certificate.openStream(), key.openStream()),
-                            authorities),
+                            trustManager),
                     buildPeerContext(
                             SslContextBuilder.forServer(certificate.openStream(), key.openStream())
                                     .clientAuth(ClientAuth.REQUIRE),
-                            authorities),
-                    expiry);
+                            trustManager),
+                    expiry,
+                    names.hasNodeIds());
         } catch (SSLException | IllegalArgumentException exception) {
             throw createKeyError(certificate, key, exception);
         }
@@ -84,18 +91,9 @@ record TlsContexts(SslContext api, SslContext peerClient, SslContext peerServer,
             checkValidity(certificate, element);
         }
         try {
-            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-            store.load(null, null);
-            for (X509Certificate authority : authorities) {
-                store.setCertificateEntry("ca-" + store.size(), authority);
-            }
-            var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            factory.init(store);
-            var trustManager = (X509TrustManager) factory.getTrustManagers()[0];
             // UNKNOWN is the authentication type of TLS 1.3.
-            trustManager.checkServerTrusted(chain, "UNKNOWN");
-            trustManager.checkClientTrusted(chain, "UNKNOWN");
-        } catch (GeneralSecurityException | IOException exception) {
+            new PeerTrustManager(createTrustManager(ca)).checkServerTrusted(chain, "UNKNOWN");
+        } catch (CertificateException exception) {
             throw new StartupException(
                     certificate + " is not a server and client certificate signed by " + ca + ": "
                             + exception.getMessage(),
@@ -111,6 +109,21 @@ record TlsContexts(SslContext api, SslContext peerClient, SslContext peerServer,
                 .map(TlsContexts::getExpiry)
                 .min(Comparator.naturalOrder())
                 .orElseThrow();
+    }
+
+    private static X509ExtendedTrustManager createTrustManager(PemFile ca) {
+        try {
+            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+            store.load(null, null);
+            for (X509Certificate authority : ca.parseCertificates()) {
+                store.setCertificateEntry("ca-" + store.size(), authority);
+            }
+            var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            factory.init(store);
+            return (X509ExtendedTrustManager) factory.getTrustManagers()[0];
+        } catch (GeneralSecurityException | IOException exception) {
+            throw new StartupException("cannot load " + ca + ": " + exception.getMessage(), exception);
+        }
     }
 
     private static void checkValidity(PemFile file, X509Certificate certificate) {
@@ -170,9 +183,9 @@ record TlsContexts(SslContext api, SslContext peerClient, SslContext peerServer,
                 .build();
     }
 
-    private static SslContext buildPeerContext(SslContextBuilder builder, X509Certificate[] authorities)
+    private static SslContext buildPeerContext(SslContextBuilder builder, PeerTrustManager trustManager)
             throws SSLException {
-        return builder.trustManager(authorities)
+        return builder.trustManager(trustManager)
                 .sslProvider(SslProvider.OPENSSL)
                 .protocols("TLSv1.3")
                 .build();

@@ -62,6 +62,11 @@ public final class TlsReloader implements TcpSettings.Tls {
         return contexts.peerServer();
     }
 
+    @Override
+    public boolean hasNodeIds() {
+        return contexts.hasNodeIds();
+    }
+
     public CertificateStatus getStatus() {
         return new CertificateStatus(contexts.expiry().toEpochMilli(), reloadError);
     }

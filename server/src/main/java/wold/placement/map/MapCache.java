@@ -1,6 +1,7 @@
 package wold.placement.map;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import wold.routing.Member;
 import wold.routing.NodeEntry;
 import wold.runtime.Invariants;
@@ -27,7 +28,13 @@ public final class MapCache {
         for (NodeEntry node : map.topology().getNodes()) {
             network.registerPeer(node.getId(), node.member().peerAddress());
         }
+        publishRemovedNodes(map);
+        // Either the stored map or the configuration may have the outdated address.
+        for (NodeEntry founder : foundingMap.topology().getNodes()) {
+            network.registerConfiguredAddress(founder.getId(), founder.member().peerAddress());
+        }
         for (Seed seed : seeds) {
+            network.registerConfiguredAddress(seed.nodeId(), seed.peerAddress());
             if (map.version() == 0 || map.topology().getNode(seed.nodeId()) == null) {
                 network.registerPeer(seed.nodeId(), seed.peerAddress());
             }
@@ -93,8 +100,16 @@ public final class MapCache {
                 }
             }
         }
+        publishRemovedNodes(newMap);
         sections = MapSections.splitMap(encoded);
         map = newMap;
         files.saveMap(encoded);
+    }
+
+    private void publishRemovedNodes(ClusterMap newMap) {
+        network.setRemovedPeers(newMap.topology().getNodes().stream()
+                .filter(node -> node.state() == NodeEntry.State.REMOVED)
+                .map(NodeEntry::getId)
+                .collect(Collectors.toUnmodifiableSet()));
     }
 }

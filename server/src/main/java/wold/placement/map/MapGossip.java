@@ -24,6 +24,11 @@ public final class MapGossip {
     private final int[] seedIds;
     private int[] neighborIds = {};
     private int neighborIndex;
+
+    /** On a replica of the metadata group, the DEAD and DRAINING nodes, all of whose known peers may be gone. */
+    private int[] inactiveIds = {};
+
+    private int inactiveIndex;
     private int silentIntervalCount;
     private long requestedVersion;
 
@@ -58,7 +63,15 @@ public final class MapGossip {
     }
 
     public void handleMapChange(ClusterMap map) {
-        neighborIds = selectNeighbors(map.topology(), context.self());
+        Topology topology = map.topology();
+        boolean holdsMetadata =
+                topology.isCandidate(topology.getShardCount(), context.self().id());
+        inactiveIds = topology.getNodes().stream()
+                .filter(node -> node.state() == NodeEntry.State.DEAD || node.state() == NodeEntry.State.DRAINING)
+                .mapToInt(NodeEntry::getId)
+                .filter(nodeId -> holdsMetadata && nodeId != context.self().id())
+                .toArray();
+        neighborIds = selectNeighbors(topology, context.self());
         for (int nodeId : neighborIds) {
             announceTo(nodeId);
         }
@@ -88,6 +101,10 @@ public final class MapGossip {
         if (neighborIds.length > 0) {
             neighborIndex = (neighborIndex + 1) % neighborIds.length;
             announceTo(neighborIds[neighborIndex]);
+        }
+        if (inactiveIds.length > 0) {
+            inactiveIndex = (inactiveIndex + 1) % inactiveIds.length;
+            announceTo(inactiveIds[inactiveIndex]);
         }
         if (silentIntervalCount < MAX_SILENT_INTERVALS) {
             silentIntervalCount++;

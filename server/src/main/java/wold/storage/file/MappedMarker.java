@@ -44,6 +44,11 @@ public final class MappedMarker implements Marker {
         }
     }
 
+    /** Returns an empty marker without a file, which ends with the process. */
+    static MappedMarker createTransient(Arena arena) {
+        return new MappedMarker(arena.allocate(BYTES, Long.BYTES));
+    }
+
     @Override
     public long getDiskIdentity() {
         long diskIdentity = memory.getAtIndex(JAVA_LONG, 0);

@@ -10,9 +10,12 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +30,7 @@ public final class MarkerSeal {
     private static final Logger LOG = LoggerFactory.getLogger(MarkerSeal.class);
     private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
     private static final int SEAL_BYTES = 160;
+    private static final int GROUP_AND_OTHERS_WRITE_MASK = 0b000_010_010;
 
     private MarkerSeal() {}
 
@@ -36,6 +40,9 @@ public final class MarkerSeal {
     }
 
     static Marker openSealedMarker(Path file, Arena arena, Path bootIdFile) {
+        if (!preparePrivateFile(file)) {
+            return MappedMarker.createTransient(arena);
+        }
         MappedMarker marker = MappedMarker.open(file, arena);
         try (FileChannel channel = FileChannel.open(file, READ, WRITE, NOFOLLOW_LINKS)) {
             MemorySegment seal = channel.map(FileChannel.MapMode.READ_WRITE, MappedMarker.BYTES, SEAL_BYTES, arena);
@@ -63,6 +70,44 @@ public final class MarkerSeal {
             marker.write(0, 0);
         }
         return isUnsealed;
+    }
+
+    /**
+     * Creates {@code file}, or replaces one that another user could write or truncate. Returns false if that user's file
+     * cannot be replaced, as in a sticky directory; refusing to start would let that user keep the node down.
+     */
+    private static boolean preparePrivateFile(Path file) {
+        try {
+            Files.createDirectories(file.toAbsolutePath().getParent());
+            createPrivateFile(file);
+            return true;
+        } catch (FileAlreadyExistsException _) {
+            return replaceUnlessPrivate(file);
+        } catch (IOException e) {
+            throw FileDisk.translateFailure("cannot create marker file=" + file, e);
+        }
+    }
+
+    private static boolean replaceUnlessPrivate(Path file) {
+        try {
+            Map<String, Object> attributes = Files.readAttributes(file, "unix:uid,nlink,isRegularFile", NOFOLLOW_LINKS);
+            Object userId = Files.getAttribute(Path.of("/proc/self"), "unix:uid");
+            if (!attributes.equals(Map.of("uid", userId, "nlink", 1, "isRegularFile", true))
+                    || ((int) Files.getAttribute(file, "unix:mode", NOFOLLOW_LINKS) & GROUP_AND_OTHERS_WRITE_MASK)
+                            != 0) {
+                LOG.warn("replacing marker file={}, which another user owns or can write", file);
+                Files.delete(file);
+                createPrivateFile(file);
+            }
+            return true;
+        } catch (IOException e) {
+            LOG.warn("cannot replace marker file={}, so every start counts as a reboot: {}", file, e.toString());
+            return false;
+        }
+    }
+
+    private static void createPrivateFile(Path file) throws IOException {
+        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     }
 
     private static MemorySegment computeSeal(Path file, Path bootIdFile) throws IOException {

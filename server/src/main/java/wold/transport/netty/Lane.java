@@ -16,6 +16,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +41,9 @@ final class Lane {
     /** A closed connection stays here for the reconnect delay. */
     private final Int2ObjectHashMap<PeerConnection> connectionByNodeId = new Int2ObjectHashMap<>();
 
+    /** The dials since the last handshake. */
+    private final Int2IntCounterMap attemptCountByNodeId = new Int2IntCounterMap(0);
+
     private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
 
     Lane(TcpNetwork network, int laneIndex, EventLoop eventLoop) {
@@ -49,6 +53,9 @@ final class Lane {
     }
 
     void sendFrame(int nodeId, byte[] array, int length) {
+        if (network.isRemoved(nodeId)) {
+            return;
+        }
         PeerConnection connection = connectionByNodeId.get(nodeId);
         if (connection == null) {
             connection = openConnection(nodeId);
@@ -74,6 +81,7 @@ final class Lane {
      * settle on the connection that the lower node id opened, and the other one closes when it is idle.
      */
     void adoptConnection(int nodeId, PeerConnection established) {
+        attemptCountByNodeId.remove(nodeId);
         PeerConnection current = connectionByNodeId.get(nodeId);
         boolean hasLowerId = network.settings.self().nodeId() < nodeId;
         boolean isPreferred = established.isEstablishedByDialing()
@@ -114,7 +122,7 @@ final class Lane {
     }
 
     private @Nullable PeerConnection openConnection(int nodeId) {
-        HostAndPort address = network.findAddress(nodeId);
+        HostAndPort address = network.findAddress(nodeId, attemptCountByNodeId.getAndIncrement(nodeId));
         if (address == null) {
             return null;
         }

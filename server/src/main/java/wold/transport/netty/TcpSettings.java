@@ -16,5 +16,8 @@ public record TcpSettings(
         SslContext getClientContext();
 
         SslContext getServerContext();
+
+        /** Returns {@link CertificateNames#hasNodeIds} of this node's certificate. */
+        boolean hasNodeIds();
     }
 }

@@ -114,6 +114,39 @@ class TcpNetworkTest {
     }
 
     @Test
+    void exchangesNoFrameWithRemovedNode() throws InterruptedException {
+        Peer member = new Peer(1);
+        Peer removed = new Peer(2);
+        removed.registerPeer(member);
+        removed.sendFrame(0, 1, (byte) 1);
+        member.arrivals.take();
+        member.network.setRemovedPeers(Set.of(2));
+        member.sendFrame(0, 2, (byte) 2);
+        member.sendFrame(1, 2, (byte) 3);
+        assertThat(removed.arrivals.poll(500, MILLISECONDS)).isNull();
+        removed.sendFrame(0, 1, (byte) 4);
+        removed.sendFrame(Network.PROBE_LANE, 1, (byte) 5);
+        assertThat(removed.failedNodeIds.take()).isEqualTo(1);
+        assertThat(member.arrivals).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void connectsIfEitherStoredOrConfiguredAddressIsCurrent(boolean isStoredCurrent) throws InterruptedException {
+        Peer first = new Peer(1);
+        Peer second = new Peer(2);
+        int outdatedPort = new Peer(3).port;
+        first.network.registerPeer(2, "127.0.0.1:" + (isStoredCurrent ? second.port : outdatedPort));
+        first.network.registerConfiguredAddress(2, "127.0.0.1:" + (isStoredCurrent ? outdatedPort : second.port));
+        Arrival arrival = null;
+        for (int attempt = 0; arrival == null && attempt < 100; attempt++) {
+            first.sendFrame(0, 2, (byte) 1);
+            arrival = second.arrivals.poll(200, MILLISECONDS);
+        }
+        assertThat(arrival).isNotNull();
+    }
+
+    @Test
     void carriesLargeFrameBetweenSameLoopsAndAnswersUnregisteredPeerOnSameConnection() throws InterruptedException {
         Peer first = new Peer(1);
         Peer second = new Peer(2);

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +38,29 @@ class MarkerSealTest {
     @AfterEach
     void deleteMarker() throws IOException {
         Files.delete(markerFile);
+    }
+
+    @Test
+    void replacesAMarkerThatOtherUsersCanWrite() throws Exception {
+        Files.setPosixFilePermissions(markerFile, PosixFilePermissions.fromString("rw-rw-rw-"));
+        try (FileChannel otherUserChannel = FileChannel.open(markerFile, StandardOpenOption.WRITE)) {
+            runNode();
+            otherUserChannel.truncate(0);
+        }
+        assertThat(runNode()).isEqualTo(DISK_IDENTITY);
+        assertThat(Files.getPosixFilePermissions(markerFile)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+
+    @Test
+    void startsWithoutAMarkerIfItsPathCannotBeReplaced() throws Exception {
+        Files.delete(markerFile);
+        Path child = Files.createDirectories(markerFile.resolve("child"));
+        try {
+            runNode();
+            assertThat(runNode()).isZero();
+        } finally {
+            Files.delete(child);
+        }
     }
 
     @Test

@@ -21,7 +21,7 @@ import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
-import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.GeneralNamesBuilder;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509CertificateHolder;
@@ -34,6 +34,7 @@ import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import wold.transport.netty.CertificateNames;
 
 /** The private certificate authority of one cluster, kept as two PEM files in the cluster's directory. */
 final class CertificateAuthority {
@@ -89,11 +90,13 @@ final class CertificateAuthority {
         }
     }
 
-    /** Writes a key, a certificate for {@code host} as server and client, and the authority's certificate. */
-    static void issueNodeCertificate(Path clusterDirectory, String host, Duration validity, Path outputDirectory) {
+    /** Writes a key, a certificate for {@code host} and its {@code nodeIds} as server and client, and the authority's certificate. */
+    static void issueNodeCertificate(
+            Path clusterDirectory, String host, Duration validity, Path outputDirectory, int... nodeIds) {
         issueCertificate(
                 clusterDirectory,
                 host,
+                nodeIds,
                 validity,
                 outputDirectory,
                 PRIVATE_KEY_FILE,
@@ -106,6 +109,7 @@ final class CertificateAuthority {
         issueCertificate(
                 clusterDirectory,
                 host,
+                new int[0],
                 HOST_VALIDITY,
                 outputDirectory,
                 CERTIFICATE_FILE + ".key",
@@ -115,6 +119,7 @@ final class CertificateAuthority {
     private static void issueCertificate(
             Path clusterDirectory,
             String host,
+            int[] nodeIds,
             Duration validity,
             Path outputDirectory,
             String keyFileName,
@@ -124,10 +129,15 @@ final class CertificateAuthority {
             PrivateKey authorityKey = readAuthorityKey(clusterDirectory);
             KeyPair keys = generateKeys();
             boolean isAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
-            var hostName = new GeneralName(isAddress ? GeneralName.iPAddress : GeneralName.dNSName, host);
+            var names = new GeneralNamesBuilder()
+                    .addName(new GeneralName(isAddress ? GeneralName.iPAddress : GeneralName.dNSName, host));
+            for (int nodeId : nodeIds) {
+                names.addName(
+                        new GeneralName(GeneralName.uniformResourceIdentifier, CertificateNames.formatNodeUri(nodeId)));
+            }
             X509v3CertificateBuilder builder = createBuilder(
                             authority.getSubject(), new X500Name("CN=Wold node"), keys, validity)
-                    .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(hostName))
+                    .addExtension(Extension.subjectAlternativeName, false, names.build())
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
                     .addExtension(

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,22 +25,25 @@ public record ClusterCertificates(ClusterDirectory directory) {
         boolean authorityExtended =
                 CertificateAuthority.extendAuthority(directory.getPath(), CertificateAuthority.HOST_VALIDITY);
         boolean isLocal = LocalCluster.isLocal(directory);
-        Map<Path, ClusterFile.Node> nodeByDirectory = new HashMap<>();
+        Map<Path, List<ClusterFile.Node>> nodesByDirectory = new HashMap<>();
         for (ClusterFile.Node node : file.nodes()) {
-            nodeByDirectory.put(
-                    isLocal
-                            ? directory.getPath().resolve(node.name())
-                            : Deployment.getHostDirectory(
-                                    directory,
-                                    ClusterDirectory.getClientAddress(node).host()),
-                    node);
+            nodesByDirectory
+                    .computeIfAbsent(
+                            isLocal
+                                    ? directory.getPath().resolve(node.name())
+                                    : Deployment.getHostDirectory(
+                                            directory,
+                                            ClusterDirectory.getClientAddress(node)
+                                                    .host()),
+                            _ -> new ArrayList<>())
+                    .add(node);
         }
         List<String> sites = file.listSites();
-        nodeByDirectory.entrySet().parallelStream()
-                .forEach(entry -> issueNodeCertificate(entry.getValue(), sites, entry.getKey()));
+        nodesByDirectory.entrySet().parallelStream()
+                .forEach(entry -> issueHostCertificate(entry.getValue(), sites, entry.getKey()));
         List<String> proxyHosts = listProxyHosts();
         proxyHosts.forEach(this::issueProxyCertificate);
-        return new Renewal(nodeByDirectory.size() + proxyHosts.size(), authorityExtended);
+        return new Renewal(nodesByDirectory.size() + proxyHosts.size(), authorityExtended);
     }
 
     /** Returns the directory with the files for a load balancer that clients reach as {@code host}. */
@@ -56,12 +60,19 @@ public record ClusterCertificates(ClusterDirectory directory) {
     }
 
     void issueNodeCertificate(ClusterFile.Node node, List<String> sites, Path outputDirectory) {
+        issueHostCertificate(List.of(node), sites, outputDirectory);
+    }
+
+    /** Issues one certificate for {@code nodes}, which share a host. */
+    void issueHostCertificate(List<ClusterFile.Node> nodes, List<String> sites, Path outputDirectory) {
+        ClusterFile.Node node = nodes.getFirst();
         CertificateAuthority.issueNodeCertificate(
                 directory.getPath(),
                 ClusterDirectory.getClientAddress(node).host(),
                 CertificateAuthority.HOST_VALIDITY.minus(
                         EXPIRY_OFFSET_PER_SITE.multipliedBy(sites.indexOf(node.site()))),
-                outputDirectory);
+                outputDirectory,
+                nodes.stream().mapToInt(ClusterFile.Node::id).toArray());
     }
 
     private ClusterFile readTlsClusterFile() {

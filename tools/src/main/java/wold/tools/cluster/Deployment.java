@@ -154,9 +154,11 @@ public record Deployment(
     private void writeMissingFiles(List<ClusterFile.Node> nodes, List<String> sites, List<Member> seeds) {
         Path hostDirectory = getHostDirectory(
                 directory, ClusterDirectory.getClientAddress(nodes.getFirst()).host());
+        boolean hasNewNode =
+                nodes.stream().anyMatch(node -> !Files.exists(hostDirectory.resolve(node.name() + ".toml")));
         // The authority's certificate is the last of the three files to be written.
-        if (!Files.exists(hostDirectory.resolve(CertificateAuthority.CA_FILE))) {
-            new ClusterCertificates(directory).issueNodeCertificate(nodes.getFirst(), sites, hostDirectory);
+        if (hasNewNode || !Files.exists(hostDirectory.resolve(CertificateAuthority.CA_FILE))) {
+            new ClusterCertificates(directory).issueHostCertificate(nodes, sites, hostDirectory);
         }
         for (String name : List.of(ClusterDirectory.CONFIG_FILE, ClusterDirectory.FOUNDERS_FILE)) {
             if (!Files.exists(hostDirectory.resolve(name))) {

@@ -1,0 +1,36 @@
+package wold.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scenario.COORDINATOR_SHARD;
+import static wold.simulation.Scenario.NEIGHBOR_SHARD;
+import static wold.simulation.Scenario.REMOTE_SHARD;
+import static wold.simulation.Scheduler.SECOND;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wold.transaction.protocol.Result;
+
+class LinkFailureTest {
+    private final Scenario scenario = new Scenario();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitsAndReadsWhileLinkBetweenTwoLeadersIsDown(boolean isBidirectional) {
+        SimulatedMachine coordinator = scenario.getLeader(COORDINATOR_SHARD);
+        SimulatedMachine participant = scenario.getLeader(REMOTE_SHARD);
+        scenario.cluster.network.partitions.add(
+                (sender, receiver) -> (sender.equals(coordinator) && receiver.equals(participant))
+                        || (isBidirectional && sender.equals(participant) && receiver.equals(coordinator)));
+        String key = scenario.createKey(REMOTE_SHARD);
+        scenario.startWrite(
+                Scenario.SITE_B, scenario.createTransaction(key, scenario.createKey(NEIGHBOR_SHARD)), _ -> {});
+        for (int site = Scenario.SITE_A; site <= Scenario.SITE_C; site++) {
+            scenario.scheduler.runFor(8 * SECOND);
+            assertThat(scenario.sendOnce(site, scenario.createTransaction(key, scenario.createKey(NEIGHBOR_SHARD))))
+                    .isInstanceOf(Result.Committed.class);
+            assertThat(scenario.readOnce(site, key)).isInstanceOf(Result.Items.class);
+        }
+        scenario.waitUntil("no item is pending", () -> scenario.getMarkCount() == 0);
+        scenario.finishScenario();
+    }
+}
