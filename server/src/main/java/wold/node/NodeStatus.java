@@ -2,6 +2,9 @@ package wold.node;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.load.Refusal;
 import wold.placement.map.ClusterMap;
@@ -51,13 +54,23 @@ public record NodeStatus(
         return entry != null && entry.member().equals(self) ? entry.state() : null;
     }
 
-    /** Returns whether the node is a member, reaches another site, has cluster time and no settled replica that waits. */
+    /** Returns whether the node is a member, reaches another site, has cluster time and no settled replica that waits or is missing. */
     public boolean isReady() {
         NodeEntry.State state = getState();
         return state != null
                 && state != NodeEntry.State.REMOVED
                 && loops.stream().allMatch(loop -> loop.canReachMajority() && loop.hasClusterTime())
+                && listMissingShards().isEmpty()
                 && getWaitingReplicas().stream().noneMatch(replica -> isSettled(replica.shard()));
+    }
+
+    /** Returns the shards whose move to this node is complete, but which have no replica here, as on an empty disk. */
+    public List<Integer> listMissingShards() {
+        Set<Integer> presentShards = replicas.stream().map(ReplicaStatus::shard).collect(Collectors.toSet());
+        return IntStream.rangeClosed(0, map.topology().getShardCount())
+                .filter(shard -> !presentShards.contains(shard) && isSettled(shard))
+                .boxed()
+                .toList();
     }
 
     public List<ReplicaStatus> getServingLeaders() {

@@ -53,6 +53,22 @@ class NodeTest {
     }
 
     @Test
+    void isNotReadyWithoutAnAssignedReplica() {
+        cluster.waitUntil(() -> cluster.getStatus(1).isReady());
+        NodeStatus status = cluster.getStatus(1);
+        var remainingReplicas = status.replicas().subList(1, status.replicas().size());
+        assertThat(new NodeStatus(
+                                status.self(),
+                                status.map(),
+                                remainingReplicas,
+                                status.peers(),
+                                status.loops(),
+                                status.storage())
+                        .isReady())
+                .isFalse();
+    }
+
+    @Test
     void failsOverToSecondSiteAndReturns() {
         incrementCounters(3, 1);
         cluster.stopNode(1);

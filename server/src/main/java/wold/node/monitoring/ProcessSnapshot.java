@@ -54,6 +54,12 @@ public record ProcessSnapshot(
         if (!status.loops().stream().allMatch(NodeStatus.Loop::canReachMajority)) {
             return "cut off from the other sites";
         }
+        List<Integer> missingShards = status.listMissingShards();
+        if (!missingShards.isEmpty()) {
+            return "the data directory lacks " + missingShards.size() + " assigned replicas, such as shard "
+                    + missingShards.getFirst()
+                    + "; they return unless most replicas have empty or old disks (bring their disks back, or see `wold cluster recover`)";
+        }
         if (status.getWaitingReplicas().isEmpty()
                 && !status.loops().stream().allMatch(NodeStatus.Loop::hasClusterTime)) {
             return "synchronizing with cluster time";
