@@ -137,6 +137,10 @@ public final class Peer {
         credit.chargeBytes(byteCount);
     }
 
+    void acquireUnpacedWindow(long byteCount) {
+        inFlightBytes += byteCount;
+    }
+
     void releaseWindow(long byteCount) {
         inFlightBytes -= byteCount;
     }

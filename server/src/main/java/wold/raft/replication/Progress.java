@@ -287,7 +287,12 @@ public final class Progress {
         long previousIndex = sentIndex;
         sendEntries(source);
         int byteCount = source.getByteCount(previousIndex, sentIndex);
-        peer.acquireWindow(byteCount);
+        if (isVoter() && previousIndex >= group.getCommitIndex()) {
+            // Commits wait for these entries, so they are the live traffic that the pacing protects.
+            peer.acquireUnpacedWindow(byteCount);
+        } else {
+            peer.acquireWindow(byteCount);
+        }
         windowBytes += byteCount;
         windowEndIndex = sentIndex;
     }
