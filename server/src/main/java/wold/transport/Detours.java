@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static wold.runtime.PeerStatus.NO_NODE;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 
@@ -59,7 +60,7 @@ final class Detours {
         }
         nextTickNanos = nowNanos + PING_INTERVAL_NANOS;
         Detour nextSearch = null;
-        for (Detour detour : detourByNodeId.values()) {
+        for (Detour detour : List.copyOf(detourByNodeId.values())) {
             if (detour.queried) {
                 detour.queried = false;
                 detour.lastQueryNanos = nowNanos;
