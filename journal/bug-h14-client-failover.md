@@ -16,3 +16,6 @@
 **Cost.** A request that takes over half of the deadline is resent at another node. `ExamplesClusterTest` takes 100 s on three cores.
 
 **Rerun.** The scripts pass.
+
+The model tester of this fix found that calls with a 250 ms deadline all went to a paused site once every site had timed out. A first request
+now takes the node whose failure is oldest (`EndpointsTest`).

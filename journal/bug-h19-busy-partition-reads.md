@@ -15,3 +15,6 @@
 - **Test.** All five cases of `BusyRangeReadTest` fail with the old reader. The three scripts pass.
 - **Cost.** A page that covers a disclosed mark reads its rows twice, and waits for that transaction, where a Scan page ended early.
 - **Limit.** With `leader_sites = 2` a coordinator's answer can take longer than a new vote needs to commit, so such pages still starved until [H8](bug-h8-reads-starve.md) was fixed.
+
+The model tester of this fix found that boto3 cannot decode the highest number, which has 126 digits. A numeric `LastEvaluatedKey` is now the limit
+of the smallest common type that holds the last row's key (`PartitionEndTest`).

@@ -24,3 +24,6 @@ without the fix. `ExpandingRequestClusterTest` sends expanding requests of every
 **Cost.** The HTTP budget holds a fifth as many large reads and plain writes; a transaction returns the reservation once it is
 submitted. A read with a projection rebuilds its tree for each response. The template cache is a quarter of its size. Each size of oversized
 page stays resident, up to the write buffers' budget. The rate was not measured.
+
+The model tester of this fix found that a stream for each non-ASCII string tripled the time to parse many short ones. Only strings above 16 KB
+are streamed now (`StringAllocationTest`).

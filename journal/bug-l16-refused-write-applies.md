@@ -20,3 +20,6 @@ No other place builds an unrecorded cancellation of a write at a leader.
 **Scripts.** Both pass.
 
 **Cost.** Under overload or a partial outage, an SDK resends a whole batch, and reports 500 when its attempts are exhausted.
+
+A further cost, found by the model tester of this fix: with `memory_mib` up to 1,024, a batch of 25 items of 390 KB gets the 500 on an idle cluster.
+Its resend succeeds.

@@ -1,6 +1,7 @@
 package wold.client;
 
 import java.net.URI;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -49,6 +50,13 @@ final class Endpoints implements AutoCloseable {
                     return endpoint;
                 }
             }
+        }
+        if (failoverCount == 0) {
+            // A call may have time for only one request.
+            return sites.stream()
+                    .flatMap(List::stream)
+                    .min(Comparator.comparingLong(endpoint -> endpoint.avoidUntilNanos - nowNanos))
+                    .orElseThrow();
         }
         List<Endpoint> site = sites.get(failoverCount % sites.size());
         return site.get(offset % site.size());

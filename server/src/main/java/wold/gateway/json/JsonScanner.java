@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
 import java.io.InputStreamReader;
+import java.io.Reader;
+import java.io.StringReader;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
@@ -22,6 +25,8 @@ import wold.runtime.AsciiScans;
  * journal/libraries.md compares this with Jackson's parser.
  */
 final class JsonScanner {
+    private static final int MAX_UNSTREAMED_STRING_BYTES = 16 << 10;
+
     static final int END_OF_INPUT = -1;
 
     private static final VarHandle LONG_VIEW =
@@ -197,18 +202,38 @@ final class JsonScanner {
         }
     }
 
+    /** The JDK's decoder rejects overlong forms and encoded surrogates. */
+    private String decodeUtf8(int offset, int length) {
+        try {
+            return UTF_8.newDecoder()
+                    .decode(ByteBuffer.wrap(input, offset, length))
+                    .toString();
+        } catch (CharacterCodingException _) {
+            throw createError("the string is not valid UTF-8");
+        }
+    }
+
     private String decodeString(int firstSpecialOffset, String sizeErrorMessage) {
         int end = firstSpecialOffset;
+        boolean needsParser = false;
         for (int byteCount = end - position; end < limit && input[end] != '"'; byteCount++) {
             checkStringSize(byteCount, sizeErrorMessage);
+            needsParser |= input[end] == '\\' || Byte.toUnsignedInt(input[end]) < ' ';
             end += input[end] != '\\' ? 1 : end + 1 < limit && input[end + 1] == 'u' ? 6 : 2;
         }
         if (end >= limit) {
             throw createError("the string has no closing quote");
         }
-        // The JDK's decoder rejects overlong forms and encoded surrogates.
-        var quoted = new InputStreamReader(
-                new ByteArrayInputStream(input, position - 1, end - position + 2), UTF_8.newDecoder());
+        boolean isShort = end - position <= MAX_UNSTREAMED_STRING_BYTES;
+        if (isShort && !needsParser) {
+            String text = decodeUtf8(position, end - position);
+            position = end + 1;
+            return text;
+        }
+        Reader quoted = isShort
+                ? new StringReader(decodeUtf8(position - 1, end - position + 2))
+                : new InputStreamReader(
+                        new ByteArrayInputStream(input, position - 1, end - position + 2), UTF_8.newDecoder());
         try (JsonParser parser = Json.FACTORY.createParser(ObjectReadContext.empty(), quoted)) {
             parser.nextToken();
             String text = parser.getString();
