@@ -29,3 +29,6 @@ Found by the model testers of the commit protocol, of the leads and of the clien
 
 **Tests.** `FalseConflictTest`, `NodeLimitTest.throttlesReadsBeyondTheLimitOfFirstPassesWithoutAConflict` and
 `LargeItemTest.excludesReplacedValuesFromTheReadLimit` fail on the old code.
+
+The model tester of this fix found that with `leader_sites = 2` writers waited for undecided transactions, in 52 of 81 pairs, which the no-wait rule forbids.
+Writers no longer wait while two sites have leaders (`FalseConflictTest.rejectsWriterAtOnceWhileTwoSitesHaveLeaders`), so the first cause stays open there.

@@ -22,6 +22,9 @@ public interface Router {
 
     boolean isInOwnSite(int nodeId);
 
+    /** Returns whether placement puts the leaders of all shards into one site. */
+    boolean hasOneLeaderSite();
+
     /** Returns false if this node is known to be cut off from every other site. */
     boolean canReachMajority();
 

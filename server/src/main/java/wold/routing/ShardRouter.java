@@ -188,6 +188,12 @@ public final class ShardRouter implements Router {
     }
 
     @Override
+    public boolean hasOneLeaderSite() {
+        LeaderPlacement leaders = topology.getLeaderPlacement();
+        return leaders.siteCount() == 1 && leaders.shedShards().isEmpty();
+    }
+
+    @Override
     public boolean isInOwnSite(int nodeId) {
         return ownSiteIds.contains(nodeId);
     }

@@ -266,6 +266,11 @@ final class CommitCpuBenchmark {
         }
 
         @Override
+        public boolean hasOneLeaderSite() {
+            return true;
+        }
+
+        @Override
         public boolean isInOwnSite(int otherId) {
             return otherId == nodeId;
         }

@@ -1,5 +1,6 @@
 package wold.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.COORDINATOR_SHARD;
 import static wold.simulation.Scenario.REMOTE_SHARD;
 import static wold.simulation.Scenario.SITE_A;
@@ -11,9 +12,15 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.platform.commons.support.ReflectionSupport;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import wold.node.NodeLoop;
+import wold.routing.LeaderPlacement;
+import wold.routing.ShardRouter;
+import wold.routing.Topology;
 import wold.simulation.RecordingClient.Write;
 import wold.simulation.SimulatedNetwork.MessageFilter;
+import wold.transaction.protocol.Result;
 
 /** A request that overlaps no other client's write gets no conflict. */
 class FalseConflictTest {
@@ -59,6 +66,26 @@ class FalseConflictTest {
     void appliesWriteAfterThePreviousCommitWasLost() {
         scenario.scheduler.scheduleTask(300 * MILLISECOND, scenario.dropMessages(Scenario.RESOLVE));
         writeInSequence(SITE_A, true);
+    }
+
+    /** A durable vote then does not imply that the other votes were cast. */
+    @Test
+    void rejectsWriterAtOnceWhileTwoSitesHaveLeaders() throws Exception {
+        for (SimulatedLoop loop : scenario.cluster.listLoops()) {
+            Topology topology = loop.getNodeLoop().getMembership().getMap().topology();
+            var router = (ShardRouter)
+                    ReflectionSupport.tryToReadFieldValue(NodeLoop.class.getDeclaredField("router"), loop.getNodeLoop())
+                            .get();
+            router.setTopology(topology.withLeaderPlacement(new LeaderPlacement(topology.getLeaderSites(), 2)));
+        }
+        String nearKey = scenario.createKey(COORDINATOR_SHARD);
+        scenario.cluster.network.addFilter(
+                (_, _, type, _) -> type == Scenario.PREPARE ? 40 * MILLISECOND : MessageFilter.PASS);
+        scenario.startWrite(SITE_A, scenario.createTransaction(nearKey, key), _ -> {});
+        scenario.scheduler.runFor(55 * MILLISECOND);
+
+        assertThat(scenario.sendOnce(SITE_A, scenario.createTransaction(nearKey)))
+                .isInstanceOf(Result.Cancelled.class);
     }
 
     private void writeInSequence(int site, boolean isPlain) {

@@ -73,6 +73,7 @@ final class ResolutionWaits {
     private boolean isResolveExpected(Vote vote) {
         long ageMillis = (services.markClock.getNanos() - vote.createdNanos) / 1_000_000;
         return vote.isPending()
+                && services.router.hasOneLeaderSite()
                 && !vote.hasWriterWaitEnded
                 && ageMillis < services.settings.resendMillis()
                 && (vote.leader.isCommitted(vote.index)
