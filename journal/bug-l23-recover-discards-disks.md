@@ -20,3 +20,8 @@ witness that knew it.
 `DisasterRecoveryTest.neitherFoundsTheClusterAgainNorReusesAGenerationAfterAllStateIsLost`.
 
 **Cost.** A recovery also needs the nodes that hold no affected shard.
+
+**Regression.** The model tester of this fix interrupted the command after the source's reset
+(`check-replication/interrupted_recover_not_repeatable`). Further runs planned nothing: the source and an empty voter counted as a majority,
+although the first election needs the obsolete voter too. The source would refuse a new generation, so the plan now repeats the order of a
+generation that has had no leader. `ResetPlanTest.repeatsTheOrderThatAnObsoleteVoterMissedOnlyBeforeTheFirstElection` failed before that.

@@ -23,6 +23,9 @@ import wold.runtime.Generations;
  */
 public record ResetPlan(
         List<ResetOrder> orders, List<Integer> emptyShards, List<Replica> erasedReplicas, Set<Integer> missingNodeIds) {
+    private static final Comparator<Replica> LOG_ORDER =
+            Comparator.comparingLong(Replica::lastTerm).thenComparingLong(Replica::lastIndex);
+
     /**
      * Every node must answer, because the map names where replicas should be, and they may be anywhere else.
      *
@@ -75,18 +78,31 @@ public record ResetPlan(
                 .filter(replica -> !replica.incomplete() && replica.waitReason() != WaitReason.OBSOLETE_DISK)
                 .count();
         if (!hasLostDisks && 2 * completeCount > voters.size()) {
+            addInterruptedReset(shard, voters, replicas);
             return;
         }
-        int sourceId = replicas.stream()
-                .max(Comparator.comparingLong(Replica::lastTerm).thenComparingLong(Replica::lastIndex))
-                .map(Replica::nodeId)
-                .orElse(voters.getFirst());
+        int sourceId = replicas.stream().max(LOG_ORDER).map(Replica::nodeId).orElse(voters.getFirst());
         orders.add(new ResetOrder(shard, generation, sourceId, voters));
         replicas.stream()
                 .filter(replica -> replica.nodeId() != sourceId && replica.lastIndex() > 0)
                 .forEach(erasedReplicas::add);
         if (replicas.stream().allMatch(replica -> replica.lastIndex() == 0)) {
             emptyShards.add(shard);
+        }
+    }
+
+    /** Repeats the order of a generation without a first election, which needs every voter, if a voter is obsolete. */
+    private void addInterruptedReset(int shard, List<Integer> voters, List<Replica> replicas) {
+        Replica source = Collections.max(replicas, LOG_ORDER);
+        int generation = Math.toIntExact(Generations.getGeneration(source.lastTerm()));
+        List<Replica> earlierReplicas = replicas.stream()
+                .filter(replica ->
+                        replica.lastIndex() > 0 && Generations.isLaterGeneration(source.lastTerm(), replica.lastTerm()))
+                .toList();
+        if (source.lastTerm() == Generations.getFirstTerm(generation)
+                && earlierReplicas.stream().anyMatch(replica -> voters.contains(replica.nodeId()))) {
+            orders.add(new ResetOrder(shard, generation, source.nodeId(), voters));
+            erasedReplicas.addAll(earlierReplicas);
         }
     }
 

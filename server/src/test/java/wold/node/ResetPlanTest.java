@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import wold.node.ReplicaInventory.Replica;
+import wold.raft.ReplicaStatus.WaitReason;
+import wold.raft.ResetOrder;
+import wold.runtime.Generations;
 
 /** Nodes 1 to 3 hold the only shard and are stopped. The map has reassigned it to nodes 4 to 6, but no move could run. */
 class ResetPlanTest {
@@ -19,6 +23,30 @@ class ResetPlanTest {
     void requiresDeployedNodesThatNoSurvivingMapListsUnlessTheyWereRemoved() {
         ResetPlan plan = ResetPlan.createPlan(createInventories(RUNNING_IDS, List.of(3)), List.of(1, 2, 3), 0);
         assertThat(plan.missingNodeIds()).containsExactly(1, 2);
+    }
+
+    @Test
+    void repeatsTheOrderThatAnObsoleteVoterMissedOnlyBeforeTheFirstElection() {
+        long firstTerm = Generations.getFirstTerm(1);
+        var obsolete = new Replica(4, 0, 3, 3, 10, false, false, WaitReason.OBSOLETE_DISK);
+        var empty = new Replica(5, 0, firstTerm, 0, 0, false, false, WaitReason.ELECTION);
+        var source = new Replica(6, 0, firstTerm, firstTerm, 21, false, false, WaitReason.ELECTION);
+        ResetPlan plan = createPlan(List.of(obsolete, empty, source));
+        assertThat(plan.orders()).containsExactly(new ResetOrder(0, 1, 6, RUNNING_IDS));
+        assertThat(plan.erasedReplicas()).containsExactly(obsolete);
+
+        var elected = new Replica(6, 0, firstTerm + 1, firstTerm + 1, 22, false, false, WaitReason.ELECTION);
+        assertThat(createPlan(List.of(obsolete, empty, elected)).orders()).isEmpty();
+    }
+
+    private static ResetPlan createPlan(List<Replica> replicas) {
+        return ResetPlan.createPlan(
+                replicas.stream()
+                        .map(replica -> new ReplicaInventory(
+                                replica.nodeId(), 1, List.of(RUNNING_IDS), RUNNING_IDS, List.of(), List.of(replica)))
+                        .toList(),
+                RUNNING_IDS,
+                1);
     }
 
     private static List<ReplicaInventory> createInventories(List<Integer> holderIds, List<Integer> removedIds) {

@@ -128,7 +128,7 @@ public final class ClusterDirectory {
     }
 
     void recordUsedGeneration(int generation) {
-        PrivateFiles.writeText(path.resolve(GENERATION_FILE), generation + "\n");
+        PrivateFiles.writeText(path.resolve(GENERATION_FILE), Math.max(generation, readUsedGeneration()) + "\n");
         syncDirectory();
     }
 
