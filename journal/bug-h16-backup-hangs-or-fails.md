@@ -16,3 +16,7 @@ their own.
 `SnapshotTest.createsOneOfTwoSimultaneousSnapshots`.
 
 **Cost.** One more round to create a snapshot.
+
+**Regression.** The model tester of this fix showed that the deadline failed a backup over a healthy link of 8 Mbit/s
+(`check-backup/backup_fails_on_slow_link`), because 32 pages shared it and timed out together. The timeout now restarts with each received
+part of the body. `NodeResponseTest.receivesASlowBodyThatTakesLongerThanTheTimeout` failed before that.

@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Gatherers;
 import javax.net.ssl.SSLContext;
@@ -172,7 +171,7 @@ public final class AdminClient implements AutoCloseable {
         return json;
     }
 
-    /** Sends one request to one node. Throws {@link IOException} unless the whole response arrives within {@code timeout}. */
+    /** Sends one request to one node. Throws {@link IOException} if no byte of the body arrives for {@code timeout}. */
     public Response sendRequest(ClusterFile.Node node, String operation, byte[] body, Duration timeout)
             throws IOException {
         URI uri = URI.create(node.endpoint() + "/");
@@ -191,10 +190,12 @@ public final class AdminClient implements AutoCloseable {
                 .POST(HttpRequest.BodyPublishers.ofByteArray(body))
                 .build();
         // The timeout of an HttpRequest would end at the response's headers.
-        var pendingResponse = http.sendAsync(signed, HttpResponse.BodyHandlers.ofByteArray());
+        var buffer = new ResponseBuffer();
+        var pendingResponse = http.sendAsync(
+                signed, HttpResponse.BodyHandlers.ofByteArrayConsumer(chunk -> chunk.ifPresent(buffer::addChunk)));
         try {
-            HttpResponse<byte[]> response = pendingResponse.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-            return new Response(response.statusCode(), response.body());
+            HttpResponse<Void> response = buffer.awaitResponse(pendingResponse, timeout);
+            return new Response(response.statusCode(), buffer.takeBody());
         } catch (TimeoutException _) {
             throw new HttpTimeoutException("request timed out");
         } catch (ExecutionException exception) {

@@ -39,6 +39,37 @@ class NodeResponseTest {
     }
 
     @Test
+    @Timeout(30)
+    void receivesASlowBodyThatTakesLongerThanTheTimeout() throws IOException {
+        int byteCount = 30;
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(200, byteCount);
+                for (int index = 0; index < byteCount; index++) {
+                    exchange.getResponseBody().write('x');
+                    exchange.getResponseBody().flush();
+                    Thread.sleep(150);
+                }
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            }
+        });
+        server.start();
+        var node = new ClusterFile.Node(
+                1, "a0", "a", "http://127.0.0.1:" + server.getAddress().getPort(), null, null, false);
+        try (var client =
+                new AdminClient(ClusterDirectory.createClusterFile(null, null).withNode(node))) {
+            assertThat(client.sendRequest(node, "ReadSnapshot", new byte[0], Duration.ofSeconds(3))
+                            .body())
+                    .hasSize(byteCount)
+                    .containsOnly('x');
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    @Test
     void formatsTheClusterReportOfTheFirstRelease() {
         ClusterReport report = OperatorApi.MAPPER.readValue("""
                 {"Nodes":[],"LeaderSites":["a"],"PreferredLeaderIds":[1],"FollowerIds":[[2,3]],"MoveCount":0}
