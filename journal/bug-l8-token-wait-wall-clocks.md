@@ -16,3 +16,8 @@ is deleted, so any other answer would break that promise. The script therefore s
 **Test.** `BackupValidityTest.waitsForTokensWhateverTheSourcesWallClockSaid`, which fails with the old tool.
 
 **Cost.** Without `--skip-token-wait`, each run that keeps a name takes at least 11 minutes, even for an old backup.
+
+**Still open.** The model tester of this fix showed that a plain write's retry applies twice in the source cluster after `DeleteTable` and
+`--skip-token-wait`, which the manual called safe (`check-backup/restore_doubles_plain_write`). The write's id is a digest of the stored key,
+which includes the table's id. No fix was attempted; the manual and the option's help no longer call the case safe.
+`ReplayClusterTest.appliesAPlainWriteOnceAcrossARestoreWithoutTheTokenWait` is expected to fail.

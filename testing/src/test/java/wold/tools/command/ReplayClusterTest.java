@@ -230,6 +230,30 @@ class ReplayClusterTest {
         return JsonMapper.shared().readTree(output.toByteArray()).get("Status").asString();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "L8: the id of a plain write depends on its table's id, which a restore changes",
+            withExceptions = AssertionError.class)
+    void appliesAPlainWriteOnceAcrossARestoreWithoutTheTokenWait(@TempDir Path backupDirectory) {
+        createTable("restored", "id");
+        String update = ADD.formatted("a", 1).replace("counters", "restored");
+        sendRequest("UpdateItem", update, "amz-sdk-invocation-id", "restored").required("Attributes");
+        runClusterCommand("backup", "--output=" + backupDirectory, "--table=restored");
+        sendRequest("DeleteTable", "{'TableName':'restored'}").required("TableDescription");
+        runClusterCommand("restore", "--input=" + backupDirectory, "--skip-token-wait");
+        JsonNode replay = sendRequest("UpdateItem", update, "amz-sdk-invocation-id", "restored");
+        assertThat(replay.requiredAt("/Attributes/n/N").asString()).isEqualTo("1");
+    }
+
+    private static void runClusterCommand(String... arguments) {
+        int exitCode = Main.createCommandLine()
+                .execute(Stream.concat(Stream.of(arguments), Stream.of("--cluster=" + cluster.getClusterFilePath()))
+                        .toArray(String[]::new));
+        if (exitCode != 0) {
+            throw new IllegalStateException("command=" + arguments[0] + " ended with exitCode=" + exitCode);
+        }
+    }
+
     private void createTable(String name, String keyName) {
         assertThat(sendRequest(
                                 "CreateTable",
