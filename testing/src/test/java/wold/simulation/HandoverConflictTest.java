@@ -7,15 +7,16 @@ import static wold.simulation.Scheduler.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import wold.history.WriteRequest;
-import wold.raft.RaftHost;
 import wold.simulation.SimulatedNetwork.MessageFilter;
 import wold.transaction.protocol.Result;
 
-/** Each key has one writer, which waits over 200 ms after each answer. Round trips are 116 to 156 ms. */
+/** Each key has one writer, which waits over 200 ms after each answer. */
 class HandoverConflictTest {
     private static final int SHARD_COUNT = 12;
 
@@ -28,12 +29,10 @@ class HandoverConflictTest {
 
     @BeforeEach
     void startWritersWithLeadersInSiteB() {
-        scenario.cluster.network.addFilter(
-                (sender, receiver, _, _) -> sender.site == receiver.site ? MessageFilter.PASS : 38 * MILLISECOND);
         scheduler.runFor(10 * SECOND);
         Scenario.killMachine(stoppedMachine);
         scheduler.runFor(10 * SECOND);
-        for (int index = 0; index < 150; index++) {
+        for (int index = 0; index < 300; index++) {
             repeatWrites(scenario.createKey(index % SHARD_COUNT));
             scheduler.runFor(10 * MILLISECOND);
         }
@@ -46,21 +45,28 @@ class HandoverConflictTest {
     }
 
     @Test
-    @ExpectedToFail(value = "T5: a leader transfer delays the end of a mark", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "T5: a leader transfer delays the end of a mark",
+            withExceptions = AssertionFailedError.class)
     void reportsNoConflictWhileLeadersReturn() {
         stoppedMachine.startProcess();
-        RaftHost raft =
-                stoppedMachine.getProcess().loops.getFirst().getNodeLoop().getRaft();
-        scheduler.runUntil(120 * SECOND, () -> raft.getLeaderCount() > 0, () -> "no leader has returned");
+        scheduler.runUntil(
+                30 * SECOND,
+                () -> IntStream.range(0, SHARD_COUNT)
+                        .mapToObj(scenario.simulation.inspector::findLeader)
+                        .anyMatch(stoppedMachine::equals),
+                () -> "no leader has returned");
         assertNoWriteIsCancelled();
     }
 
+    /** Raises the round trips to between 116 and 156 ms. The filter delays each message separately, and so reorders some. */
     private void assertNoWriteIsCancelled() {
+        scenario.cluster.network.addFilter(
+                (sender, receiver, _, _) -> sender.site == receiver.site ? MessageFilter.PASS : 38 * MILLISECOND);
         scheduler.runFor(10 * SECOND);
-        assertThat(results)
-                .hasAtLeastOneElementOfType(Result.Committed.class)
-                .filteredOn(Result.Cancelled.class::isInstance)
-                .isEmpty();
+        assertThat(results).hasAtLeastOneElementOfType(Result.Committed.class);
+        assertThat(results.stream().filter(Result.Cancelled.class::isInstance).count())
+                .isEqualTo(0);
     }
 
     private void repeatWrites(String key) {
