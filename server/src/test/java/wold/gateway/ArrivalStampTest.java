@@ -113,6 +113,45 @@ class ArrivalStampTest {
     }
 
     @Test
+    void refusesRequestThatWaitedInSocketDuringSuspension() throws IOException {
+        Socket socket = assertServesNewConnection();
+        holdWriteInSocket(socket);
+        runOnLoop(() -> clusterClock.advanceTo(clusterClock.getMillis() + 720_000, true));
+        runTicks(4, 250);
+        runOnLoop(() -> acceptedChannels.getLast().config().setAutoRead(true));
+        assertRefusedAndClosed(socket);
+        assertServesNewConnection();
+    }
+
+    @Test
+    void refusesRequestThatWaitedInAcceptQueueDuringSuspension() throws IOException {
+        runOnLoop(() -> listener.getChannel().config().setAutoRead(false));
+        Socket socket = openSocket();
+        sendWrite(socket);
+        runOnLoop(() -> clusterClock.advanceTo(clusterClock.getMillis() + 720_000, true));
+        runTicks(4, 250);
+        runOnLoop(() -> listener.getChannel().config().setAutoRead(true));
+        assertRefusedAndClosed(socket);
+        assertServesNewConnection();
+    }
+
+    @Test
+    void closesIdleConnectionAfterLongPause() throws IOException {
+        Socket socket = assertServesNewConnection();
+        runTicks(1, 5_000);
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        assertServesNewConnection();
+    }
+
+    @Test
+    void keepsIdleConnectionAfterShortPause() throws IOException {
+        Socket socket = assertServesNewConnection();
+        runTicks(1, 3_000);
+        sendWrite(socket);
+        assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
     void keepsIdleConnectionWhilePeerClockRunsFast() throws IOException {
         Socket socket = assertServesNewConnection();
         for (int tickCount = 0; tickCount < 400; tickCount++) {

@@ -66,6 +66,7 @@ class ExpandingRequestTest {
         GatewayFixture.Reply reply = fixture.call(part == OversizedPart.VALUE_PLACEHOLDERS ? "Scan" : "GetItem", body);
 
         // A request is parsed again after a refresh of the catalog.
+        assertThat(fixture.catalog.refreshCount).isLessThanOrEqualTo(1);
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
                 .isLessThan((12L << 20) * (1 + fixture.catalog.refreshCount));
         assertThat(reply.getErrorType()).isEqualTo("ValidationException");

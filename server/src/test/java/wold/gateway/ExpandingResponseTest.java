@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,6 +23,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Items of 90 KB, each of which exceeds the HTTP buffers as JSON. */
 @Timeout(60)
@@ -110,6 +114,46 @@ class ExpandingResponseTest {
         socket.close();
 
         server.waitUntil(() -> server.gateway.getStatistics().bufferedBytes() == 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "H36: a partial write does not count as progress", withExceptions = AssertionError.class)
+    void sendsWholeResponseToSlowReader() throws IOException {
+        int bytesPerSecond = 10_000;
+        Http1Requests.sendRequest(server, socket, "Scan", SCAN);
+        long remainingBytes = parseHeader(readHead(), "content-length");
+        while (remainingBytes > 0) {
+            int expectedBytes = (int) Math.min(bytesPerSecond, remainingBytes);
+            assertThat(input.readNBytes(expectedBytes).length)
+                    .as("bytes read at remainingBytes=%d", remainingBytes)
+                    .isEqualTo(expectedBytes);
+            remainingBytes -= expectedBytes;
+            server.advanceClock(Duration.ofSeconds(1));
+            server.runOnLoop(server.gateway::flush);
+        }
+    }
+
+    /** Allocated bytes measure the generated JSON, independently of the machine's speed. */
+    @Test
+    @ExpectedToFail(
+            value = "H7: one task generates all JSON of each response for its length and checksum",
+            withExceptions = AssertionError.class)
+    void boundsJsonGeneratedInOneTask() throws IOException {
+        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        server.runOnLoop(() -> server.fixture.database.holding = true);
+        Http1Requests.sendRequest(server, socket, "Scan", SCAN);
+        server.waitUntil(() -> server.fixture.database.heldAnswers.size() == 1);
+
+        long allocatedBytes = server.loop
+                .submit(() -> {
+                    long startBytes = threads.getCurrentThreadAllocatedBytes();
+                    List.copyOf(server.fixture.database.heldAnswers).forEach(Runnable::run);
+                    return threads.getCurrentThreadAllocatedBytes() - startBytes;
+                })
+                .syncUninterruptibly()
+                .getNow();
+
+        assertThat(allocatedBytes).isLessThan(2L * BUFFER_BYTES);
     }
 
     private static String formatList(String elementFormat) {

@@ -6,10 +6,14 @@ import static wold.simulation.Scenario.NEIGHBOR_SHARD;
 import static wold.simulation.Scenario.SITE_B;
 import static wold.simulation.Scheduler.SECOND;
 
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import wold.history.Mutation;
+import wold.history.WriteRequest;
 import wold.load.Refusal;
 import wold.runtime.LoopStorage;
 import wold.transaction.protocol.Result;
@@ -60,6 +64,21 @@ class FullDiskTest {
         fullMachines.forEach(machine -> machine.disk.space = SimulatedDisk.Space.AMPLE);
         scenario.scheduler.runFor(3 * SECOND);
         assertThat(scenario.sendOnce(SITE_B, scenario.createTransaction(key))).isInstanceOf(Result.Committed.class);
+    }
+
+    @Test
+    @ExpectedToFail(value = "H23: a full cluster also refuses deletions", withExceptions = AssertionError.class)
+    void deletesItemWhileEveryDiskIsFull() {
+        var write = scenario.createTransaction(key);
+        scenario.commitWrite(SITE_B, write);
+        scenario.assertApplied(key, write);
+        scenario.cluster.listMachines(_ -> true).forEach(machine -> machine.disk.space = SimulatedDisk.Space.LOW);
+        scenario.scheduler.runFor(3 * SECOND);
+
+        long writeId = write.request().id();
+        var deletion = new WriteRequest(writeId + 1, "deletion", List.of(Mutation.createDelete(key, writeId)));
+        assertThat(scenario.sendOnce(SITE_B, scenario.client.compileWrite(deletion, true)))
+                .isInstanceOf(Result.Written.class);
     }
 
     @Test

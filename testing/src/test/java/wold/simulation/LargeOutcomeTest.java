@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import wold.expression.ExpressionCompiler;
 import wold.expression.ReturnValues;
@@ -27,6 +28,7 @@ class LargeOutcomeTest {
 
     private final Simulation simulation = new Simulation(new Scheduler(1, null), createSettings());
     private final KeySchema schema = new KeySchema(simulation.startCluster());
+    private Predicate<SimulatedMachine> gatewayFilter = SimulatedCluster.ANY_MACHINE;
     private long requestCount;
 
     @Test
@@ -55,6 +57,7 @@ class LargeOutcomeTest {
 
     @Test
     void reportsWriteWhoseSecondTransmissionAppliesAfterTheFirstWasThrottled() {
+        gatewayFilter = Scenario.selectSite(Scenario.SITE_C);
         sendWrite(
                 WriteAction.createPut(Items.encode(Map.of("pk", "large", "sk", "0", "t", "x".repeat(100_000)))), false);
         for (int count = 0; count < 6; count++) {
@@ -98,7 +101,7 @@ class LargeOutcomeTest {
         Digest id = RecordingClient.computeDigest("request-" + ++requestCount);
         simulation.cluster.connectClient(
                 delayNanos,
-                Scenario.selectSite(Scenario.SITE_C),
+                gatewayFilter,
                 loop -> loop.<Result>startCall(
                         answer -> {
                             if (isTransaction) {

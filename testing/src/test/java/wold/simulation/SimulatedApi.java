@@ -32,13 +32,18 @@ final class SimulatedApi {
     }
 
     JsonNode sendRequest(String operation, String singleQuotedBody) {
+        return sendDelayedRequest(operation, singleQuotedBody, 0);
+    }
+
+    /** Executes a request that arrived at the gateway {@code delayMillis} ago. */
+    JsonNode sendDelayedRequest(String operation, String singleQuotedBody, long delayMillis) {
         byte[] body = singleQuotedBody.replace('\'', '"').getBytes(UTF_8);
         Response response = cluster.awaitResult(
                 () -> "no response to operation=" + operation,
                 callback -> cluster.connectClient(0, selectSite(SITE_A), loop -> {
                     NodeLoop node = loop.getNodeLoop();
                     long arrivalMillis =
-                            node.getTransactions().getClusterClock().getMillis();
+                            node.getTransactions().getClusterClock().getMillis() - delayMillis;
                     AccessKey key = node.getCatalog().getAccessKeys().iterator().next();
                     new Api(node.getContext(), node.getDatabase(), addStaleTables(node.getCatalog()), "wold-1")
                             .execute(

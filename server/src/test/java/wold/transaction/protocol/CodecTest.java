@@ -42,6 +42,8 @@ class CodecTest {
             createCall(new Request.Revoke(TOKEN)),
             createCall(new Request.Write(new WriteId(TOKEN, -7), OPERATION, 43, true)),
             createCall(new Request.Write(null, OPERATION, 0, true)),
+            createCall(new Request.Write(new WriteId(TOKEN, -7), OPERATION, 43, false)),
+            createCall(new Request.Write(null, OPERATION, 0, false)),
             createCall(new Request.DropTable(4)),
             createCall(new Request.FenceMap(1L << 40)),
             createCall(new Request.Read(KEYS)),

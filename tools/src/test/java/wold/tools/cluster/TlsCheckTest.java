@@ -9,12 +9,23 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
 import java.util.stream.Stream;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.node.config.NodeConfig;
 import wold.node.tls.TlsReloader;
 import wold.tools.Main;
@@ -62,6 +73,29 @@ class TlsCheckTest {
     void refusesWrongHostAndExpiredCertificate(String host, int validityHours, String expectedMessage) {
         CertificateAuthority.issueNodeCertificate(directory, host, Duration.ofHours(validityHours), nodeDirectory);
         assertThat(checkConfig()).contains(expectedMessage);
+    }
+
+    @Test
+    @ExpectedToFail(value = "X10: the authority's expiry is only reported", withExceptions = AssertionError.class)
+    void refusesExpiredAuthority() throws IOException, OperatorCreationException {
+        try (var certificateParser = new PEMParser(Files.newBufferedReader(directory.resolve("ca.pem")));
+                var keyParser = new PEMParser(Files.newBufferedReader(directory.resolve("ca-key.pem")));
+                var writer = new JcaPEMWriter(Files.newBufferedWriter(nodeDirectory.resolve("ca.pem")))) {
+            var authority = (X509CertificateHolder) certificateParser.readObject();
+            var key = new JcaPEMKeyConverter().getPrivateKey((PrivateKeyInfo) keyParser.readObject());
+            var builder = new X509v3CertificateBuilder(
+                    authority.getIssuer(),
+                    authority.getSerialNumber(),
+                    authority.getNotBefore(),
+                    Date.from(Instant.now().minus(Duration.ofHours(1))),
+                    authority.getSubject(),
+                    authority.getSubjectPublicKeyInfo());
+            for (var identifier : authority.getExtensions().getExtensionOIDs()) {
+                builder.addExtension(authority.getExtension(identifier));
+            }
+            writer.writeObject(builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
+        }
+        assertThat(checkConfig()).contains("tls.ca_file");
     }
 
     @Test
