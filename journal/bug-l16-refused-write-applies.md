@@ -21,5 +21,9 @@ No other place builds an unrecorded cancellation of a write at a leader.
 
 **Cost.** Under overload or a partial outage, an SDK resends a whole batch, and reports 500 when its attempts are exhausted.
 
-A further cost, found by the model tester of this fix: with `memory_mib` up to 1,024, a batch of 25 items of 390 KB gets the 500 on an idle cluster.
-Its resend succeeds.
+**Regression.** The model tester of this fix showed that the 500 also hit one large batch on an idle cluster, and 15 of 48 bulk writers
+(`check-gateway/idle_batch_gets_500`, `check-gateway/batch_writer_fails`). The gateway now resends only the throttled writes, with their ids,
+up to 16 times within 3 s, and answers 500 if one stays refused. `ItemApiTest.resendsOnlyTheThrottledWriteOfABatchWithItsRequestId` failed before that.
+A first version kept the request's buffers meanwhile, which throttled 4 of 24 writers, so it now releases them. The first script passes. The second
+passed in two of three runs: 1 of 36 writers exhausted its attempts on `ThrottlingException`, as did 1 of 36 with 0.2.0, and none ended with 500.
+Such a batch can now take about 3 s longer.

@@ -44,6 +44,11 @@ class InMemoryDatabase implements Database {
     }
 
     @Override
+    public void scheduleResend(int delayMillis, Runnable resend) {
+        resend.run();
+    }
+
+    @Override
     public void writeTransaction(
             Digest token, Digest payload, List<Operation> writes, long[] keyLocators, Consumer<Result> callback) {
         requestIds.add(token);

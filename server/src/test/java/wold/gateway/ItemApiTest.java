@@ -6,6 +6,7 @@ import static wold.gateway.GatewayFixture.parseJson;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -281,7 +282,10 @@ class ItemApiTest {
             fixture.database.scriptedResults.add(refused);
             assertThat(fixture.call("BatchWriteItem", batch).getJson()).isEqualTo(unprocessed);
             fixture.invocationId = "call-1";
-            fixture.database.scriptedResults.add(refused);
+            fixture.database.scriptedResults.addAll(List.of(refused, new Result.Written(null, null)));
+            if (refused.cause() == Result.Cause.CAPACITY) {
+                fixture.database.scriptedResults.addAll(Collections.nCopies(16, refused));
+            }
             assertThat(fixture.call("BatchWriteItem", batch).response().status())
                     .isEqualTo(500);
         }
@@ -289,6 +293,17 @@ class ItemApiTest {
         assertThat(fixture.call("BatchWriteItem", batch).getJson())
                 .as("a recorded conflict")
                 .isEqualTo(unprocessed);
+    }
+
+    @Test
+    void resendsOnlyTheThrottledWriteOfABatchWithItsRequestId() {
+        String batch = "{'RequestItems':{'accounts':[{'PutRequest':{'Item':" + KEY
+                + "}},{'PutRequest':{'Item':{'member_id':{'S':'b'}}}}]}}";
+        fixture.invocationId = "call-1";
+        fixture.database.scriptedResults.add(new Result.Refused(Refusal.WRITE_MEMORY));
+        assertThat(fixture.call("BatchWriteItem", batch).getJson()).isEqualTo(parseJson("{'UnprocessedItems':{}}"));
+        assertThat(fixture.database.requestIds).hasSize(3).endsWith(fixture.database.requestIds.getFirst());
+        assertThat(fixture.call("GetItem", GET).getJson().get("Item")).isEqualTo(parseJson(KEY));
     }
 
     @Test

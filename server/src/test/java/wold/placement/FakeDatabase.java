@@ -112,6 +112,11 @@ final class FakeDatabase implements Database {
     }
 
     @Override
+    public void scheduleResend(int delayMillis, Runnable resend) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public void writeTransaction(
             Digest token, Digest payload, List<Operation> operations, long[] keyLocators, Consumer<Result> callback) {
         throw new UnsupportedOperationException();

@@ -14,24 +14,35 @@ import wold.gateway.json.Json;
 import wold.gateway.json.JsonReader;
 import wold.item.KeySchema;
 import wold.item.ValidationException;
+import wold.load.Refusal;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Result;
+import wold.transaction.protocol.WriteId;
 
 /** BatchWriteItem: independent plain writes. Those that definitely applied nothing come back as unprocessed. */
 final class BatchWriteRequest implements Runnable {
     static final String DUPLICATE_KEY = "Provided list of item keys contains duplicates";
 
     private static final int MAX_WRITE_COUNT = 25;
+    private static final int MAX_RESEND_COUNT = 16;
+    private static final int RESEND_BACKOFF_MILLIS = 20;
+    /** Below the age at which a leader refuses a write as stale. */
+    private static final long RESEND_TIMEOUT_NANOS = 3_000_000_000L;
+
     private static final Set<Parameter> PUT = EnumSet.of(Parameter.ITEM);
     private static final Set<Parameter> DELETE = EnumSet.of(Parameter.KEY);
     private static final Response PARTLY_REFUSED = ApiError.INTERNAL.toResponse(
             "Some writes of this batch were refused, and others may have applied. Send it again with the same invocation id");
 
     private final Call call;
+    private final boolean hasInvocationId;
     private final List<Entry> entries = new ArrayList<>();
     private final Map<String, List<Entry>> unprocessedByTable = new LinkedHashMap<>();
     private ConsumedCapacity.Detail capacityDetail = ConsumedCapacity.Detail.NONE;
     private final ConsumedCapacity capacity;
+    private final List<ThrottledWrite> throttledWrites = new ArrayList<>();
+    private long resendDeadlineNanos;
+    private int resendCount;
     private int resultCount;
     private int refusalCount;
     /** Whether a write was refused without an outcome in the ledger. */
@@ -43,8 +54,11 @@ final class BatchWriteRequest implements Runnable {
     /** The program has the only copy of a put's item. */
     private record Entry(String tableName, KeySchema schema, Operation operation) {}
 
+    private record ThrottledWrite(Entry entry, WriteId requestId, Result result) {}
+
     BatchWriteRequest(Call call) {
         this.call = call;
+        hasInvocationId = call.hasInvocationId();
         JsonReader json = call.getJson();
         for (String name; (name = json.nextMember()) != null; ) {
             switch (name) {
@@ -90,13 +104,50 @@ final class BatchWriteRequest implements Runnable {
 
     @Override
     public void run() {
+        resendDeadlineNanos = call.getContext().loop().clock().getNanos() + RESEND_TIMEOUT_NANOS;
         for (Entry entry : entries) {
             Operation operation = entry.operation();
             if (capacityDetail.isRequested()) {
                 WritePrograms.requireOldItemSize(operation.program());
             }
+            sendWrite(entry, call.createRequestId(operation.key()));
+        }
+    }
+
+    private void sendWrite(Entry entry, @Nullable WriteId requestId) {
+        call.getDatabase().writeItem(requestId, entry.operation(), result -> {
+            if (requestId != null
+                    && result instanceof Result.Refused refused
+                    && refused.cause() == Result.Cause.CAPACITY
+                    && refused.refusal() != Refusal.DISK_FULL) {
+                throttledWrites.add(new ThrottledWrite(entry, requestId, result));
+            } else {
+                handleResult(entry, result);
+            }
+            if (!throttledWrites.isEmpty() && resultCount + throttledWrites.size() == entries.size()) {
+                resendOrRefuseWrites();
+            }
+        });
+    }
+
+    /** Runs when no write is in flight. A batch of only throttled writes is refused at once, to shed load. */
+    private void resendOrRefuseWrites() {
+        List<ThrottledWrite> writes = List.copyOf(throttledWrites);
+        throttledWrites.clear();
+        if (resultCount == refusalCount
+                || resendCount == MAX_RESEND_COUNT
+                || failure != null
+                || hasUnrecordedRefusal
+                || call.getContext().loop().clock().getNanos() >= resendDeadlineNanos) {
+            writes.forEach(write -> handleResult(write.entry(), write.result()));
+        } else {
+            // A batch with a recorded outcome never restarts, and its buffers would throttle other requests.
+            call.releaseInput();
+            resendCount++;
             call.getDatabase()
-                    .writeItem(call.createRequestId(operation.key()), operation, result -> handleResult(entry, result));
+                    .scheduleResend(
+                            resendCount * RESEND_BACKOFF_MILLIS,
+                            () -> writes.forEach(write -> sendWrite(write.entry(), write.requestId())));
         }
     }
 
@@ -120,7 +171,7 @@ final class BatchWriteRequest implements Runnable {
             call.sendResponse(Failures.describeResult(failure));
         } else if (refusalCount == entries.size()) {
             call.handleFailure(result);
-        } else if (hasUnrecordedRefusal && call.hasInvocationId()) {
+        } else if (hasUnrecordedRefusal && hasInvocationId) {
             // Another request of this call, even a copy of its first attempt, may apply the refused write. After an
             // error the SDK resends the same id, whereas its caller would send an unprocessed item with a new one.
             call.sendResponse(PARTLY_REFUSED);

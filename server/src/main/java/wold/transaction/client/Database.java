@@ -29,6 +29,9 @@ public interface Database {
      */
     Database bindMapVersion(LongSupplier mapVersion);
 
+    /** Runs {@code resend}, which repeats refused requests, on this loop after about {@code delayMillis}. */
+    void scheduleResend(int delayMillis, Runnable resend);
+
     /**
      * Commits operations on distinct keys atomically, at most once for {@code token}. Answers Committed, Cancelled,
      * Revoked, Mismatch or InProgress. Without operations it only looks the token up, and can answer Absent. A Cancelled

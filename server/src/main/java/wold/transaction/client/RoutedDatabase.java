@@ -47,6 +47,11 @@ public final class RoutedDatabase implements Database {
     }
 
     @Override
+    public void scheduleResend(int delayMillis, Runnable resend) {
+        services.timers.scheduleTask(delayMillis, resend);
+    }
+
+    @Override
     public void writeTransaction(
             Digest token, Digest payload, List<Operation> operations, long[] keyLocators, Consumer<Result> callback) {
 
