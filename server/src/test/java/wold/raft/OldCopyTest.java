@@ -55,12 +55,65 @@ class OldCopyTest {
         assertNoLeaderAfterRestart();
     }
 
+    @Test
+    @ExpectedToFail(value = "L2: an idle shard does not renew its disk epoch", withExceptions = AssertionError.class)
+    void peerRecognizesACopyOfAnIdleShard() {
+        cluster.runFor(30_000);
+        commitAndRollBack(() -> cluster.runFor(30_000));
+        restoredNode.replaceDisk(restoredNode.disk);
+        cluster.getNode(1).replaceDisk(new FakeStorage.Disk());
+        cluster.getNode(1).start();
+        assertNoLeaderAfterRestart();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "H37: the empty disk's epoch overrides the first --trust-disk",
+            withExceptions = AssertionError.class)
+    void trustedCurrentDiskServesAfterAStartOnAnEmptyDisk() {
+        assertTrustedCurrentDiskServes(() -> {
+            restoredNode.replaceDisk(new FakeStorage.Disk());
+            restoredNode.start();
+            cluster.runFor(5_000);
+        });
+    }
+
+    @Test
+    void trustedCurrentDiskServesAfterAReboot() {
+        assertTrustedCurrentDiskServes(() -> {
+            restoredNode.crash();
+            cluster.runFor(5_000);
+        });
+    }
+
+    private void assertTrustedCurrentDiskServes(Runnable beforeTrustedStart) {
+        cluster.runFor(30_000);
+        cluster.getNode(3).crash();
+        FakeStorage.Disk currentDisk = restoredNode.disk;
+        beforeTrustedStart.run();
+
+        restoredNode.replaceDisk(currentDisk);
+        restoredNode.diskTrust = DiskTrust.TRUSTED;
+        restoredNode.start();
+        cluster.runFor(20_000);
+
+        assertThat(cluster.isEveryShardServedBy(1, 2)).isTrue();
+        cluster.appendCommands(1);
+        cluster.runFor(1_000);
+        Replica replica = cluster.getNode(1).stateMachines.get(0).replica;
+        assertThat(replica.getCommitIndex()).isEqualTo(replica.getLastIndex());
+    }
+
     /** Node 3 stops {@code copyAgeMillis} after the copy is made. */
     private void commitAndRollBack(int copyAgeMillis) {
+        commitAndRollBack(() -> cluster.runUnderLoad(copyAgeMillis));
+    }
+
+    private void commitAndRollBack(Runnable afterCopy) {
         FakeStorage.Disk oldDisk = restoredNode.disk.copy();
         oldDisk.identity = restoredNode.disk.identity;
         byte[] oldWitness = restoredNode.witness.encodeRecords();
-        cluster.runUnderLoad(copyAgeMillis);
+        afterCopy.run();
         cluster.getNode(3).crash();
         cluster.appendCommands(1);
         cluster.runFor(1_000);

@@ -91,4 +91,21 @@ class FullDiskTest {
                 .isEqualTo(new Result.Refused(Refusal.DISK_FULL));
         scenario.assertApplied(key, write);
     }
+
+    @Test
+    @ExpectedToFail(
+            value = "H23: only the token's shard checks its quorum's space",
+            withExceptions = AssertionError.class)
+    void refusesTransactionWhileTwoReplicasOfAParticipantAreFull() {
+        for (int site : List.of(SITE_B, Scenario.SITE_C)) {
+            scenario.cluster.listSite(site).getLast().disk.space = SimulatedDisk.Space.LOW;
+        }
+        scenario.scheduler.runFor(3 * SECOND);
+        String remoteKey = scenario.createKey(Scenario.REMOTE_SHARD);
+
+        assertThat(List.of(
+                        scenario.sendOnce(SITE_B, scenario.createPlainWrite(remoteKey)),
+                        scenario.sendOnce(SITE_B, scenario.createTransaction(remoteKey))))
+                .noneMatch(result -> result instanceof Result.Written || result instanceof Result.Committed);
+    }
 }

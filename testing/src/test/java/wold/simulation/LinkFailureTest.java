@@ -6,8 +6,11 @@ import static wold.simulation.Scenario.NEIGHBOR_SHARD;
 import static wold.simulation.Scenario.REMOTE_SHARD;
 import static wold.simulation.Scheduler.SECOND;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import wold.routing.NodeEntry;
 import wold.transaction.protocol.Result;
 
 class LinkFailureTest {
@@ -32,5 +35,37 @@ class LinkFailureTest {
         }
         scenario.waitUntil("no item is pending", () -> scenario.getMarkCount() == 0);
         scenario.finishScenario();
+    }
+
+    @Test
+    void movesReplicasOverWorkingLink() {
+        assertReplicasMove(false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "H31: replication and control messages take no detour",
+            withExceptions = AssertionError.class)
+    void movesReplicasWhileLinkBetweenSourceAndTargetIsDown() {
+        assertReplicasMove(true);
+    }
+
+    private void assertReplicasMove(boolean isLinkDown) {
+        SimulatedMachine source = scenario.getLeader(COORDINATOR_SHARD);
+        scenario.cluster.network.partitions.add((sender, receiver) ->
+                isLinkDown && !sender.equals(receiver) && sender.site == source.site && receiver.site == source.site);
+        new SimulatedOperator(scenario.cluster, scenario.simulation.inspector).removeNode(source);
+        scenario.scheduler.runFor(120 * SECOND);
+
+        var topology = scenario.cluster
+                .listSite(Scenario.SITE_B)
+                .getLast()
+                .getProcess()
+                .getNode()
+                .getMap()
+                .topology();
+        assertThat(topology.hasState(source.getId(), NodeEntry.State.REMOVED))
+                .as("moves=%s", topology.getMoves())
+                .isTrue();
     }
 }
