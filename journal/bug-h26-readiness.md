@@ -15,3 +15,6 @@ failing without the fixes. Only its script covers the gateway itself. The three 
 node with replicas serves but is not ready.
 
 **Cost and limits.** A gateway that reaches another site is still ready while a shard has no leader at all.
+
+The model tester of this fix found that the source of a move failed `/ready` between deleting its replica and the next map. Such a shard
+no longer counts as missing (`PartialOutageTest`).

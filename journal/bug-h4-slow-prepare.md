@@ -7,3 +7,6 @@
 - **Test.** `ProgressTest.commitsWhenEachVoteArrivesAfterTheSecondAttemptsTimeout` fails on the old code. The script commits after 23 MB on the link. Only the script covers the resend interval.
 - **Cost.** While a participant does not answer, a token that its client keeps resending holds its other items for longer. A dropped large message is repeated later.
   A new coordinator starts again at 2.8 s.
+
+The model tester of this fix found that a shard without a quorum doubled the timeout too, which kept a healthy item pending for 18 s.
+It no longer grows while a missing vote's shard has no leader (`PartialOutageTest`).

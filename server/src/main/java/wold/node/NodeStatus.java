@@ -69,6 +69,9 @@ public record NodeStatus(
         Set<Integer> presentShards = replicas.stream().map(ReplicaStatus::shard).collect(Collectors.toSet());
         return IntStream.rangeClosed(0, map.topology().getShardCount())
                 .filter(shard -> !presentShards.contains(shard) && isSettled(shard))
+                // A move's source deletes its replica before the map drops the move.
+                .filter(shard -> map.topology().getMoves().stream()
+                        .noneMatch(move -> move.shard() == shard && move.sourceId() == self.id()))
                 .boxed()
                 .toList();
     }

@@ -60,6 +60,14 @@ class RevokedKeyTest {
                 .hasMessageContaining("secret_access_key");
     }
 
+    @Test
+    void neverReusesTheIdOfTheFirstKey() {
+        replaceFirstKey();
+        assertThat(cluster.awaitStatus(
+                        callback -> catalog.addAccessKey(new AccessKey("initial", "other", true, true), callback)))
+                .isEqualTo(MapStatus.ALREADY_EXISTS);
+    }
+
     private void replaceFirstKey() {
         cluster.awaitStatus(callback -> catalog.addAccessKey(new AccessKey("next", "secret", false, true), callback));
         assertThat(cluster.awaitStatus(callback -> catalog.revokeAccessKey("initial", callback)))

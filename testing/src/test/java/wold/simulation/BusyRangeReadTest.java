@@ -112,6 +112,16 @@ class BusyRangeReadTest {
         assertThat(page.rows().getLast().key()).isEqualTo(scenario.client.model.getEncodedKey(nextKey));
     }
 
+    @Test
+    void scansASmallTableInOnePageDirectlyAfterAPlainWrite() {
+        for (String key : keys.subList(0, 10)) {
+            scenario.commitWrite(SITE_A, scenario.createPlainWrite(key));
+            assertThat(readPage(ItemModel.createTableRange(table.id()), false, ROW_COUNT)
+                            .exhausted())
+                    .isTrue();
+        }
+    }
+
     private List<String> createPartitionKeys() {
         String name = scenario.createKey(table, 0).replace("/0", "");
         return IntStream.range(0, ROW_COUNT)

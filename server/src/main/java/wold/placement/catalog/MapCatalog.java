@@ -158,7 +158,9 @@ public final class MapCatalog implements Catalog {
     public void addAccessKey(AccessKey accessKey, Consumer<MapStatus> callback) {
         metadata.updateMap(
                 requester,
+                // A node compares the first key's secret with its configuration at each start.
                 map -> map.accessKeys().containsKey(accessKey.id())
+                                || cache.getFoundingMap().accessKeys().containsKey(accessKey.id())
                         ? new Outcome(map, MapStatus.ALREADY_EXISTS)
                         : Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withAccessKey(accessKey)),
                 callback);

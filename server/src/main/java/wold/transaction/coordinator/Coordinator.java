@@ -1,6 +1,7 @@
 package wold.transaction.coordinator;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -237,7 +238,12 @@ public final class Coordinator {
     }
 
     private void extendNextTimeout(Attempt attempt) {
-        if (attempt.abandonedAttempt != null) {
+        // A longer timeout cannot help a shard without a leader, and would block the attempt's other items.
+        boolean lacksLeader = Arrays.stream(attempt.parts)
+                .anyMatch(part -> part.voteIndex == 0
+                        && (services.router.isLeaderless(part.shard)
+                                || services.resends.isMisrouted(part.shard, part.lastTargetId, attempt.startMillis)));
+        if (attempt.abandonedAttempt != null && !lacksLeader) {
             Position id = attempt.getId();
             nextTimeoutMillisByAttempt.put(id, Math.min(2 * getLaterTimeoutMillis(attempt), MAX_VOTE_TIMEOUT_MILLIS));
             services.timers.scheduleTask(2 * MAX_VOTE_TIMEOUT_MILLIS, () -> nextTimeoutMillisByAttempt.remove(id));

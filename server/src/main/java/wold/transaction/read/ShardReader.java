@@ -1,11 +1,13 @@
 package wold.transaction.read;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import wold.item.KeyLayout;
 import wold.load.Refusal;
 import wold.runtime.ByteBudget;
 import wold.runtime.KeyRange;
@@ -119,9 +121,11 @@ public final class ShardReader {
         evaluateRead(read, firstPart);
     }
 
-    /** Returns whether {@code keys} are being written from the last of {@code rows} on. A scan would follow such rows forever. */
+    /** Returns whether {@code keys} start in the last row's partition, and are being written from that row on. A scan would follow such rows forever. */
     private boolean isGrowing(ShardLeader leader, List<Row> rows, KeyRange keys) {
         return !rows.isEmpty()
+                && Arrays.equals(
+                        keys.start(), 0, KeyLayout.PREFIX_BYTES, rows.getLast().key(), 0, KeyLayout.PREFIX_BYTES)
                 && !items.listDifferences(leader, new KeyRange(rows.getLast().key(), keys.end()))
                         .isEmpty();
     }
