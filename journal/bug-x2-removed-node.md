@@ -12,6 +12,12 @@ rolling renewal.
 
 **Test.** `TcpNetworkTest.exchangesNoFrameWithRemovedNode` and `PeerCertificateTest`, seen failing without the fix. The script passes.
 
-**Cost and limits.** A removed node stops serving at once, without draining its clients. It learns of its removal only from refusals in its
-log, and `/ready` calls it cut off. Until an upgraded cluster renews its certificates, or without TLS, the host can join under a new id.
+**Cost and limits.** A removed node stops serving at once, without draining its clients. It learns of its removal only from its peers'
+refusals. Until an upgraded cluster renews its certificates, or without TLS, the host can join under a new id.
 The map keeps 1,000 removed ids. The simulator does not model the refusal.
+
+**A regression of this fix.** A model tester of access control removed two gateway-only nodes of different sites at once
+(`check-access/removed_gateways_stay_ready`). Neither received the map that lists it as `REMOVED`, so each counted the other as a reachable
+site, and answered `/ready` with 200 while it served nothing. `TcpNetwork` now records that a dialed peer, whose id and certificate it
+accepts, has refused this node as removed. `/ready` then fails with that reason until the process ends.
+`TcpNetworkTest.distinguishesRemovalFromOtherRefusals` was seen failing without the recording. Only the script checks `/ready` itself, and it passes.

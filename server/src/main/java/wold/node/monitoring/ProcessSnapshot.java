@@ -21,6 +21,7 @@ public record ProcessSnapshot(
         boolean starting,
         boolean warmingUp,
         boolean draining,
+        boolean refusedAsRemoved,
         long loopIterationCount,
         long loopLagNanos,
         int peerConnectionCount,
@@ -33,6 +34,9 @@ public record ProcessSnapshot(
     String findUnreadyReason() {
         if (draining) {
             return "shutting down";
+        }
+        if (refusedAsRemoved) {
+            return "not a member of the cluster: its id was removed; use a new id and an empty data directory";
         }
         for (NodeStatus.Loop loop : status.loops()) {
             if (loop.joinRefusal() != null) {

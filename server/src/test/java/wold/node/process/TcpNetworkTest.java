@@ -113,6 +113,20 @@ class TcpNetworkTest {
         peers.forEach(Peer::stopLoops);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void distinguishesRemovalFromOtherRefusals(boolean isRemoved) throws InterruptedException {
+        Peer member = new Peer(1);
+        Peer refused = new Peer(2);
+        member.network.setRemovedPeers(Set.of(isRemoved ? 2 : 3));
+        member.network.setMembershipCheck(_ -> "id=2 belongs to another node");
+        refused.registerPeer(member);
+        refused.sendFrame(Network.PROBE_LANE, 1, (byte) 1);
+        assertThat(refused.failedNodeIds.take()).isEqualTo(1);
+        assertThat(refused.network.isRefusedAsRemoved()).isEqualTo(isRemoved);
+        assertThat(member.network.isRefusedAsRemoved()).isFalse();
+    }
+
     @Test
     void exchangesNoFrameWithRemovedNode() throws InterruptedException {
         Peer member = new Peer(1);
