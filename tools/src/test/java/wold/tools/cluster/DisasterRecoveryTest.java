@@ -1,6 +1,7 @@
 package wold.tools.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import wold.node.ResetPlan;
 import wold.node.config.NodeConfig;
@@ -43,7 +45,7 @@ class DisasterRecoveryTest {
                         .withMemoryMib(512)
                         .withShardCount(SHARD_COUNT)
                         .withProfile(NetworkProfile.NONE)
-                        .withBasePort(FreePorts.findRange(6)));
+                        .withBasePort(FreePorts.findRange(8)));
         client = new AdminClient(cluster.getClusterFile());
         createTable("orders");
     }
@@ -152,6 +154,25 @@ class DisasterRecoveryTest {
             assertThat(plan.orders()).extracting(ResetOrder::generation).containsOnly(expectedGeneration);
             recovery.executePlan(plan);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "H38: the plan needs a removed node that the surviving map lists",
+            withExceptions = AssertionError.class)
+    void plansARecoveryFromASiteThatMissedARemoval() throws IOException {
+        cluster.addNode("b");
+        cluster.waitUntilServing();
+        commitTransactions("orders", "order");
+        cluster.stopNode("c0");
+        cluster.removeNode("b1");
+        Files.deleteIfExists(cluster.getMarkerFile("b1"));
+        swapDisks("original", null, "a0", "b0");
+        cluster.startNode("c0");
+        waitForOutage("a0 cannot prove that every commit survives");
+
+        assertThatCode(new DisasterRecovery(new ClusterDirectory(directory), client)::createPlan)
+                .doesNotThrowAnyException();
     }
 
     /** Kills the nodes, and starts them on the directory {@code sourceName}, or on none if that is null. */
