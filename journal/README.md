@@ -102,3 +102,113 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [faults-on-real-machines](faults-on-real-machines.md): Power loss, one-way partitions and clock steps on separate machines.
 - [promise-check](promise-check.md): The guarantees against recorded histories.
 - [safety-review](safety-review.md): Defects found in the safety fixes of 0.2.0, and how their tests fail on 0.1.0.
+- [cost-of-correctness](cost-of-correctness.md): Latency and CPU time before and after the fixes of 0.3.0.
+
+## Bugs
+
+Each entry has who found the bug, its symptom, cause, fix and test. The [known issues](../README.md#known-issues) list those that are open.
+
+### Lost data and wrong answers
+
+- [L1](bug-l1-second-founding.md): Empty founders founded the cluster again.
+- [L2](bug-l2-old-copy.md): An old copy and an empty disk outvote the third site (partly fixed).
+- [L3](bug-l3-memory-snapshot.md): A resumed memory snapshot applies replaced entries or votes (partly fixed).
+- [L4](bug-l4-slewed-clock.md): A slewed clock expired tokens early.
+- [L5](bug-l5-suspended-start.md): A node suspended before its first peer message stamped old requests as new.
+- [L6](bug-l6-repeated-first-attempt.md): A repeated first attempt of a plain write applied twice.
+- [L7](bug-l7-incomplete-table-answers.md): A table answered clients during its restore.
+- [L8](bug-l8-token-wait-wall-clocks.md): Two wall clocks decided whether a resend applied twice after a restore.
+- [L9](bug-l9-backup-reorders-writes.md): A backup had a client's later write without its earlier one.
+- [L10](bug-l10-cancelled-status.md): CANCELLED for a paid transaction, and a token that applied after CANCELLED.
+- [L11](bug-l11-upgrade-replay.md): Outcomes of 0.1.0 replayed differently.
+- [L12](bug-l12-trusted-old-disk.md): `--trust-disk` and `cluster recover` lose data (partly fixed).
+- [L13](bug-l13-estimates.md): Inexact sizes, capacity and expiry (partly fixed).
+- [L14](bug-l14-unexplained-api-case.md): One API case failed once in 15 runs.
+- [L15](bug-l15-stale-stamps.md): Requests that waited in a paused node were stamped as new.
+- [L16](bug-l16-refused-write-applies.md): Writes reported as throttled or unprocessed had applied.
+- [L17](bug-l17-stale-map-changes.md): A DeleteTable that waited in a paused node deleted a newer table.
+- [L18](bug-l18-item-expiry.md): Item expiry deleted live items.
+- [L19](bug-l19-duplicate-id.md): A node with a duplicate id voted.
+- [L20](bug-l20-replaced-disk.md): A disk that a spare machine had replaced voted at once.
+- [L21](bug-l21-foreign-directory.md): Another cluster's data directory was accepted.
+- [L22](bug-l22-joint-quorum.md): Two empty disks outvoted the third site during a move.
+- [L23](bug-l23-recover-discards-disks.md): `cluster recover` discarded intact disks and reused a generation.
+- [L24](bug-l24-schema-overrides-ledger.md): The gateway answered from a table's schema.
+- [L25](bug-l25-false-conflicts.md): Conflicts without an overlapping writer, and false size errors.
+- [L26](bug-l26-valid-requests-refused.md): Valid requests were refused.
+- [L27](bug-l27-key-outcome.md): A paid key was declined, and a declined or cancelled key was charged.
+- [L28](bug-l28-paid-order-refused.md): A paid order was reported as reused, invalid or declined.
+- [L29](bug-l29-ambiguous-id.md): `describe` and `cancel` answered for another transaction.
+- [L30](bug-l30-superseded-restore.md): A superseded restore undid confirmed deletions.
+- [L31](bug-l31-invalid-backup-succeeds.md): A backup succeeded although it was stale or incomplete.
+- [L32](bug-l32-valid-items-break-backups.md): Valid items made a backup or its restore impossible.
+- [L33](bug-l33-stop-through-link.md): `cluster stop` through a symbolic link stopped nothing.
+- [L34](bug-l34-delayed-resend.md): A resend within ten minutes applied twice if the node read it late.
+- [L35](bug-l35-resend-without-id.md): The retry of a client without invocation ids applies a plain write twice.
+- [L36](bug-l36-later-time-to-live-setting.md): A backup had a later expiry setting.
+- [L37](bug-l37-backup-cancels-blind-writes.md): A running backup cancelled valid transactions.
+- [L38](bug-l38-replaced-witness.md): A replaced witness file stopped recording.
+- [L39](bug-l39-transient-device-error.md): A transient device error discarded intact data.
+
+### Security
+
+- [X1](bug-x1-admin-reads-items.md): An admin key read items through snapshots.
+- [X2](bug-x2-removed-node.md): A removed node received new secrets.
+- [X2](bug-x2-revoked-keys.md): A revoked key wrote through a resumed node.
+- [X3](bug-x3-first-key-on-empty-disk.md): A node with an empty disk or an old map accepted the revoked first key.
+- [X4](bug-x4-reset-without-proof.md): One ResetShards stopped healthy shards.
+- [X5](bug-x5-revoked-key-changes-map.md): A revoked key's waiting request created a permanent key.
+- [X6](bug-x6-proxy-certificate.md): A load balancer's certificate was accepted as a peer's.
+- [X7](bug-x7-audit-log.md): The audit log named the wrong table or omitted requests, and `key add` created two keys.
+- [X8](bug-x8-backup-permissions.md): Other local users could read a backup.
+- [X8](bug-x8-marker-owner.md): Another local user could end a node through its marker.
+- [X9](bug-x9-edited-secret.md): An edited `secret_access_key` was ignored.
+- [X10](bug-x10-expired-authority.md): A node starts with an expired authority.
+- [X11](bug-x11-haproxy-host-name.md): The HAProxy example checks no host name.
+
+### Hangs, refusals and delays
+
+- [H1](bug-h1-restart-under-load.md): No recovery after a restart of all nodes under load.
+- [H2](bug-h2-overload-with-large-items.md): Goodput falls under overload with 2 KB items.
+- [H3](bug-h3-errors-at-a-return.md): A returning node causes errors.
+- [H4](bug-h4-slow-prepare.md): A slow Prepare never ended its token.
+- [H5](bug-h5-reboot-during-site-outage.md): A reboot or suspension during a site outage stops shards.
+- [H6](bug-h6-unsigned-requests-end-node.md): Unsigned HTTP/2 requests ended a node.
+- [H7](bug-h7-unbounded-iteration.md): An iteration's work had no bound.
+- [H8](bug-h8-reads-starve.md): Reads starved when leaders were in two sites.
+- [H9](bug-h9-absent-founder.md): An absent founder left shards down and items pending.
+- [H10](bug-h10-starved-node.md): One starved node collapses goodput.
+- [H11](bug-h11-slow-first-failover.md): Transactions take 10 to 21 s in a run's first fault.
+- [H12](bug-h12-conflict-chain.md): A key with many conflicts could not be resolved.
+- [H13](bug-h13-log-exceeds-heap.md): The log exceeded the heap, at a start or during a catch-up.
+- [H14](bug-h14-client-failover.md): No failover or retry where it was promised.
+- [H15](bug-h15-restore-cannot-resume.md): An interrupted restore could not resume.
+- [H16](bug-h16-backup-hangs-or-fails.md): A backup hung or failed.
+- [H17](bug-h17-upgrade-after-rollback.md): The upgrade after a rollback serves no shard.
+- [H18](bug-h18-commands-fail.md): Three commands failed.
+- [H19](bug-h19-busy-partition-reads.md): Pages of a busy partition starved, and a Scan never ended.
+- [H20](bug-h20-json-expansion.md): Limits counted stored bytes, not JSON.
+- [H21](bug-h21-uncounted-request-memory.md): Valid requests exhausted the heap.
+- [H22](bug-h22-large-snapshot-row.md): A snapshot with over 64 MiB of pending votes stopped each leader.
+- [H23](bug-h23-full-disks.md): A disk filled and never recovered, and two full sites stopped reads (partly fixed).
+- [H24](bug-h24-deleted-tables-and-rows.md): Deleted tables stalled checkpoints, and deleted rows stalled reads.
+- [H25](bug-h25-hung-reads-and-stderr.md): A hung disk read or a blocked standard error caused no failover.
+- [H26](bug-h26-readiness.md): `/ready` and the majority check were wrong.
+- [H27](bug-h27-ledger-per-loop.md): One hot item filled a loop's ledger.
+- [H28](bug-h28-retry-hints-and-pipelined-writers.md): Retry hints of minutes, and starving writers of pipelined items.
+- [H29](bug-h29-descriptors-directories-library.md): Exhausted descriptors, unsynced directories and a leaked library.
+- [H30](bug-h30-reconnection.md): Nodes never reconnected.
+- [H31](bug-h31-failed-link.md): One failed link inside the leader site stopped most transactions.
+- [H32](bug-h32-move-waits-for-other-site.md): With five replicas, `remove-node` waited for another site.
+- [H33](bug-h33-sighup.md): SIGHUP ended a node with status 0.
+- [H34](bug-h34-start-ends-conversion.md): `cluster start` ends a long conversion.
+- [H35](bug-h35-noexec-temporary-directory.md): A `noexec` temporary directory prevents a start.
+- [H36](bug-h36-slow-reader.md): A slow reader loses its response.
+- [H37](bug-h37-trust-disk-ignored.md): The first `--trust-disk` after a start on an empty directory has no effect.
+- [H38](bug-h38-recover-needs-removed-node.md): `cluster recover` needs a removed node.
+- [H39](bug-h39-unreadable-cluster-id.md): An unreadable `cluster-id` file prevents a start.
+- [H40](bug-h40-leaders-do-not-return.md): Leaders do not return while messages are reordered.
+
+### Tests
+
+- [T3 to T8](bug-t3-t8-loosened-fault-tests.md): Fault tests that had been loosened.

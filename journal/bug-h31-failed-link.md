@@ -14,7 +14,7 @@ sends `FoundShards` passes, with 80 of 80 reads and transactions.
 
 **Cost and limits.** A detour starts about two seconds after the failure, and adds a round trip between sites to each message. A node
 searches for four detours a second, so many suspected nodes delay it. Replication and control messages take no detour: a move between the
-two nodes waits for the link.
+two nodes waits for the link (`LinkFailureTest.movesReplicasWhileLinkBetweenSourceAndTargetIsDown`, expected to fail).
 
 **A further find.** The pings changed the trace of simulator seed 239, which then had no outcome for 60 s. After a memory snapshot both
 followers were catching up, and `SendCredit` paced the uncommitted entries too. A voter now gets those within the window, without pacing.

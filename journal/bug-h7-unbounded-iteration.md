@@ -7,5 +7,5 @@
   Large responses are generated as the client takes them (H20).
 - **Test.** `InputBudgetTest`. The bound on tasks has no test of its own.
 - **Open.** The two bursts no longer end the node. `stress/h7_control_character_reads` still shows: 248 of 588 reads of 23 MB had no response within 1 s,
-  on a busy machine.
+  on a busy machine. `ExpandingResponseTest.boundsJsonGeneratedInOneTask` is expected to fail.
 - **Cost.** One clock reading per task.

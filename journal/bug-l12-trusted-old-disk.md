@@ -17,4 +17,4 @@ rolling intact shards back to a common point, for which no old versions are stor
 **Test.** `OldCopyTest.peerRecognizesACopyFromBeforeItsOwnAbsence`; `trustedOldCopyDoesNotVote` is expected to fail. The other
 variants have no test.
 
-**Cost.** After a start on an empty directory, the original disk needs two starts with `--trust-disk`.
+**Cost.** After a start on an empty directory, the original disk needs two starts with `--trust-disk` ([H37](bug-h37-trust-disk-ignored.md)).

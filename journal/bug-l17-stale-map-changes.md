@@ -13,4 +13,5 @@
   check removed. The script passes.
 - **Cost.** `UpdateTable` and `UpdateTimeToLive` take one more round trip. A change is retried for 4 s instead of 5.
 - **Open.** The model tester of this fix paused a node for 3 s before it had read the table. The request then saw the new table, and deleted it.
-  A fix needs the table's creation in cluster time, to compare with the arrival stamp. It is untried, and has no test.
+  A fix needs the table's creation in cluster time, to compare with the arrival stamp. It is untried.
+  `DelayedTableRequestTest.keepsNewerTableAfterThreeSecondPause` is expected to fail.

@@ -18,4 +18,7 @@ a returning disk then heals nothing. It would also miss two old copies.
 **Test.** `OldCopyTest.peerRecognizesACopyFromBeforeItsOwnAbsence`; `oldCopyWithItsWitnessAndAnEmptyDiskElectNoLeader` is expected
 to fail.
 
+The model tester of this fix lost commits with a 30 s older copy of an idle shard, whose epoch is never renewed. No fix was tried, and
+`peerRecognizesACopyOfAnIdleShard` is expected to fail.
+
 **Cost.** Per replica with writes, one message to each member and one log record on each, every 5 s.
