@@ -18,3 +18,9 @@
 - A merge writes one file, so it needs space for all live rows of its partition. A fix needs merges by key range; there was no time to try it.
 - A single full follower keeps writing entries into its reserve. Letting it drop them was considered and rejected: it cannot know whether a
   quorum needs it, and elections, unfinished commits and `AddNode` must still commit. The leader would have to withhold them.
+
+**Regression**, found by a model tester who checked this fix (`small_snapshot_waits_with_free_space`). Below half of the reserve every snapshot
+waited, even one of a few kilobytes with 200 MiB free, so reads stopped once another site was down. Now a snapshot of up to 1/256 of the free space
+is installed; the share is small because many shards can each take one. `SnapshotChunkTest.installsASmallSnapshotBelowHalfOfTheReserve` was seen
+failing without the change. A larger snapshot still waits, even if it would replace more rows, and its shard serves neither reads nor writes while
+another site is down.

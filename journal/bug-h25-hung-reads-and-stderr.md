@@ -12,3 +12,9 @@
 
 **Cost.** An insertion into a concurrent set for each disk operation (not measured). A checkpoint's sync of over 2 s now also suspends the node's leaders.
 A blocked standard error still stops the node, through the watchdog.
+
+**Regression**, found by a model tester who checked this fix (`stalled_operation_stops_cluster`). With one site down, one blocked read on the
+leader stopped all requests. The leader sent nothing but kept appending, so it denied the other site its vote, and did not campaign either.
+Now only a stalled log sync silences a node. After any other blocked operation it keeps replicating and campaigning, and transfers its leaders
+as a full node does. It keeps them if no other member can lead, for example because those are full or stalled too.
+`StorageStallTest.replacesALeaderThatKeepsAppendingWhileAnotherVoterIsDown` and `electsALeaderWhileEveryVoterIsStalled` were seen failing without the change.

@@ -107,8 +107,9 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         loop.nowNanos += elapsedNanos;
         tickClockNanos = clockNanos;
         loop.isDiskFull = loop.storage.getPressure() == LoopStorage.Pressure.DISK_FULL;
-        long stallNanos = Math.max(loop.syncQueue.measureStallNanos(elapsedNanos), loop.storage.getStallNanos());
-        loop.isDiskStalled = stallNanos > 2 * loop.settings.heartbeatNanos();
+        long maxStallNanos = 2 * loop.settings.heartbeatNanos();
+        loop.isDiskStalled = loop.syncQueue.measureStallNanos(elapsedNanos) > maxStallNanos;
+        loop.hasBlockedDiskOperation = loop.storage.getStallNanos() > maxStallNanos;
         pollRollback();
         pollPeers();
         for (int remaining = loop.tickingGroups.size(); remaining > 0; remaining--) {

@@ -76,7 +76,12 @@ public final class RaftLoop {
     DiskTrust diskTrust = DiskTrust.BY_IDENTITY;
     public boolean isShuttingDown;
     public boolean isWarmingUp;
+
+    /** Whether a sync of the log is overdue. The replicas then neither replicate nor campaign. */
     public boolean isDiskStalled;
+
+    /** Whether any disk operation is overdue. The replicas still lead if no other member can. */
+    public boolean hasBlockedDiskOperation;
 
     /** A leader with a full disk refuses every write, so it transfers its shards, and takes none. It still campaigns. */
     public boolean isDiskFull;
@@ -177,5 +182,10 @@ public final class RaftLoop {
 
     public Configuration getInitialConfiguration(int shard) {
         return Configuration.createInitial(placement.getInitialVoters(shard));
+    }
+
+    /** Returns whether the state of the disk requires leaders to move to other nodes. */
+    public boolean isDiskDegraded() {
+        return isDiskFull || hasBlockedDiskOperation;
     }
 }

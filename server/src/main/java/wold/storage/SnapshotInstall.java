@@ -14,6 +14,9 @@ import wold.storage.format.Envelope;
 
 /** Writes a snapshot's chunks into one sorted file, under a generation that is not live yet. */
 final class SnapshotInstall implements ShardStore.SnapshotWriter {
+    /** A snapshot of up to this fraction of the free space may use the reserve. */
+    private static final int SMALL_SNAPSHOT_DIVISOR = 256;
+
     private final LoopRows rows;
     private final InstallCommitter committer;
     private final CachedShardStore store;
@@ -29,6 +32,7 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
     private int keyLength;
     private int valueLength;
 
+    private long receivedBytes;
     private boolean isCommitted;
     private volatile boolean isAborted;
 
@@ -50,10 +54,12 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
         if (body == null) {
             throw new DecodingException("a snapshot chunk of shard=" + shard + " fails its checksum");
         }
+        receivedBytes += chunk.length;
+        long snapshotBytes = receivedBytes;
         // It bypasses the task barrier, because a chunk that waits for space must not delay the checkpoint that frees
         // some.
         rows.context.monitor().submitTask(rows.context.environment().maintenanceExecutor(), () -> {
-            writeRows(body);
+            writeRows(body, snapshotBytes);
             rows.loopExecutor.execute(() -> {
                 if (!isAborted) {
                     onWritten.run();
@@ -63,12 +69,12 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
     }
 
     /** A retry after a full disk continues with {@link #row} and the remainder of {@code body}. */
-    private void writeRows(ByteReader body) {
+    private void writeRows(ByteReader body, long snapshotBytes) {
         if (isAborted) {
             return;
         }
         if (body.hasRemaining()) {
-            checkFreeSpace();
+            checkFreeSpace(snapshotBytes);
         }
         LongArrayList hashes = new LongArrayList();
         try {
@@ -84,9 +90,10 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
     }
 
     /** The other half of the reserve is for the log, and for the compactions that free the replaced rows. */
-    private void checkFreeSpace() {
+    private void checkFreeSpace(long snapshotBytes) {
         long freeBytes = rows.context.environment().disk().getFreeBytes();
-        if (freeBytes < rows.context.settings().reserveBytes() / 2) {
+        if (freeBytes < rows.context.settings().reserveBytes() / 2
+                && snapshotBytes > freeBytes / SMALL_SNAPSHOT_DIVISOR) {
             throw new StorageException(
                     StorageException.Kind.FULL,
                     "a snapshot of shard=" + shard + " waits, because freeBytes=" + freeBytes

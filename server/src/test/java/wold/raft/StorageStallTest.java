@@ -21,6 +21,31 @@ class StorageStallTest {
     }
 
     @Test
+    void replacesALeaderThatKeepsAppendingWhileAnotherVoterIsDown() {
+        cluster.getNode(3).crash();
+        cluster.runFor(6_000);
+        cluster.getNode(1).storage.stallNanos = SECONDS.toNanos(3);
+        cluster.runUnderLoad(40);
+        cluster.runUntil(7_000, () -> cluster.isEveryShardServedBy(2));
+        assertCommandsCommit();
+    }
+
+    @Test
+    void electsALeaderWhileEveryVoterIsStalled() {
+        cluster.nodes.forEach(node -> node.storage.stallNanos = SECONDS.toNanos(3));
+        cluster.getNode(1).crash();
+        cluster.runUntil(7_000, () -> cluster.isEveryShardServedBy(2, 3));
+        assertCommandsCommit();
+    }
+
+    private void assertCommandsCommit() {
+        Replica leader = cluster.findLeader(0).stateMachines.get(0).replica;
+        long commitIndex = leader.getCommitIndex();
+        cluster.runUnderLoad(1_000);
+        assertThat(leader.getCommitIndex()).isGreaterThan(commitIndex);
+    }
+
+    @Test
     void dropsEntriesWhileTheWriteBuffersOfAFollowerAreFull() {
         TestNode follower = cluster.getNode(3);
         long lastIndex = follower.getStatus(0).lastIndex();

@@ -9,6 +9,19 @@ import org.junit.jupiter.api.io.TempDir;
 import wold.runtime.Row;
 
 class SnapshotChunkTest {
+    @Test
+    void installsASmallSnapshotBelowHalfOfTheReserve(@TempDir Path root) {
+        try (StorageTestNode node = new StorageTestNode(root, 1)) {
+            node.getStore(0).put(new byte[] {1}, new byte[100]);
+            node.disk.freeBytes = StorageTestNode.SETTINGS.reserveBytes() / 3;
+            var transfer = new SnapshotTransfer(node, 0, 1);
+            node.runSteps(2000);
+
+            assertThat(transfer.isInstalled).isTrue();
+            assertThat(node.readRows(1)).hasSize(1);
+        }
+    }
+
     /** A shard's pending votes are one row, which can exceed a peer frame. */
     @Test
     void splitsALargeRowIntoBoundedChunks(@TempDir Path root) {

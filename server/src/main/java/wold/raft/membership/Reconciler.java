@@ -50,7 +50,7 @@ public final class Reconciler {
     private boolean isSettled() {
         long ownRank = getRank(loop.nodeId);
         return !loop.isShuttingDown
-                && !loop.isDiskFull
+                && !loop.isDiskDegraded()
                 && learners.isEmpty()
                 && group.getConfiguration().exchangedVoters().isEmpty()
                 && voters.equals(desiredVoters)
@@ -59,7 +59,7 @@ public final class Reconciler {
     }
 
     private void takeStep() {
-        if (loop.isDiskFull && transferLeadership(true)) {
+        if (loop.isDiskDegraded() && transferLeadership(true)) {
             return;
         }
         if (loop.isShuttingDown || !voters.contains(loop.nodeId)) {

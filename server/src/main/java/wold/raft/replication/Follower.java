@@ -151,7 +151,7 @@ public final class Follower {
         }
         boolean isBusy = loop.isShuttingDown
                 || loop.isDiskStalled
-                || loop.isDiskFull
+                || loop.isDiskDegraded()
                 || loop.isStarved()
                 || group.applier.hasBacklog();
         loop.outbox

@@ -370,7 +370,9 @@ public final class Leader {
 
     public boolean isReconciliationDue() {
         return isServing
-                && (loop.placement.getVersion() != settledPlacementVersion || loop.isShuttingDown || loop.isDiskFull)
+                && (loop.placement.getVersion() != settledPlacementVersion
+                        || loop.isShuttingDown
+                        || loop.isDiskDegraded())
                 && !isTransferring
                 && group.isConfigurationCommitted();
     }
