@@ -18,6 +18,8 @@
 - A merge writes one file, so it needs space for all live rows of its partition. A fix needs merges by key range; there was no time to try it.
 - A single full follower keeps writing entries into its reserve. Letting it drop them was considered and rejected: it cannot know whether a
   quorum needs it, and elections, unfinished commits and `AddNode` must still commit. The leader would have to withhold them.
+- A full cluster refuses `DeleteItem` like any write. No fix was tried.
+- Only the token's shard checks its quorum's space, so votes can fill two replicas of a participant (`check-storage/full_participants_stop_reads`). No fix was tried.
 
 **Regression**, found by a model tester who checked this fix (`small_snapshot_waits_with_free_space`). Below half of the reserve every snapshot
 waited, even one of a few kilobytes with 200 MiB free, so reads stopped once another site was down. Now a snapshot of up to 1/256 of the free space

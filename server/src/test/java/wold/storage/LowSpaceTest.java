@@ -43,6 +43,19 @@ class LowSpaceTest {
     }
 
     @Test
+    @ExpectedToFail(value = "H23: a snapshot over 1/256 of the free space waits", withExceptions = AssertionError.class)
+    void installsASnapshotThatFitsWhileTheReserveIsHalfUsed() {
+        try (StorageTestNode node = startNode()) {
+            node.getStore(0).put(new byte[Integer.BYTES], new byte[10 * VALUE_BYTES]);
+            node.completeCheckpoint();
+            setFreeBytes(node, SETTINGS.reserveBytes() / 3);
+            var transfer = new SnapshotTransfer(node, 0, 1);
+            node.runSteps(2000);
+            assertThat(transfer.isInstalled).isTrue();
+        }
+    }
+
+    @Test
     void freesReplacedRowsBeforeTheCheckpointInterval() {
         try (StorageTestNode node = startNode()) {
             writeRows(node, 1);
