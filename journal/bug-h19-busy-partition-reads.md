@@ -19,5 +19,6 @@
 The model tester of this fix found that boto3 cannot decode the highest number, which has 126 digits. A numeric `LastEvaluatedKey` is now the limit
 of the smallest common type that holds the last row's key (`PartitionEndTest`).
 
-`BackupValidityTest` failed once, because a Scan of a small table ended its first page at a row that was written but not yet applied. Only a page
-that starts in the growing partition ends there now.
+A Scan of a small table ended its first page at a row that was written but not yet applied. Only a page that starts in the growing partition
+ends there now. That was found through an intermittent failure of `BackupValidityTest`, but was not its cause: it recurred, with first pages that differed
+only after their items. That test now compares the items of all pages.

@@ -51,3 +51,6 @@ There is no expected failure for the seeds, which take three minutes and could d
   every token. With 164417c, a failed connection no longer fails the requests that wait for others, and those keep their timeouts. Both lighten the load after
   a fault, so figures from before and after them are not comparable.
 - The README's failover times now cover all 65 failover runs of 0.2.0. Two of the eleven that it had left out took over 1 s.
+
+Unused seeds that failed later: 1022593 on 3e77b7e and 1100944 on d8a5dba timed out after a memory snapshot. In 1210450 on d54a2a3 the
+comparison of replicas included an empty one on a node that had left the shard; the five voters had equal rows.

@@ -12,9 +12,11 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -254,11 +256,31 @@ class BackupValidityTest extends BackupTestBase {
 
     private void assertCopyIsEqual(Path backup, String name) {
         runRestore(backup, "--table " + name + ":" + name + "_copy").requireSuccess();
-        assertThat(Arrays.mismatch(
-                        sendRequest("Scan", Map.of("TableName", name + "_copy")),
-                        sendRequest("Scan", Map.of("TableName", name))))
+        assertThat(Arrays.mismatch(scanItems(name + "_copy"), scanItems(name)))
                 .as("offset of the first difference between the scans")
                 .isEqualTo(-1);
+    }
+
+    /** Returns the JSON text of the items of all pages. Equal tables need not have equal page boundaries. */
+    private byte[] scanItems(String tableName) {
+        var items = new StringJoiner(",");
+        var request = new HashMap<String, Object>(Map.of("TableName", tableName));
+        String keyPrefix = "\"LastEvaluatedKey\":";
+        while (true) {
+            String page = new String(sendRequest("Scan", request), UTF_8);
+            int itemsEnd = page.lastIndexOf("],\"Count\"");
+            String pageItems = page.substring("{\"Items\":[".length(), itemsEnd);
+            if (!pageItems.isEmpty()) {
+                items.add(pageItems);
+            }
+            int keyOffset = page.indexOf(keyPrefix, itemsEnd);
+            if (keyOffset < 0) {
+                return items.toString().getBytes(UTF_8);
+            }
+            request.put(
+                    "ExclusiveStartKey",
+                    new RawValue(page.substring(keyOffset + keyPrefix.length(), page.length() - 1)));
+        }
     }
 
     private byte[] sendRequest(String operation, Object request) {
