@@ -165,6 +165,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [X9](bug-x9-edited-secret.md): An edited `secret_access_key` was ignored.
 - [X10](bug-x10-expired-authority.md): A node starts with an expired authority.
 - [X11](bug-x11-haproxy-host-name.md): The HAProxy example checks no host name.
+- [X12](bug-x12-device-error-selects-old-map.md): A device error at a start selected an older cluster map.
 
 ### Hangs, refusals and delays
 
@@ -206,8 +207,10 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H36](bug-h36-slow-reader.md): A slow reader loses its response.
 - [H37](bug-h37-trust-disk-ignored.md): The first `--trust-disk` after a start on an empty directory has no effect.
 - [H38](bug-h38-recover-needs-removed-node.md): `cluster recover` needs a removed node.
-- [H39](bug-h39-unreadable-cluster-id.md): An unreadable `cluster-id` file prevents a start.
+- [H39](bug-h39-unreadable-cluster-id.md): An unreadable `cluster-id` file prevented a start.
 - [H40](bug-h40-leaders-do-not-return.md): Leaders do not return while messages are reordered.
+- [H41](bug-h41-log-offsets-overflow.md): The offsets of a replayed log overflowed at 2 GiB.
+- [H42](bug-h42-late-open-file-check.md): A refused start had already upgraded the data directory.
 
 ### Tests
 

@@ -70,7 +70,7 @@ public final class RaftGroup implements Replica {
     private boolean isOneOfThreeWithLeader;
     private int stepDownFactor = 1;
     private boolean isTicking;
-    private int countedLogBytes;
+    private long countedLogBytes;
     private long monitorNanos;
 
     RaftGroup(RaftLoop loop, int shard) {
@@ -507,7 +507,7 @@ public final class RaftGroup implements Replica {
                 diskFence.renewEpoch();
             }
         }
-        int logBytes = log.getByteCount(log.getBaseIndex(), log.getLastIndex());
+        long logBytes = log.getByteCount(log.getBaseIndex(), log.getLastIndex());
         loop.logBytes += logBytes - countedLogBytes;
         countedLogBytes = logBytes;
     }
@@ -528,7 +528,7 @@ public final class RaftGroup implements Replica {
         long index = Math.min(appliedIndex, leader != null ? leader.getRetainedIndex() : follower.getRetainedIndex());
         spilledLog.discardThrough(index);
         int spanBytes = loop.settings.maxAppendBytes();
-        int appliedBytes = log.getByteCount(log.getBaseIndex(), appliedIndex);
+        long appliedBytes = log.getByteCount(log.getBaseIndex(), appliedIndex);
         boolean isMemoryFull = loop.logBytes > loop.settings.maxLogBytes() && appliedBytes > logShareBytes;
         if (isMemoryFull || appliedBytes > (long) MAX_RETAINED_SPANS * spanBytes) {
             long spillIndex = log.findSpanStart(appliedIndex, Math.min(spanBytes, logShareBytes / 2));

@@ -27,7 +27,6 @@ public final class FileStorage {
 
     private static final int CHECKPOINT_NICENESS = 12;
     private static final int READ_THREAD_COUNT = 8;
-    private static final long IDLE_THREAD_TIMEOUT_SECONDS = 60;
 
     private FileStorage() {}
 
@@ -61,7 +60,6 @@ public final class FileStorage {
         ExecutorService maintenance = createPool("wold-maintenance", 1, onFailure);
         ExecutorService read = createPool("wold-read", READ_THREAD_COUNT, onFailure);
         // Checkpoints and compactions must yield the core to an event loop.
-        checkpoint.allowCoreThreadTimeOut(false);
         checkpoint.execute(() -> Libc.lowerThreadPriority(CHECKPOINT_NICENESS));
         Runnable shutdown = () -> {
             List.of(log, checkpoint, maintenance, read).forEach(ExecutorService::close);
@@ -84,7 +82,7 @@ public final class FileStorage {
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
-                IDLE_THREAD_TIMEOUT_SECONDS,
+                0,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
                 Thread.ofPlatform()
@@ -94,7 +92,8 @@ public final class FileStorage {
                         .factory(),
                 // Tasks are rejected only during shutdown, which equals a crash.
                 new ThreadPoolExecutor.DiscardPolicy());
-        pool.allowCoreThreadTimeOut(true);
+        // A thread that started on demand could inherit the niceness of the checkpoint thread.
+        pool.prestartAllCoreThreads();
         return pool;
     }
 

@@ -12,6 +12,7 @@ import wold.runtime.StorageException;
 final class FakeDisk implements Disk {
     final SortedMap<String, byte[]> contentByName = new TreeMap<>();
     boolean isFailing;
+    String unreadableName = "";
 
     @Override
     public List<String> listFiles() {
@@ -29,6 +30,9 @@ final class FakeDisk implements Disk {
 
             @Override
             public void read(ByteBuffer target, long offset) {
+                if (name.equals(unreadableName)) {
+                    throw new StorageException(StorageException.Kind.DEVICE_ERROR, "injected read failure");
+                }
                 target.put(contentByName.get(name));
             }
 

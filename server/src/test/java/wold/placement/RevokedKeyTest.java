@@ -48,6 +48,18 @@ class RevokedKeyTest {
         assertThat(cluster.getHost(6).getMap().accessKeys()).containsOnlyKeys("next");
     }
 
+    /** The other file has an older map, in which the revoked key is valid. */
+    @Test
+    void refusesToStartAfterDeviceErrorInAMapFile() {
+        replaceFirstKey();
+        FakeDisk disk = cluster.diskByNodeId.get(6);
+        for (String name : List.of("cluster-map-0", "cluster-map-1")) {
+            disk.unreadableName = name;
+            assertThatThrownBy(() -> cluster.startNode(Topologies.createMember("c", 1)))
+                    .hasMessage("injected read failure");
+        }
+    }
+
     @Test
     void refusesToStartWithAnEditedSecret() {
         cluster.awaitStatus(

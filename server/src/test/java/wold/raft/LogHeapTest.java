@@ -90,4 +90,30 @@ class LogHeapTest {
         log.writeSpan(writer, previousIndex, log.getLastIndex());
         return writer.toByteArray();
     }
+
+    /** A node with a large heap and one busy shard can replay that much. The entries are outside the heap. */
+    @Test
+    void readsEntriesBeyondOffsetOfTwoGibibytes() {
+        var log = new RaftLog();
+        var body = new ByteWriter(0).writeRaw(new byte[1 << 20], 0, 1 << 20);
+        int entryCount = 2060;
+        try {
+            for (int index = 1; index <= entryCount; index++) {
+                body.overwriteInt(0, index);
+                log.appendEntry(1, RaftLog.COMMAND, body);
+                log.evictEntries(index < entryCount - 2 ? 0 : Long.MAX_VALUE);
+            }
+            assertThat(1.0 * log.getByteCount(0, entryCount)).isEqualTo(entryCount * (body.getLength() + 4.0));
+            assertThat(log.exceedsByteCount(0, entryCount, 1 << 20)).isTrue();
+            assertThat(log.findSpanEnd(2046, entryCount, 5 << 20)).isEqualTo(2050);
+            assertThat(log.findSpanStart(2050, 5 << 20)).isEqualTo(2046);
+            assertThat(encodeSpan(log, 2046).length).isBetween(14 << 20, 15 << 20);
+            for (int index = 2040; index <= entryCount; index++) {
+                assertThat(new ByteReader(readEntry(log, index)).readInt()).isEqualTo(index);
+                log.compactThrough(index);
+            }
+        } finally {
+            log.reset(0, 0);
+        }
+    }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.storage.environment.ClusterIdFile;
 
 class ClusterIdFileTest {
@@ -13,9 +12,6 @@ class ClusterIdFileTest {
     Path root;
 
     @Test
-    @ExpectedToFail(
-            value = "H39: the check throws before the recovery can handle damage",
-            withExceptions = AssertionError.class)
     void continuesStartWithUnreadableFile() {
         try (var node = new StorageTestNode(root, StorageTestNode.SETTINGS, "cluster", 1, 1)) {
             ClusterIdFile.writeClusterId(node.disk, "cluster");
@@ -23,6 +19,11 @@ class ClusterIdFileTest {
 
             assertThatCode(() -> ClusterIdFile.checkClusterId(node.disk, "cluster"))
                     .doesNotThrowAnyException();
+            ClusterIdFile.writeClusterId(node.disk, "cluster");
+
+            node.disk.unreadablePrefix = "none";
+            assertThatCode(() -> ClusterIdFile.checkClusterId(node.disk, "other"))
+                    .hasMessageContaining("belongs to cluster_id=cluster");
         }
     }
 }

@@ -52,18 +52,25 @@ final class NodeFactory {
 
     /** Returns how many of the process's {@code maxFileCount} descriptors client connections may use. */
     static long computeConnectionLimit(long maxFileCount) {
+        checkFileLimit(maxFileCount);
+        return Math.max(maxFileCount / 4, maxFileCount - Math.max(RESERVED_DESCRIPTOR_COUNT, maxFileCount / 8));
+    }
+
+    private static void checkFileLimit(long maxFileCount) {
         if (maxFileCount < MIN_FILE_LIMIT) {
             throw new StartupException("the open-file limit=" + maxFileCount + " is below " + MIN_FILE_LIMIT
                     + "; raise it with ulimit -n or LimitNOFILE");
         }
-        return Math.max(maxFileCount / 4, maxFileCount - Math.max(RESERVED_DESCRIPTOR_COUNT, maxFileCount / 8));
+    }
+
+    private static long readFileLimit() {
+        return ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                .getMaxFileDescriptorCount();
     }
 
     static GatewaySettings createGatewaySettings(NodeConfig config) {
-        long maxFileCount = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
-                .getMaxFileDescriptorCount();
         long connectionLimit =
-                computeConnectionLimit(maxFileCount) / config.resources().loopCount();
+                computeConnectionLimit(readFileLimit()) / config.resources().loopCount();
         return new GatewaySettings(
                 GatewaySettings.DEFAULT.maxInFlightRequests(),
                 HttpSettings.DEFAULT.withClientLimits(
@@ -78,6 +85,8 @@ final class NodeFactory {
             BasePeriod basePeriod,
             LoopCycle cycle,
             UncaughtExceptionHandler errorHandler) {
+        // Once the directory is open, an earlier release refuses it.
+        checkFileLimit(readFileLimit());
         Resources resources = config.resources();
         NodeSettings defaults = NodeSettings.DEFAULT;
         NodeSettings settings = new NodeSettings(

@@ -87,6 +87,10 @@ public final class MapFiles {
             file.read(ByteBuffer.wrap(content), 0);
             return ClusterMapCodec.decode(extractMap(content));
         } catch (DecodingException | StorageException e) {
+            if (e instanceof StorageException failure && failure.getKind() != StorageException.Kind.CORRUPT) {
+                // The file may be intact, and the other one may still have a revoked key.
+                throw failure;
+            }
             LOGGER.warn("ignoring damaged file={}: {}", name, e.getMessage());
             return null;
         }

@@ -12,44 +12,45 @@ final class EvictedEntries {
     private static final byte[] NO_BYTES = {};
 
     /** A block is valid up to the offset of the next one. */
-    private final NavigableMap<Integer, OffHeapBlock> blocksByOffset = new TreeMap<>();
+    private final NavigableMap<Long, OffHeapBlock> blocksByOffset = new TreeMap<>();
 
-    private int endOffset;
+    private long endOffset;
 
     /** Consecutive entries share this copy. It is replaced and never changed, because readers keep it. */
     private byte[] window = NO_BYTES;
 
-    private int windowOffset;
+    private long windowOffset;
 
     /** {@code offset} is where the stored bytes end. */
-    void appendBytes(int offset, byte[] source, int length) {
+    void appendBytes(long offset, byte[] source, int length) {
         blocksByOffset.put(offset, new OffHeapBlock(source, 0, length));
         endOffset = offset + length;
     }
 
     /** Points {@code reader} at {@code length} bytes from {@code offset}. */
-    ByteReader readBytes(int offset, int length, ByteReader reader) {
+    ByteReader readBytes(long offset, int length, ByteReader reader) {
         if (offset < windowOffset || offset + length > windowOffset + window.length) {
             windowOffset = offset;
-            window = new byte[Math.max(length, Math.min(WINDOW_BYTES, endOffset - offset))];
-            for (Map.Entry<Integer, OffHeapBlock> entry : blocksByOffset
+            window = new byte[Math.max(length, (int) Math.min(WINDOW_BYTES, endOffset - offset))];
+            for (Map.Entry<Long, OffHeapBlock> entry : blocksByOffset
                     .subMap(blocksByOffset.floorKey(offset), offset + window.length)
                     .entrySet()) {
-                int start = Math.max(offset, entry.getKey());
-                int end = Math.min(
+                long start = Math.max(offset, entry.getKey());
+                long end = Math.min(
                         offset + window.length,
                         entry.getKey() + entry.getValue().getLength());
-                entry.getValue().copyBytes(start - entry.getKey(), window, start - offset, end - start);
+                entry.getValue()
+                        .copyBytes((int) (start - entry.getKey()), window, (int) (start - offset), (int) (end - start));
             }
         }
-        reader.wrap(window, offset - windowOffset, length);
+        reader.wrap(window, (int) (offset - windowOffset), length);
         if (window.length > WINDOW_BYTES) {
             window = NO_BYTES;
         }
         return reader;
     }
 
-    void discardBefore(int offset) {
+    void discardBefore(long offset) {
         while (!blocksByOffset.isEmpty()
                 && (offset >= endOffset
                         || blocksByOffset.firstKey()
@@ -60,7 +61,7 @@ final class EvictedEntries {
         }
     }
 
-    void discardFrom(int offset) {
+    void discardFrom(long offset) {
         while (!blocksByOffset.isEmpty() && blocksByOffset.lastKey() >= offset) {
             blocksByOffset.pollLastEntry().getValue().release();
         }

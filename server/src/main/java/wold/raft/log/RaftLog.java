@@ -42,12 +42,12 @@ public final class RaftLog {
     private final EvictedEntries evicted = new EvictedEntries();
 
     /** The offset of the first element of {@code bytes}. It is 0 unless entries were evicted. */
-    private int heapOffset;
+    private long heapOffset;
 
     /** A copy of the last entry's end offset, so that an append does not wait for {@code endOffsets} to load. */
-    private int tailOffset;
+    private long tailOffset;
     /** Element {@code i} is the offset at which the entry {@code originIndex + i} ends. */
-    private int[] endOffsets = new int[INITIAL_ENTRIES];
+    private long[] endOffsets = new long[INITIAL_ENTRIES];
 
     private long originIndex;
     private long baseIndex;
@@ -109,7 +109,7 @@ public final class RaftLog {
     }
 
     /** Returns the size of the entries after {@code previousIndex} through {@code endIndex}. */
-    public int getByteCount(long previousIndex, long endIndex) {
+    public long getByteCount(long previousIndex, long endIndex) {
         return getEndOffset(endIndex) - getEndOffset(previousIndex);
     }
 
@@ -131,7 +131,7 @@ public final class RaftLog {
         if (getByteCount(baseIndex, endIndex) <= maxBytes) {
             return baseIndex;
         }
-        return Math.min(endIndex, findIndexAtOffset(getEndOffset(endIndex) - (int) maxBytes) + 1);
+        return Math.min(endIndex, findIndexAtOffset(getEndOffset(endIndex) - maxBytes) + 1);
     }
 
     public @Nullable Configuration getLastConfiguration() {
@@ -149,8 +149,8 @@ public final class RaftLog {
     public long appendEntry(long term, int kind, ByteWriter body) {
         int length = body.getLength();
         ensureCapacity(HEADER_BYTES + length);
-        HEADER.set(bytes, tailOffset - heapOffset, (length << KIND_BITS) | kind);
-        System.arraycopy(body.getArray(), 0, bytes, tailOffset - heapOffset + HEADER_BYTES, length);
+        HEADER.set(bytes, getArrayIndex(tailOffset), (length << KIND_BITS) | kind);
+        System.arraycopy(body.getArray(), 0, bytes, getArrayIndex(tailOffset) + HEADER_BYTES, length);
         registerEntry(term, kind, length);
         return lastIndex;
     }
@@ -166,18 +166,17 @@ public final class RaftLog {
     /** Reads the entries after {@code previousIndex} through {@code endIndex}, or their first part if they are large. */
     public long prefetchSpan(long previousIndex, long endIndex) {
         return CacheLines.prefetchBytes(
-                bytes,
-                Math.max(0, getEndOffset(previousIndex) - heapOffset),
-                Math.max(0, getEndOffset(endIndex) - heapOffset));
+                bytes, getArrayIndex(getEndOffset(previousIndex)), getArrayIndex(getEndOffset(endIndex)));
     }
 
     /** Points {@code reader} at the body of the entry at {@code index}, and returns its kind. */
     public int readEntry(long index, ByteReader reader) {
-        int offset = getEndOffset(index - 1) - heapOffset;
-        if (offset < 0) {
-            evicted.readBytes(offset + heapOffset, getByteCount(index - 1, index), reader);
+        long startOffset = getEndOffset(index - 1);
+        if (startOffset < heapOffset) {
+            evicted.readBytes(startOffset, (int) getByteCount(index - 1, index), reader);
             return (int) HEADER.get(reader.getArray(), reader.skip(HEADER_BYTES)) & KIND_MASK;
         }
+        int offset = getArrayIndex(startOffset);
         int header = (int) HEADER.get(bytes, offset);
         reader.wrap(bytes, offset + HEADER_BYTES, header >>> KIND_BITS);
         return header & KIND_MASK;
@@ -193,15 +192,15 @@ public final class RaftLog {
             long runEnd = index + 1 >= lastRunFirstIndex
                     ? endIndex
                     : Math.min(endIndex, termRuns.get(findRun(index + 1) + 1).firstIndex() - 1);
-            int byteCount = getByteCount(index, runEnd);
+            int byteCount = Math.toIntExact(getByteCount(index, runEnd));
             writer.writeVarint(getTerm(runEnd)).writeVarint(byteCount);
-            int offset = getEndOffset(index);
+            long offset = getEndOffset(index);
             int evictedBytes = Math.clamp(heapOffset - offset, 0, byteCount);
             if (evictedBytes > 0) {
                 ByteReader source = evicted.readBytes(offset, evictedBytes, new ByteReader(bytes));
                 writer.writeRaw(source.getArray(), source.getPosition(), evictedBytes);
             }
-            writer.writeRaw(bytes, Math.max(0, offset - heapOffset), byteCount - evictedBytes);
+            writer.writeRaw(bytes, getArrayIndex(offset), byteCount - evictedBytes);
             index = runEnd;
         }
     }
@@ -265,7 +264,7 @@ public final class RaftLog {
         tailOffset = 0;
         heapOffset = 0;
         evicted.discardFrom(0);
-        endOffsets = new int[INITIAL_ENTRIES];
+        endOffsets = new long[INITIAL_ENTRIES];
         originIndex = index;
         baseIndex = index;
         lastIndex = index;
@@ -310,7 +309,7 @@ public final class RaftLog {
      * capacity of its largest entry.
      */
     public void trimCapacity(long maxIdleBytes) {
-        int usedBytes = tailOffset - heapOffset;
+        int usedBytes = getArrayIndex(tailOffset);
         if (bytes.length > Math.max(maxIdleBytes, INITIAL_BYTES) && usedBytes <= bytes.length / 2) {
             bytes = Arrays.copyOf(bytes, Math.max(INITIAL_BYTES, usedBytes + usedBytes / 4));
         }
@@ -318,26 +317,26 @@ public final class RaftLog {
 
     /** Moves all entries out of the heap if they take over {@code maxHeapBytes} there. They stay readable. */
     public void evictEntries(long maxHeapBytes) {
-        if (tailOffset - heapOffset > maxHeapBytes) {
-            evicted.appendBytes(heapOffset, bytes, tailOffset - heapOffset);
+        if (getArrayIndex(tailOffset) > maxHeapBytes) {
+            evicted.appendBytes(heapOffset, bytes, getArrayIndex(tailOffset));
             heapOffset = tailOffset;
             bytes = new byte[INITIAL_BYTES];
         }
     }
 
     private void moveEntriesToFront() {
-        int garbageBytes = getEndOffset(baseIndex);
-        int liveBytes = getByteCount(baseIndex, lastIndex);
+        long garbageBytes = getEndOffset(baseIndex);
+        int liveBytes = (int) getByteCount(baseIndex, lastIndex);
         int liveCount = (int) (lastIndex - baseIndex);
         byte[] source = bytes;
-        int[] sourceOffsets = endOffsets;
+        long[] sourceOffsets = endOffsets;
         // A busy log refills its array before the next compaction, so a small remainder alone is no reason to shrink.
-        int neededBytes = source.length > MAX_BUSY_CAPACITY_BYTES ? liveBytes : garbageBytes + liveBytes;
+        long neededBytes = source.length > MAX_BUSY_CAPACITY_BYTES ? liveBytes : garbageBytes + liveBytes;
         if (source.length > MAX_IDLE_CAPACITY_BYTES && source.length / 8 > neededBytes) {
             bytes = new byte[Math.max(INITIAL_BYTES, 4 * liveBytes)];
-            endOffsets = new int[Math.max(INITIAL_ENTRIES, 4 * liveCount)];
+            endOffsets = new long[Math.max(INITIAL_ENTRIES, 4 * liveCount)];
         }
-        System.arraycopy(source, garbageBytes - heapOffset, bytes, 0, liveBytes);
+        System.arraycopy(source, getArrayIndex(garbageBytes), bytes, 0, liveBytes);
         tailOffset = liveBytes;
         heapOffset = 0;
         int garbageCount = (int) (baseIndex - originIndex);
@@ -350,7 +349,7 @@ public final class RaftLog {
     /** Reads the headers from {@code source}, which is in the cache, and not from their copy. */
     private void appendEntries(long term, byte[] source, int startOffset, int endOffset) {
         ensureCapacity(endOffset - startOffset);
-        System.arraycopy(source, startOffset, bytes, tailOffset - heapOffset, endOffset - startOffset);
+        System.arraycopy(source, startOffset, bytes, getArrayIndex(tailOffset), endOffset - startOffset);
         for (int offset = startOffset; offset < endOffset; ) {
             int header = (int) HEADER.get(source, offset);
             int length = header >>> KIND_BITS;
@@ -373,7 +372,7 @@ public final class RaftLog {
         }
         if (kind == CONFIGURATION) {
             configurations.add(Configuration.readFrom(
-                    new ByteReader(bytes).wrap(bytes, tailOffset - heapOffset + HEADER_BYTES, length)));
+                    new ByteReader(bytes).wrap(bytes, getArrayIndex(tailOffset) + HEADER_BYTES, length)));
             hasConfigurationChanged = true;
         }
         tailOffset += HEADER_BYTES + length;
@@ -385,7 +384,7 @@ public final class RaftLog {
     }
 
     private void ensureCapacity(int byteCount) {
-        int usedBytes = tailOffset - heapOffset;
+        int usedBytes = getArrayIndex(tailOffset);
         if (bytes.length - usedBytes < byteCount) {
             // All logs of a node grow together, in a replay or while a member is away, so doubling could fill the heap.
             int growthBytes = bytes.length < MAX_IDLE_CAPACITY_BYTES ? bytes.length : bytes.length / 4;
@@ -407,12 +406,17 @@ public final class RaftLog {
         return run;
     }
 
-    private int getEndOffset(long index) {
+    /** Returns the index of {@code offset} in {@code bytes}, or 0 if that offset was evicted. */
+    private int getArrayIndex(long offset) {
+        return (int) Math.max(0, offset - heapOffset);
+    }
+
+    private long getEndOffset(long index) {
         return index == lastIndex ? tailOffset : endOffsets[(int) (index - originIndex)];
     }
 
     /** Returns the last entry that ends at or before {@code offset}. */
-    private long findIndexAtOffset(int offset) {
+    private long findIndexAtOffset(long offset) {
         int offsetIndex = Arrays.binarySearch(endOffsets, 0, (int) (lastIndex - originIndex) + 1, offset);
         return originIndex + (offsetIndex >= 0 ? offsetIndex : -offsetIndex - 2);
     }

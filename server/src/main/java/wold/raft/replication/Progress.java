@@ -286,7 +286,7 @@ public final class Progress {
     private void sendOldEntries(RaftLog source) {
         long previousIndex = sentIndex;
         sendEntries(source);
-        int byteCount = source.getByteCount(previousIndex, sentIndex);
+        long byteCount = source.getByteCount(previousIndex, sentIndex);
         if (isVoter() && previousIndex >= group.getCommitIndex()) {
             // Commits wait for these entries, so they are the live traffic that the pacing protects.
             peer.acquireUnpacedWindow(byteCount);

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.ByteReader;
 import wold.runtime.Disk;
+import wold.runtime.StorageException;
 import wold.storage.format.Envelope;
 
 /**
@@ -19,7 +20,7 @@ public final class ClusterIdFile {
 
     private ClusterIdFile() {}
 
-    /** Throws {@link IllegalStateException} if the disk names another cluster. Writes nothing. */
+    /** Throws {@link IllegalStateException} if the disk names another cluster. */
     public static void checkClusterId(Disk disk, String clusterId) {
         String storedId = readClusterId(disk);
         if (storedId != null && !storedId.equals(clusterId)) {
@@ -43,6 +44,7 @@ public final class ClusterIdFile {
         }
     }
 
+    /** Returns null for a missing or damaged file. An unreadable one is deleted, so that its successor gets another block. */
     private static @Nullable String readClusterId(Disk disk) {
         if (!disk.listFiles().contains(NAME)) {
             return null;
@@ -52,6 +54,12 @@ public final class ClusterIdFile {
             file.read(ByteBuffer.wrap(content), 0);
             ByteReader body = Envelope.open(content, "file " + NAME, VERSION);
             return body == null ? null : new String(body.readBytes(), UTF_8);
+        } catch (StorageException e) {
+            if (e.getKind() != StorageException.Kind.CORRUPT) {
+                throw e;
+            }
+            disk.deleteFile(NAME);
+            return null;
         }
     }
 }
