@@ -88,7 +88,7 @@ public final class Follower {
         long previousTerm = body.readVarlong();
         if (!log.hasPosition(previousTerm, previousIndex)) {
             rejectAppend(epoch, previousTerm, previousIndex);
-            if (previousIndex >= log.getBaseIndex() && previousIndex <= group.getCommitIndex()) {
+            if (contradictsCommittedEntry(previousTerm, previousIndex)) {
                 group.lifecycle.discardDivergedReplica();
             }
             return;
@@ -126,6 +126,13 @@ public final class Follower {
         acknowledgeThrough(endIndex);
         group.applier.commitThrough(Math.min(commitIndex, matchIndex));
         group.applier.limitBacklog(body.getPosition() - spanOffset);
+    }
+
+    /** Returns whether a log with this position lacks an entry that is committed here. Terms never decrease along a log. */
+    private boolean contradictsCommittedEntry(long term, long index) {
+        return index < log.getBaseIndex()
+                ? term > log.getTerm(log.getBaseIndex())
+                : index <= group.getCommitIndex() && term != log.getTerm(index);
     }
 
     private boolean hasMemoryForEntries() {
@@ -191,6 +198,8 @@ public final class Follower {
         if (isSnapshotRedundant(chunk)) {
             if (log.getTerm(chunk.lastIndex()) == chunk.lastTerm()) {
                 acknowledgeThrough(chunk.lastIndex());
+            } else if (contradictsCommittedEntry(chunk.lastTerm(), chunk.lastIndex())) {
+                group.lifecycle.discardDivergedReplica();
             }
             return;
         }
