@@ -57,6 +57,11 @@ public interface Disk extends AutoCloseable {
 
         void truncate(long size);
 
+        /** Frees the blocks of a range, which then reads as zeros. Returns false if the file system cannot. */
+        default boolean deallocateRange(long offset, long length) {
+            return false;
+        }
+
         void sync();
 
         @Override

@@ -5,6 +5,12 @@ import java.lang.foreign.MemorySegment;
 
 /** One loop's view of the node's write-ahead log and item store. Only that loop calls it, and no method blocks. */
 public interface LoopStorage {
+    /** Below this {@link #getReservePercent}, deletions of items are refused too. */
+    int LOW_RESERVE_PERCENT = 50;
+
+    /** A catch-up leaves this share of the reserve for elections, table deletions and compactions. */
+    int MIN_RESERVE_PERCENT = 12;
+
     /**
      * Replays this loop's records to {@code listener} in order, from a point at or before the start of the last
      * completed checkpoint. Called once, before any record is written; the only method that may block.
@@ -38,6 +44,11 @@ public interface LoopStorage {
 
     /** Returns whether the node should admit new writes. Records and applied rows are accepted regardless. */
     Pressure getPressure();
+
+    /** Returns the share of the disk's reserve that will be free after a checkpoint, from 0 to 100. */
+    default int getReservePercent() {
+        return 100;
+    }
 
     /** Returns how long the oldest unfinished {@link ShardStore#load} of this loop has waited, or 0 without one. */
     long getLoadDelayNanos();

@@ -42,6 +42,11 @@ public interface ShardStore {
     /** Reclaims the space of keys that are never read or written again. Their rows may disappear at any later time. */
     void discardRange(KeyRange range);
 
+    /** Returns how many ranges, and rows outside table 0, this process has deleted. */
+    default long getDeletionCount() {
+        return 0;
+    }
+
     /**
      * Reads rows as they are at the time of this call. Stops after {@code maxRows}, or after the row with which the
      * values reach {@code maxBytes}; a result below both limits has exhausted the range.

@@ -19,6 +19,7 @@ import wold.storage.file.AnonymousMemory;
 import wold.storage.file.FileDisk;
 import wold.storage.file.Libc;
 import wold.storage.file.MarkerSeal;
+import wold.storage.file.StartupReserve;
 
 /** Builds the production {@link StorageEnvironment}: files and threads. */
 public final class FileStorage {
@@ -49,6 +50,7 @@ public final class FileStorage {
         Arena arena = Arena.ofShared();
         Marker marker;
         try {
+            StartupReserve.updateFile(dataDirectory, disk.getFreeBytes());
             marker = MarkerSeal.openSealedMarker(markerFile, arena);
         } catch (RuntimeException e) {
             arena.close();

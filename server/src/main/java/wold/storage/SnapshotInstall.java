@@ -4,6 +4,7 @@ import org.agrona.collections.LongArrayList;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.DecodingException;
+import wold.runtime.LoopStorage;
 import wold.runtime.ShardStore;
 import wold.runtime.StorageException;
 import wold.storage.checkpoint.InstallCommitter;
@@ -14,14 +15,13 @@ import wold.storage.format.Envelope;
 
 /** Writes a snapshot's chunks into one sorted file, under a generation that is not live yet. */
 final class SnapshotInstall implements ShardStore.SnapshotWriter {
-    /** A snapshot of up to this fraction of the free space may use the reserve. */
-    private static final int SMALL_SNAPSHOT_DIVISOR = 256;
 
     private final LoopRows rows;
     private final InstallCommitter committer;
     private final CachedShardStore store;
     private final int shard;
     private final int generation;
+    private final long replacedBytes;
 
     /** Only the maintenance executor uses it. */
     private final SortedFileWriter writer;
@@ -36,12 +36,19 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
     private boolean isCommitted;
     private volatile boolean isAborted;
 
-    SnapshotInstall(LoopRows rows, InstallCommitter committer, CachedShardStore store, int shard, int generation) {
+    SnapshotInstall(
+            LoopRows rows,
+            InstallCommitter committer,
+            CachedShardStore store,
+            int shard,
+            int generation,
+            long replacedBytes) {
         this.rows = rows;
         this.committer = committer;
         this.store = store;
         this.shard = shard;
         this.generation = generation;
+        this.replacedBytes = replacedBytes;
         this.writer = rows.engine.createWriter(true);
     }
 
@@ -89,11 +96,17 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
         rows.context.faults().reachFaultPoint("storage.chunkWritten");
     }
 
-    /** The other half of the reserve is for the log, and for the compactions that free the replaced rows. */
+    /**
+     * Below half of the reserve, a snapshot may take half of the space above {@link LoopStorage#MIN_RESERVE_PERCENT}, which
+     * remains for the log and for compactions. One that frees more than it takes may use that space too.
+     */
     private void checkFreeSpace(long snapshotBytes) {
         long freeBytes = rows.context.environment().disk().getFreeBytes();
-        if (freeBytes < rows.context.settings().reserveBytes() / 2
-                && snapshotBytes > freeBytes / SMALL_SNAPSHOT_DIVISOR) {
+        long reserveBytes = rows.context.settings().reserveBytes();
+        long minFreeBytes =
+                snapshotBytes < replacedBytes / 2 ? 0 : reserveBytes * LoopStorage.MIN_RESERVE_PERCENT / 100;
+        if (freeBytes < reserveBytes * LoopStorage.LOW_RESERVE_PERCENT / 100
+                && snapshotBytes > freeBytes - minFreeBytes) {
             throw new StorageException(
                     StorageException.Kind.FULL,
                     "a snapshot of shard=" + shard + " waits, because freeBytes=" + freeBytes

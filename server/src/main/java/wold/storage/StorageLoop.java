@@ -201,6 +201,11 @@ public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
     }
 
     @Override
+    public int getReservePercent() {
+        return checkpointer.getReservePercent();
+    }
+
+    @Override
     public long getUnsyncedBytes() {
         return unsyncedBytes;
     }

@@ -1,7 +1,9 @@
 package wold.storage;
 
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import wold.runtime.Disk;
 import wold.runtime.Row;
@@ -26,6 +28,12 @@ final class FaultyDisk implements Disk {
     String unreadablePrefix = "none";
 
     long freeBytes = Long.MAX_VALUE;
+
+    /** Limits the size of the sorted files that were written through this object. */
+    long capacityBytes = Long.MAX_VALUE;
+
+    long deallocatedBytes;
+    private final Map<String, Long> allocatedBytesByName = new HashMap<>();
 
     FaultyDisk(Disk delegate) {
         this.delegate = delegate;
@@ -68,6 +76,10 @@ final class FaultyDisk implements Disk {
             @Override
             public void write(ByteBuffer source, long offset) {
                 failIf(isEngineFull && !name.startsWith("log-"), StorageException.Kind.FULL);
+                if (name.startsWith("rows-")) {
+                    failIf(getAllocatedBytes() + source.remaining() > capacityBytes, StorageException.Kind.FULL);
+                    allocatedBytesByName.merge(name, (long) source.remaining(), Long::sum);
+                }
                 file.write(areFilesFull ? source.slice(source.position(), source.remaining() / 2) : source, offset);
                 failIf(areFilesFull, StorageException.Kind.FULL);
             }
@@ -75,6 +87,15 @@ final class FaultyDisk implements Disk {
             @Override
             public void truncate(long size) {
                 file.truncate(size);
+            }
+
+            @Override
+            public boolean deallocateRange(long offset, long length) {
+                if (offset < file.getSize()) {
+                    deallocatedBytes += length;
+                    allocatedBytesByName.computeIfPresent(name, (_, byteCount) -> byteCount - length);
+                }
+                return file.deallocateRange(offset, length);
             }
 
             @Override
@@ -92,6 +113,7 @@ final class FaultyDisk implements Disk {
 
     @Override
     public void deleteFile(String name) {
+        allocatedBytesByName.remove(name);
         delegate.deleteFile(name);
     }
 
@@ -108,7 +130,11 @@ final class FaultyDisk implements Disk {
 
     @Override
     public long getFreeBytes() {
-        return freeBytes;
+        return Math.min(freeBytes, capacityBytes - getAllocatedBytes());
+    }
+
+    long getAllocatedBytes() {
+        return allocatedBytesByName.values().stream().reduce(0L, Long::sum);
     }
 
     @Override

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.runtime.LoopStorage.Pressure;
 import wold.runtime.StorageException;
 import wold.storage.engine.SortedFile;
@@ -43,7 +42,6 @@ class LowSpaceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "H23: a snapshot over 1/256 of the free space waits", withExceptions = AssertionError.class)
     void installsASnapshotThatFitsWhileTheReserveIsHalfUsed() {
         try (StorageTestNode node = startNode()) {
             node.getStore(0).put(new byte[Integer.BYTES], new byte[10 * VALUE_BYTES]);
@@ -74,9 +72,54 @@ class LowSpaceTest {
     }
 
     @Test
-    @ExpectedToFail("H23: a merge needs free space for all live rows of its partition")
     void compactsAPartitionWhoseLiveRowsExceedTheFreeSpace() {
         assertOverwrittenRowsAreFreed(SHARD_BYTES * 3 / 4);
+    }
+
+    @Test
+    void freesDeletedRowsWithFreeSpaceOfAFifthOfTheLiveRows() {
+        try (StorageTestNode node = startNode()) {
+            writeRows(node, 0);
+            long initialBytes = node.disk.getAllocatedBytes();
+            node.disk.capacityBytes = initialBytes + SHARD_BYTES / 10;
+            for (int index = 0; index < ROW_COUNT; index += 2) {
+                node.getStore(0)
+                        .put(ByteBuffer.allocate(Integer.BYTES).putInt(index).array(), null);
+            }
+            node.completeCheckpoint();
+            node.runSteps(20_000);
+
+            assertThat(node.disk.getAllocatedBytes()).isLessThan(initialBytes * 6 / 10);
+            assertThat(node.readRows(0)).hasSize(ROW_COUNT / 2);
+        }
+    }
+
+    @Test
+    void completesCheckpointsWithFreeSpaceJustAboveTheReserve() {
+        try (StorageTestNode node = startNode()) {
+            node.disk.freeBytes = SETTINGS.reserveBytes() + SETTINGS.getWriteBufferBytes() + 1;
+            for (int index = 0; index < 60; index++) {
+                node.getStore(0).put(new byte[] {0, 0, 0, (byte) index}, new byte[VALUE_BYTES]);
+                node.completeCheckpoint();
+            }
+            assertThat(node.readRows(0)).hasSize(60);
+        }
+    }
+
+    @Test
+    void leavesAPartOfTheReserveAfterManySmallSnapshots() {
+        try (StorageTestNode node = startNode()) {
+            byte[] value = new byte[250];
+            node.disk.capacityBytes = SETTINGS.reserveBytes() / 7;
+            for (int shard = 1; shard <= 200; shard++) {
+                new SplittableRandom(shard).nextBytes(value);
+                node.getStore(0).put(new byte[Integer.BYTES], value);
+                var transfer = new SnapshotTransfer(node, 0, shard);
+                node.runSteps(100);
+                assertThat(transfer.isInstalled || shard > 1).isTrue();
+            }
+            assertThat(node.disk.getFreeBytes()).isGreaterThan(SETTINGS.reserveBytes() / 10);
+        }
     }
 
     @Test

@@ -99,6 +99,7 @@ public final class Checkpointer {
     private long checkpointCount;
     private long checkpointRowCount;
     private volatile Pressure pressure = Pressure.NONE;
+    private volatile int reservePercent = 100;
     private volatile boolean canAcceptEntries = true;
 
     public Checkpointer(StorageContext context, RecoveredDisk disk, PagePool pool, long seed) {
@@ -114,6 +115,10 @@ public final class Checkpointer {
 
     public Pressure getPressure() {
         return pressure;
+    }
+
+    public int getReservePercent() {
+        return reservePercent;
     }
 
     public boolean canAcceptEntries() {
@@ -146,7 +151,9 @@ public final class Checkpointer {
         double utilization = pace.computeUtilization(bufferBytes, logBytes, writtenShare);
 
         DiskMonitor monitor = context.monitor();
-        if (monitor.hasDelayedTask() || monitor.getFreeBytes() < settings.reserveBytes() + bufferBytes) {
+        long remainingBytes = monitor.getFreeBytes() - bufferBytes;
+        reservePercent = Math.clamp((long) (100.0 * remainingBytes / settings.reserveBytes()), 0, 100);
+        if (monitor.hasDelayedTask() || remainingBytes < settings.reserveBytes()) {
             pressure = Pressure.DISK_FULL;
         } else if (utilization >= 1) {
             pressure = Pressure.CHECKPOINT_BACKLOG;

@@ -2,9 +2,13 @@ package wold.storage.engine;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import wold.runtime.KeyRange;
 
-/** One merge of adjacent files of a partition into a single file. */
+/**
+ * One merge of adjacent files of a partition into a single file. A partial compaction, which includes the oldest file,
+ * ends at {@code maxOutputBytes}, and its inputs keep the higher keys.
+ */
 final class Compaction {
     final int partitionIndex;
     final CompactionPolicy.Selection selection;
@@ -15,14 +19,18 @@ final class Compaction {
 
     private final CursorMerger merger;
     private final int stepBytes;
+    private final long maxOutputBytes;
     private final List<ReadAheadBuffer> buffers = new ArrayList<>();
+    private byte @Nullable [] endKey;
 
     Compaction(
             FileDirectory directory,
             int partitionIndex,
             List<LiveFile> files,
             CompactionPolicy.Selection selection,
-            boolean compressesBlocks) {
+            boolean compressesBlocks,
+            long maxOutputBytes) {
+        this.maxOutputBytes = maxOutputBytes;
         this.partitionIndex = partitionIndex;
         this.selection = selection;
         this.writer = new SortedFileWriter(directory, compressesBlocks);
@@ -40,6 +48,11 @@ final class Compaction {
         buffers.forEach(ReadAheadBuffer::releaseBuffer);
     }
 
+    /** Returns the first key that was not merged, or null unless the output reached {@code maxOutputBytes}. */
+    byte @Nullable [] getEndKey() {
+        return endKey;
+    }
+
     long getInputBytes() {
         return merger.getVisitedBytes();
     }
@@ -51,6 +64,10 @@ final class Compaction {
         for (int byteCount = 0; byteCount < stepBytes; ) {
             FileCursor cursor = merger.moveToNextKey();
             if (cursor == null) {
+                return false;
+            }
+            if (writer.getOutputBytes() > maxOutputBytes) {
+                endKey = cursor.copyKey();
                 return false;
             }
             int keyLength = cursor.getKeyLength();

@@ -33,10 +33,14 @@ record CompactionPolicy(int fanIn, long minFileBytes) {
             long deletedBytes,
             long rowCount,
             long deletionCount,
-            boolean isCompressed) {}
+            boolean isCompressed) {
+        long estimateOutputBytes(boolean dropsGarbage) {
+            return (long) ((fileBytes - (dropsGarbage ? garbageBytes : 0)) * (1 - (double) deletedBytes / rowBytes));
+        }
+    }
 
-    /** The files from {@code startIndex}, inclusive, to {@code endIndex}, exclusive. */
-    record Selection(int startIndex, int endIndex) {}
+    /** The files from {@code startIndex}, inclusive, to {@code endIndex}, exclusive. {@code dropsRows} if dead rows make it due. */
+    record Selection(int startIndex, int endIndex, boolean dropsRows) {}
 
     /** Returns the most files that one merge reads, each through its own buffer. */
     int getMaxWidth() {
@@ -47,16 +51,17 @@ record CompactionPolicy(int fanIn, long minFileBytes) {
      * Returns the due merges in the order of preference; the first one that the disk has room for should run.
      *
      * @param files from the oldest to the newest
+     * @param maxOutputBytes limits a merge that only reduces the number of files
      */
-    List<Selection> selectMerges(List<FileSize> files, boolean isSpaceLow) {
+    List<Selection> selectMerges(List<FileSize> files, boolean isSpaceLow, long maxOutputBytes) {
         long totalBytes = files.stream().mapToLong(FileSize::rowBytes).sum();
 
-        Selection tier = selectTier(files);
+        Selection tier = selectTier(files, maxOutputBytes);
         List<Selection> selections = new ArrayList<>();
         double maxDeletedFraction = isSpaceLow ? MAX_DELETED_FRACTION_WITH_LOW_SPACE : MAX_DELETED_FRACTION;
         if (estimateDeletedBytes(files, totalBytes)
                 > Math.max((double) minFileBytes, maxDeletedFraction * totalBytes)) {
-            selections.add(new Selection(0, Math.min(files.size(), getMaxWidth())));
+            selections.add(new Selection(0, Math.min(files.size(), getMaxWidth()), true));
         }
         double maxFraction = isSpaceLow ? MAX_GARBAGE_FRACTION_WITH_LOW_SPACE : MAX_GARBAGE_FRACTION;
         long partitionBytes = files.stream().mapToLong(FileSize::fileBytes).sum();
@@ -68,7 +73,7 @@ record CompactionPolicy(int fanIn, long minFileBytes) {
             boolean extendsTier = tier != null && start <= tier.startIndex();
             if (file.garbageBytes() >= maxFraction * file.fileBytes()
                     && garbageBytes >= maxFraction * (extendsTier ? fileBytes : partitionBytes)) {
-                selections.add(new Selection(start, Math.min(files.size(), start + getMaxWidth())));
+                selections.add(new Selection(start, Math.min(files.size(), start + getMaxWidth()), true));
             }
             fileBytes -= file.fileBytes();
             garbageBytes -= file.garbageBytes();
@@ -90,24 +95,26 @@ record CompactionPolicy(int fanIn, long minFileBytes) {
         int largestIndex = byteCounts.isEmpty() ? 0 : byteCounts.indexOf(Collections.max(byteCounts));
         return byteCounts.stream().reduce(0L, Long::sum)
                         > Math.max((double) minFileBytes, MAX_UNCOMPRESSED_FRACTION * partitionBytes)
-                ? Optional.of(new Selection(largestIndex, largestIndex + 1))
+                ? Optional.of(new Selection(largestIndex, largestIndex + 1, false))
                 : Optional.empty();
     }
 
     /** Finds the files whose total size is the highest multiple of their largest, so that rows are rewritten least. */
-    private @Nullable Selection selectTier(List<FileSize> files) {
+    private @Nullable Selection selectTier(List<FileSize> files, long maxOutputBytes) {
         Selection best = null;
         double bestRatio = files.size() >= getMaxWidth() ? 1 : fanIn;
         for (int start = 0; start < files.size(); start++) {
             long totalBytes = 0;
             long largestBytes = 0;
+            long outputBytes = 0;
             for (int end = start + 1; end <= Math.min(files.size(), start + getMaxWidth()); end++) {
                 long byteCount = Math.max(minFileBytes, files.get(end - 1).rowBytes());
                 totalBytes += byteCount;
                 largestBytes = Math.max(largestBytes, byteCount);
-                if (end - start > 1 && totalBytes >= bestRatio * largestBytes) {
+                outputBytes += files.get(end - 1).estimateOutputBytes(false);
+                if (end - start > 1 && outputBytes <= maxOutputBytes && totalBytes >= bestRatio * largestBytes) {
                     bestRatio = (double) totalBytes / largestBytes;
-                    best = new Selection(start, end);
+                    best = new Selection(start, end, false);
                 }
             }
         }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import wold.runtime.Disk;
 import wold.runtime.KeyRange;
 import wold.runtime.StorageException;
 import wold.storage.environment.PacedTask;
@@ -117,11 +118,12 @@ final class Compactor {
 
     /** Starts a due merge in the partition with the most files, and returns the result of this step. */
     private long startCompaction() {
-        long freeBytes = context.monitor().getFreeBytes();
+        long freeBytes = context.environment().disk().getFreeBytes();
         long reserveBytes = context.settings().reserveBytes();
         long spareBytes = freeBytes - reserveBytes - context.settings().getWriteBufferBytes();
-        // While writes are refused anyway, a merge may use most of the reserve to free more.
-        long maxOutputBytes = spareBytes > 0 ? spareBytes : Math.max(freeBytes / 2, freeBytes - reserveBytes / 4);
+        // While writes are refused or wait anyway, a merge may use most of the reserve to free more.
+        long maxOutputBytes =
+                spareBytes > 0 && !hasBacklog() ? spareBytes : Math.max(freeBytes / 2, freeBytes - reserveBytes / 4);
         long storeBytes = IntStream.range(0, partitions.size())
                 .mapToLong(index -> estimateOutputBytes(measureFiles(index), false))
                 .sum();
@@ -135,27 +137,79 @@ final class Compactor {
                 .toList();
         long result = PacedTask.FINISHED;
         for (int index : indexes) {
-            boolean isMergeDue =
-                    !policy.selectMerges(measureFiles(index), isSpaceLow).isEmpty();
+            List<LiveFile> files = partitions.get(index).getFiles();
+            boolean isMergeDue = !policy.selectMerges(measureFiles(index), isSpaceLow, Long.MAX_VALUE)
+                    .isEmpty();
             samplers.get(index)
-                    .sampleIfGrown(
-                            partitions.get(index).getFiles(),
-                            isMergeDue || isSpaceLow ? PRECISE_SAMPLING_GROWTH : SAMPLING_GROWTH);
+                    .sampleIfGrown(files, isMergeDue || isSpaceLow ? PRECISE_SAMPLING_GROWTH : SAMPLING_GROWTH);
             List<CompactionPolicy.FileSize> sizes = measureFiles(index);
-            for (CompactionPolicy.Selection selection : policy.selectMerges(sizes, isSpaceLow)) {
-                // The newer file that supersedes a row may lie outside a selection that ends earlier.
-                long outputBytes = estimateOutputBytes(
-                        sizes.subList(selection.startIndex(), selection.endIndex()),
-                        selection.endIndex() == sizes.size());
-                if (outputBytes <= maxOutputBytes) {
-                    compaction = new Compaction(
-                            directory, index, partitions.get(index).getFiles(), selection, compressesBlocks);
-                    return 0;
-                }
+            List<CompactionPolicy.Selection> selections = policy.selectMerges(sizes, isSpaceLow, maxOutputBytes);
+            int unfinishedCount = countUnfinishedInputs(files);
+            if (unfinishedCount > 0) {
+                // Another such selection would merge the outputs of the partial compaction again.
+                selections.removeIf(CompactionPolicy.Selection::dropsRows);
+                selections.addFirst(new CompactionPolicy.Selection(0, unfinishedCount, true));
+            }
+            compaction = createCompaction(index, selections, compressesBlocks, maxOutputBytes);
+            if (compaction != null) {
+                return 0;
+            }
+            if (isMergeDue || !selections.isEmpty()) {
                 result = SPACE_POLL_NANOS;
             }
         }
         return result;
+    }
+
+    /** Returns the first of {@code selections} that fits into {@code maxOutputBytes}, else a partial compaction, else null. */
+    private @Nullable Compaction createCompaction(
+            int index, List<CompactionPolicy.Selection> selections, boolean compressesBlocks, long maxOutputBytes) {
+        if (selections.isEmpty()) {
+            return null;
+        }
+        List<LiveFile> files = partitions.get(index).getFiles();
+        List<CompactionPolicy.FileSize> sizes = measureFiles(index);
+        for (CompactionPolicy.Selection selection : selections) {
+            // The newer file that supersedes a row may lie outside a selection that ends earlier.
+            long outputBytes = estimateOutputBytes(
+                    sizes.subList(selection.startIndex(), selection.endIndex()), selection.endIndex() == sizes.size());
+            if (outputBytes <= maxOutputBytes) {
+                return new Compaction(directory, index, files, selection, compressesBlocks, Long.MAX_VALUE);
+            }
+        }
+        int unfinishedCount = countUnfinishedInputs(files);
+        int inputCount = unfinishedCount > 0 ? unfinishedCount : files.size();
+        // Each part adds a file, and together they must not cause a backlog.
+        long maxPartCount = (BACKLOG_WIDTH_FACTOR - 1L) * policy.getMaxWidth() - files.size();
+        boolean fitsInParts = inputCount <= policy.getMaxWidth()
+                && maxPartCount > 0
+                && estimateOutputBytes(sizes.subList(0, inputCount), true) / maxPartCount < maxOutputBytes;
+        return fitsInParts
+                        && selections.stream().anyMatch(CompactionPolicy.Selection::dropsRows)
+                        && !directory.hasPendingDeletions()
+                        && canDeallocate(files.getFirst().file().file)
+                ? new Compaction(
+                        directory,
+                        index,
+                        files,
+                        new CompactionPolicy.Selection(0, inputCount, true),
+                        compressesBlocks,
+                        maxOutputBytes)
+                : null;
+    }
+
+    /** A range past the end of the file has no data to lose. */
+    private static boolean canDeallocate(Disk.File file) {
+        return file.deallocateRange(file.getSize(), Disk.BLOCK_BYTES);
+    }
+
+    /** Returns the number of the oldest files that include every remaining input of a partial compaction. */
+    private static int countUnfinishedInputs(List<LiveFile> files) {
+        int count = files.size();
+        while (count > 0 && files.get(count - 1).getMergedEnd().length == 0) {
+            count--;
+        }
+        return count;
     }
 
     private int getMaxFileCount() {
@@ -167,9 +221,8 @@ final class Compactor {
     }
 
     private static long estimateOutputBytes(List<CompactionPolicy.FileSize> inputs, boolean dropsGarbage) {
-        return (long) inputs.stream()
-                .mapToDouble(size -> (size.fileBytes() - (dropsGarbage ? size.garbageBytes() : 0))
-                        * (1 - (double) size.deletedBytes() / size.rowBytes()))
+        return inputs.stream()
+                .mapToLong(size -> size.estimateOutputBytes(dropsGarbage))
                 .sum();
     }
 

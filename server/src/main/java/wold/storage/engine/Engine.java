@@ -96,6 +96,11 @@ public final class Engine implements AutoCloseable {
         if (hasPredecessor) {
             deleteOrphans.run();
         }
+        for (Partition partition : partitions) {
+            partition
+                    .getFiles()
+                    .forEach(live -> directory.scheduleDeallocation(live.file().getName(), 0, live.getUnusedBytes()));
+        }
         for (long number : FileDirectory.listFileNumbers(disk, Manifest.NAME_PREFIX)) {
             if (number != manifestNumber) {
                 disk.deleteFile(Manifest.NAME_PREFIX + number);
@@ -187,10 +192,19 @@ public final class Engine implements AutoCloseable {
         List<LiveFile> inputs = fileLists
                 .get(compaction.partitionIndex)
                 .subList(compaction.selection.startIndex(), compaction.selection.endIndex());
-        inputs.clear();
+        byte[] endKey = compaction.getEndKey();
+        if (endKey == null) {
+            inputs.clear();
+        } else {
+            inputs.removeIf(live -> Arrays.compareUnsigned(live.file().getLastKey(), endKey) < 0);
+            inputs.replaceAll(live -> live.withMergedEnd(endKey));
+        }
         if (output != null) {
             inputs.add(new LiveFile(output));
-            deleteRanges(compaction.partitionIndex, inputs, compaction.laterDeletions);
+            deleteRanges(
+                    compaction.partitionIndex,
+                    inputs.subList(inputs.size() - 1, inputs.size()),
+                    compaction.laterDeletions);
         }
         context.faults().reachFaultPoint("storage.compactionWritten");
         commitManifest(fileLists, metadata);

@@ -41,7 +41,7 @@ final class EngineReader {
         for (LiveFile live : version.files) {
             List<KeyRange> visibleRanges = new ArrayList<>();
             for (KeyRange part : parts) {
-                if (mayOverlap(live.file(), part)) {
+                if (live.isMerged(part.start()) || mayOverlap(live.file(), part)) {
                     visibleRanges.addAll(live.listVisibleRanges(part));
                 }
             }
@@ -103,6 +103,7 @@ final class EngineReader {
             int section = file.findSection(key);
             if (section >= 0
                     && section < file.getSectionCount()
+                    && !files.get(i).isMerged(key)
                     && directory.indexCache.mayContain(file, section, hash)) {
                 reader.seekBlock(file, section, key);
                 Block block = reader.block;

@@ -37,6 +37,9 @@ public final class FileDirectory {
     private final AtomicLong lastFileNumber;
     private final Map<String, Disk.File> openFiles = new ConcurrentHashMap<>();
     private final Queue<String> obsoleteNames = new ConcurrentLinkedQueue<>();
+    private final Queue<FileRange> unusedRanges = new ConcurrentLinkedQueue<>();
+
+    private record FileRange(String name, long offset, long length) {}
 
     FileDirectory(StorageContext context, FileFormat format, long lastFileNumber) {
         this.format = format;
@@ -86,6 +89,19 @@ public final class FileDirectory {
         deletionTask.requestRun();
     }
 
+    /** No thread may read these bytes any more, also after a crash. Does not block. */
+    void scheduleDeallocation(String name, long startOffset, long endOffset) {
+        for (long offset = startOffset; offset < endOffset; offset += DELETION_STEP_BYTES) {
+            unusedRanges.add(new FileRange(name, offset, Math.min(DELETION_STEP_BYTES, endOffset - offset)));
+            deletionTask.requestRun();
+        }
+    }
+
+    /** Returns whether space is about to be freed. */
+    boolean hasPendingDeletions() {
+        return !unusedRanges.isEmpty() || !obsoleteNames.isEmpty();
+    }
+
     /** Returns an empty, aligned buffer for uncached reads and writes. */
     ByteBuffer acquireIoBuffer() {
         ByteBuffer buffer = freeIoBuffers.poll();
@@ -108,6 +124,16 @@ public final class FileDirectory {
     }
 
     private long shrinkObsoleteFile() {
+        FileRange range = unusedRanges.peek();
+        if (range != null) {
+            Disk.File sparseFile = openFiles.get(range.name());
+            if (sparseFile != null) {
+                // After a failure, the deletion of the file frees the range.
+                sparseFile.deallocateRange(range.offset(), range.length());
+            }
+            unusedRanges.remove();
+            return DELETION_PERIOD_NANOS * range.length() / DELETION_STEP_BYTES;
+        }
         String name = obsoleteNames.peek();
         if (name == null) {
             return PacedTask.FINISHED;

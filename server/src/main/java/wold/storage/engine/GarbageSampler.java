@@ -46,7 +46,8 @@ final class GarbageSampler {
         for (int index = 0; index < files.size() - 1; index++) {
             SortedFile file = files.get(index).file();
             for (; offset < file.descriptor.footerOffset(); offset += strideBytes) {
-                if (reader.isRowSuperseded(file, offset, files.subList(index + 1, files.size()))) {
+                if (offset >= files.get(index).getUnusedBytes()
+                        && reader.isRowSuperseded(file, offset, files.subList(index + 1, files.size()))) {
                     garbageBytesByFile.put(file, Math.min(file.getFileBytes(), getGarbageBytes(file) + strideBytes));
                 }
             }

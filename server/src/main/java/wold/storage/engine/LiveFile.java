@@ -13,6 +13,8 @@ import wold.runtime.KeyRange;
  * @param deletedBytes an estimate of the uncompressed size of the hidden rows
  */
 record LiveFile(SortedFile file, List<KeyRange> deletedRanges, long deletedBytes) {
+    private static final byte[] EMPTY_KEY = {};
+
     LiveFile(SortedFile file) {
         this(file, List.of(), 0);
     }
@@ -64,5 +66,37 @@ record LiveFile(SortedFile file, List<KeyRange> deletedRanges, long deletedBytes
 
         return new LiveFile(
                 file, List.copyOf(ranges), Math.min(file.getRowBytes(), deletedBytes + file.estimateRowBytes(range)));
+    }
+
+    /** Returns the key below which a partial compaction has moved all rows to newer files. It is empty if none has. */
+    byte[] getMergedEnd() {
+        return deletedRanges.isEmpty() || deletedRanges.getFirst().start().length > 0
+                ? EMPTY_KEY
+                : deletedRanges.getFirst().end();
+    }
+
+    /** If true, the section of {@code key} may be deallocated, and must not be read. */
+    boolean isMerged(byte[] key) {
+        return Arrays.compareUnsigned(key, getMergedEnd()) < 0;
+    }
+
+    /** Returns the length of the file's start that no reader needs. A descending cursor reads one block past its range. */
+    long getUnusedBytes() {
+        return file.footer.sectionOffsets()[Math.max(0, file.findSection(getMergedEnd()) - 1)];
+    }
+
+    /** Hides the rows below {@code endKey}. */
+    LiveFile withMergedEnd(byte[] endKey) {
+        if (isMerged(endKey)) {
+            return this;
+        }
+        KeyRange mergedRange = new KeyRange(EMPTY_KEY, endKey);
+        long mergedBytes = listVisibleRanges(mergedRange).stream()
+                .mapToLong(file::estimateRowBytes)
+                .sum();
+        List<KeyRange> ranges = new ArrayList<>(deletedRanges);
+        ranges.removeIf(range -> Arrays.compareUnsigned(range.end(), endKey) <= 0);
+        ranges.addFirst(mergedRange);
+        return new LiveFile(file, List.copyOf(ranges), Math.min(file.getRowBytes(), deletedBytes + mergedBytes));
     }
 }

@@ -4,9 +4,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import wold.runtime.KeyRange;
 
 /**
@@ -85,12 +85,16 @@ final class Partition {
             return;
         }
         versions.remove(version);
-        Set<SortedFile> usedFiles = new HashSet<>();
-        versions.forEach(other -> other.files.forEach(live -> usedFiles.add(live.file())));
+        Map<SortedFile, Long> unusedBytesByFile = new HashMap<>();
+        versions.forEach(other ->
+                other.files.forEach(live -> unusedBytesByFile.merge(live.file(), live.getUnusedBytes(), Math::min)));
         for (LiveFile live : version.files) {
-            if (!usedFiles.contains(live.file())) {
+            Long unusedBytes = unusedBytesByFile.get(live.file());
+            if (unusedBytes == null) {
                 directory.indexCache.evictFile(live.file());
                 directory.scheduleDeletion(live.file().getName());
+            } else if (unusedBytes > live.getUnusedBytes()) {
+                directory.scheduleDeallocation(live.file().getName(), live.getUnusedBytes(), unusedBytes);
             }
         }
     }

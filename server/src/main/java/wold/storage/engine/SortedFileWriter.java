@@ -117,6 +117,11 @@ public final class SortedFileWriter {
         return new SortedFile(descriptor, footer, openFile(), cacheSlots.toIntArray());
     }
 
+    /** Returns the size of the closed blocks. */
+    long getOutputBytes() {
+        return fileOffset + output.position();
+    }
+
     /** Deletes a file that will not be committed. */
     public void discardFile() {
         releaseOutput();

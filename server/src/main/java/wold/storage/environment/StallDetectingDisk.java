@@ -133,6 +133,11 @@ public final class StallDetectingDisk implements Disk {
         }
 
         @Override
+        public boolean deallocateRange(long offset, long length) {
+            return callOperation(() -> file.deallocateRange(offset, length));
+        }
+
+        @Override
         public void sync() {
             runOperation(file::sync);
         }

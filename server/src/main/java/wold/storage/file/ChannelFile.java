@@ -103,6 +103,11 @@ final class ChannelFile implements Disk.File {
         performOperation("truncate", path, () -> channel.truncate(size));
     }
 
+    @Override
+    public boolean deallocateRange(long offset, long length) {
+        return SparseFiles.punchHole(path, offset, length);
+    }
+
     private static boolean isAligned(ByteBuffer buffer, long offset) {
         return (offset | buffer.remaining()) % Disk.BLOCK_BYTES == 0;
     }
