@@ -6,6 +6,7 @@
 - **Fix.** Input is [scheduled by time](bug-h6-unsigned-requests-end-node.md), which covers decompression and sorting. Tasks get 200 ms per iteration.
   Large responses are generated as the client takes them (H20).
 - **Test.** `InputBudgetTest`. The bound on tasks has no test of its own.
-- **Open.** The two bursts no longer end the node. `stress/h7_control_character_reads` still shows: 248 of 588 reads of 23 MB had no response within 1 s,
-  on a busy machine. `ExpandingResponseTest.boundsJsonGeneratedInOneTask` is expected to fail.
+- **First attempt.** That left `stress/h7_control_character_reads` failing, because one task still generated a whole response for its length and
+  checksum. `ResponseMeasurer` now does so for 10 ms per iteration, and throttles a read that has waited for 200 ms of that work.
+  The tests are `ResponseMeasurerTest` and `ExpandingResponseTest.boundsJsonGeneratedInOneTask`.
 - **Cost.** One clock reading per task.

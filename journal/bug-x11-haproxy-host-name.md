@@ -1,9 +1,16 @@
 # X11: the HAProxy example checks no host name
 
-**Found by** the model tester of the operator's tools (`operator/haproxy_example_settings`). **Open.** No fix was attempted.
+**Found by** the model tester of the operator's tools (`operator/haproxy_example_settings`).
 
 **Symptom.** It forwards requests to a backend with any server certificate of the cluster's authority.
 
 **Cause.** The example has no `verifyhost`.
 
-**Test.** `HaproxyCertificateTest.refusesBackendWithCertificateOfAnotherHost` is expected to fail.
+**Fix.** Each server is named by its address, and an `sni` rule makes HAProxy verify that host. HAProxy 2.6 ignores a certificate's
+IP address entries, so a certificate for an address now also has it as its common name.
+
+**Failed attempt.** `sni bc_dst` is refused, because the server's address is not available at that stage.
+
+**Test.** `HaproxyCertificateTest.acceptsOnlyCertificateOfBackendAddress`.
+
+**Cost.** Certificates for addresses must be renewed before the new example is used. Health checks verify only the authority.

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.api.Api;
 import wold.gateway.http.ArrivalContext;
@@ -18,12 +19,14 @@ import wold.transaction.client.Database;
 public final class Gateway {
     private final GatewayAdmission admission;
     private final RequestDispatcher dispatcher;
+    private final ResponseMeasurer measurer;
     private final HttpServer server;
 
     /** {@code region} is the one that signatures must name in their scope. */
     public Gateway(
             LoopContext context,
             ArrivalContext arrivals,
+            ToIntFunction<Channel> kernelOutputCounter,
             Database database,
             Catalog catalog,
             AdmissionPolicy policy,
@@ -41,10 +44,13 @@ public final class Gateway {
                 .snapshotOperations()
                 .forEach((name, operation) -> api.addSnapshotOperation(name, operation::execute));
         admission = new GatewayAdmission(policy, settings);
-        dispatcher = new RequestDispatcher(context, catalog, api, region, policy, admission, extensions.pages());
+        measurer = new ResponseMeasurer(context.clock(), policy);
+        dispatcher =
+                new RequestDispatcher(context, catalog, api, region, policy, admission, measurer, extensions.pages());
         server = new HttpServer(
                 context.clock(),
                 arrivals,
+                kernelOutputCounter,
                 context.random().nextLong(),
                 settings.http(),
                 nodeMemory,
@@ -68,6 +74,7 @@ public final class Gateway {
 
     /** Sends the finished responses. Call it at the end of every loop iteration. */
     public void flush() {
+        measurer.runIteration();
         server.flush();
     }
 
@@ -89,6 +96,11 @@ public final class Gateway {
     /** Returns whether requests wait for the next {@link #flush} to be decoded. */
     public boolean hasDeferredInput() {
         return server.hasDeferredInput();
+    }
+
+    /** Returns whether large responses wait for the next {@link #flush} to be measured. */
+    public boolean hasDeferredOutput() {
+        return measurer.hasTasks();
     }
 
     public GatewayStatistics getStatistics() {

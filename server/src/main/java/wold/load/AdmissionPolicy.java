@@ -36,6 +36,8 @@ public final class AdmissionPolicy {
     private static final int SMALL_BUFFER_BYTES = 64 << 10;
     private static final int PAGE_RESERVE_BYTES = 128 << 10;
     private static final int MAX_UNAUTHENTICATED_WAITERS = 256;
+
+    private static final long MAX_RESPONSE_WAIT_NANOS = 200_000_000;
     private static final int MAX_SNAPSHOT_READS = 32;
     private static final int SMALL_OUTCOME_BYTES = 4096;
     private static final int MAX_LOADING_OUTCOME_BYTES = 2 << 20;
@@ -99,6 +101,10 @@ public final class AdmissionPolicy {
     /** Bounds each kind of request that waits without a verified signature: for a page, and for an unknown key. */
     public @Nullable Refusal checkUnauthenticatedWait(int waiterCount) {
         return refuseIf(waiterCount >= MAX_UNAUTHENTICATED_WAITERS, Refusal.UNAUTHENTICATED_REQUESTS);
+    }
+
+    public @Nullable Refusal checkResponseWait(long waitNanos) {
+        return refuseIf(waitNanos > MAX_RESPONSE_WAIT_NANOS, Refusal.RESPONSE_BACKLOG);
     }
 
     /** Bounds the backlog while leaders are unreachable, and so report no level. */

@@ -25,7 +25,8 @@ public enum Refusal {
     SCAN_TIMEOUT(Effect.THROTTLE_WITH_HINT, "the cluster is overloaded: writes invalidated each read of the page"),
 
     VOTE_MEMORY(Effect.DROP, "a leader's memory for votes is full"),
-    DISK_READ_BACKLOG(Effect.DROP, "a leader's disk reads lag");
+    DISK_READ_BACKLOG(Effect.DROP, "a leader's disk reads lag"),
+    RESPONSE_BACKLOG(Effect.THROTTLE, "too many large responses are being generated");
 
     /** What the sender of the refused work observes. */
     public enum Effect {

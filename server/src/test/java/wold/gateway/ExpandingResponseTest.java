@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Items of 90 KB, each of which exceeds the HTTP buffers as JSON. */
 @Timeout(60)
@@ -117,7 +116,6 @@ class ExpandingResponseTest {
     }
 
     @Test
-    @ExpectedToFail(value = "H36: a partial write does not count as progress", withExceptions = AssertionError.class)
     void sendsWholeResponseToSlowReader() throws IOException {
         int bytesPerSecond = 10_000;
         Http1Requests.sendRequest(server, socket, "Scan", SCAN);
@@ -135,9 +133,6 @@ class ExpandingResponseTest {
 
     /** Allocated bytes measure the generated JSON, independently of the machine's speed. */
     @Test
-    @ExpectedToFail(
-            value = "H7: one task generates all JSON of each response for its length and checksum",
-            withExceptions = AssertionError.class)
     void boundsJsonGeneratedInOneTask() throws IOException {
         var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
         server.runOnLoop(() -> server.fixture.database.holding = true);

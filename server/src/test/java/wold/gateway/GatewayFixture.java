@@ -22,6 +22,7 @@ import wold.item.TableDefinition.KeyAttribute;
 import wold.item.TableDefinition.KeyType;
 import wold.load.AdmissionPolicy;
 import wold.load.NodeLevels;
+import wold.node.process.SocketQueues;
 import wold.placement.map.AccessKey;
 import wold.runtime.Clock;
 import wold.runtime.ClusterClock;
@@ -112,6 +113,7 @@ final class GatewayFixture implements Clock {
         return new Gateway(
                 createContext(executor),
                 arrivals,
+                SocketQueues::countUnacknowledgedBytes,
                 database,
                 catalog,
                 new AdmissionPolicy(createContext(executor), levels),

@@ -3,8 +3,8 @@ package wold.gateway;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -26,7 +26,7 @@ final class TestServer implements AutoCloseable {
     static final String HOST = "wold.test";
 
     final GatewayFixture fixture = new GatewayFixture();
-    final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
     final Gateway gateway;
     final InetSocketAddress address;
     RequestSigner signer =
@@ -56,7 +56,7 @@ final class TestServer implements AutoCloseable {
         gateway = fixture.createGateway(loop, extensions, settings);
         address = (InetSocketAddress) new ServerBootstrap()
                 .group(loop)
-                .channel(NioServerSocketChannel.class)
+                .channel(EpollServerSocketChannel.class)
                 .childHandler(gateway.createChannelInitializer(null, 0))
                 .bind(InetAddress.getLoopbackAddress(), 0)
                 .syncUninterruptibly()

@@ -11,7 +11,7 @@ public final class JsonResponses {
     public static Response createResponse(int status, JsonDocument document) {
         byte[] text = document.findCompleteText();
         return text == null
-                ? Response.createStreamedJson(status, StreamedBody.measureChunks(document, document.getRetainedBytes()))
+                ? Response.createStreamedJson(status, new StreamedBody(document, document.getRetainedBytes()))
                 : Response.createJson(status, text);
     }
 }

@@ -49,8 +49,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** The tick at which {@link #transferBytes} was last 0. */
     private long transferStartTick;
 
-    /** When the connection opened, a write completed, or output started to wait. */
+    /** When the connection opened, the client took output, or output started to wait. */
     private long progressNanos;
+
+    private int kernelOutputBytes;
 
     HttpConnection(HttpServer server, Channel channel, ConnectionStamp stamp) {
         this.server = server;
@@ -257,15 +259,27 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     void enforceTimeouts(long transferCutoffNanos, long idleCutoffNanos) {
-        if (unsentBytes > 0 && progressNanos < transferCutoffNanos) {
-            close();
-            return;
+        if (unsentBytes > 0) {
+            measureOutputProgress();
+            if (progressNanos < transferCutoffNanos) {
+                close();
+                return;
+            }
         }
         if (protocol != null) {
             protocol.expireRequests(transferCutoffNanos);
         }
         if (progressNanos < idleCutoffNanos) {
             closeIfIdle();
+        }
+    }
+
+    /** A write completes only when a third of the socket's buffer is free, which takes a slow client minutes. */
+    private void measureOutputProgress() {
+        int previousBytes = kernelOutputBytes;
+        kernelOutputBytes = channel.isOpen() ? server.countKernelOutputBytes(channel) : 0;
+        if (kernelOutputBytes != previousBytes) {
+            progressNanos = server.getNanos();
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import wold.load.AdmissionPolicy;
 import wold.runtime.Clock;
@@ -28,6 +29,7 @@ public final class HttpServer {
 
     private final Clock clock;
     private final ArrivalContext arrivals;
+    private final ToIntFunction<Channel> kernelOutputCounter;
     private final HttpSettings settings;
     private final HttpMemory memory;
     private final AdmissionPolicy policy;
@@ -51,9 +53,11 @@ public final class HttpServer {
     private long nextStampNanos;
     private boolean isShutdownAnnounced;
 
+    /** {@code kernelOutputCounter} returns the bytes in an open channel's send buffer. */
     public HttpServer(
             Clock clock,
             ArrivalContext arrivals,
+            ToIntFunction<Channel> kernelOutputCounter,
             long firstRequestId,
             HttpSettings settings,
             HttpMemory nodeMemory,
@@ -62,6 +66,7 @@ public final class HttpServer {
         memory = nodeMemory.createView();
         this.clock = clock;
         this.arrivals = arrivals;
+        this.kernelOutputCounter = kernelOutputCounter;
         this.settings = settings;
         this.policy = policy;
         this.handler = handler;
@@ -174,6 +179,10 @@ public final class HttpServer {
 
     public boolean hasDeferredInput() {
         return inputScheduler.hasTurns();
+    }
+
+    int countKernelOutputBytes(Channel channel) {
+        return kernelOutputCounter.applyAsInt(channel);
     }
 
     InputScheduler getInputScheduler() {

@@ -16,6 +16,7 @@ import wold.storage.file.Libc;
 /** The lengths of a socket's queues in the kernel, which Netty does not report. Only an open channel's loop may call it. */
 public final class SocketQueues {
     private static final long FIONREAD = 0x541B;
+    private static final long SIOCOUTQ = 0x5411;
     private static final int IPPROTO_TCP = 6;
     private static final int TCP_INFO = 11;
     /** The index of {@code tcpi_unacked} among the integers of {@code tcp_info}. A listener reports its queue there. */
@@ -34,10 +35,18 @@ public final class SocketQueues {
     private SocketQueues() {}
 
     public static int countUnreadBytes(Channel connection) {
+        return readQueueLength(connection, FIONREAD);
+    }
+
+    public static int countUnacknowledgedBytes(Channel connection) {
+        return readQueueLength(connection, SIOCOUTQ);
+    }
+
+    private static int readQueueLength(Channel connection, long request) {
         int[] byteCount = new int[1];
         int status;
         try {
-            status = (int) IOCTL.invokeExact(getDescriptor(connection), FIONREAD, MemorySegment.ofArray(byteCount));
+            status = (int) IOCTL.invokeExact(getDescriptor(connection), request, MemorySegment.ofArray(byteCount));
         } catch (Throwable e) {
             throw new AssertionError("cannot call ioctl for channel=" + connection, e);
         }

@@ -105,6 +105,7 @@ record TlsContexts(SslContext api, SslContext peerClient, SslContext peerServer,
                 .filter(authority -> authority.getSubjectX500Principal().equals(last.getIssuerX500Principal()))
                 .max(Comparator.comparing(TlsContexts::getExpiry))
                 .orElse(last);
+        checkValidity(ca, issuer);
         return Stream.concat(Stream.of(chain), Stream.of(issuer))
                 .map(TlsContexts::getExpiry)
                 .min(Comparator.naturalOrder())

@@ -1,10 +1,7 @@
 package wold.storage.file;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
-import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -18,7 +15,7 @@ final class RocksReader {
     private RocksReader() {}
 
     static void readRows(Path storeDirectory, Consumer<Row> consumer) {
-        FileDisk.performOperation("load RocksDB for", storeDirectory, RocksReader::loadLibrary);
+        RocksDB.loadLibrary();
         try (Options options = new Options();
                 RocksDB database = RocksDB.openReadOnly(options, storeDirectory.toString());
                 RocksIterator iterator = database.newIterator()) {
@@ -33,12 +30,5 @@ final class RocksReader {
                     "cannot convert the store at path=" + storeDirectory + ": " + e.getMessage(),
                     e);
         }
-    }
-
-    /** RocksDB deletes its extracted library only in an orderly JVM exit, which a node never makes. */
-    private static Path loadLibrary() throws IOException {
-        Path directory = Files.createTempDirectory("wold");
-        NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
-        return FileDisk.deleteTree(directory);
     }
 }

@@ -19,7 +19,7 @@ class ConnectionAdmissionTest {
     private final AdmissionPolicy policy = PolicyFixture.createPolicy();
     private final ArrivalContext arrivals = new ArrivalContext(new ClusterClock(clock), 4_000, _ -> 0);
     private final HttpServer server =
-            new HttpServer(clock, arrivals, 0, HttpSettings.DEFAULT, new HttpMemory(1 << 20, 1), policy, null);
+            new HttpServer(clock, arrivals, _ -> 0, 0, HttpSettings.DEFAULT, new HttpMemory(1 << 20, 1), policy, null);
     private final ConnectionAdmission admission = new ConnectionAdmission(clock, HttpSettings.DEFAULT, policy);
     private final List<HttpConnection> connections = Stream.generate(
                     () -> new HttpConnection(server, new EmbeddedChannel(), new ConnectionStamp(arrivals, 0, 0)))

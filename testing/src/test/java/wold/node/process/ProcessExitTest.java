@@ -46,7 +46,6 @@ class ProcessExitTest {
     }
 
     public static void main(String[] arguments) {
-        Lz4Library.loadLibrary();
         assertThat(LZ4Factory.nativeInstance().fastCompressor().compress(new byte[1000]))
                 .hasSizeLessThan(100);
         System.out.println("halting");

@@ -135,8 +135,9 @@ final class CertificateAuthority {
                 names.addName(
                         new GeneralName(GeneralName.uniformResourceIdentifier, CertificateNames.formatNodeUri(nodeId)));
             }
-            X509v3CertificateBuilder builder = createBuilder(
-                            authority.getSubject(), new X500Name("CN=Wold node"), keys, validity)
+            // HAProxy compares an address only with the common name, which is too short for some DNS names.
+            X500Name subject = new X500Name("CN=" + (isAddress ? host : "Wold node"));
+            X509v3CertificateBuilder builder = createBuilder(authority.getSubject(), subject, keys, validity)
                     .addExtension(Extension.subjectAlternativeName, false, names.build())
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))

@@ -3,6 +3,7 @@ package wold.tools.cluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -22,6 +23,14 @@ public final class FreePorts {
                         IntStream.range(firstPort, firstPort + portCount).allMatch(FreePorts::isFree))
                 .findFirst()
                 .orElseThrow(() -> new CommandException("cannot find " + portCount + " free ports"));
+    }
+
+    static boolean isListening(int port) {
+        try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     private static boolean isFree(int port) {

@@ -24,14 +24,20 @@ public final class LocalCluster implements AutoCloseable {
     private static final List<String> SITES = List.of("a", "b", "c");
     private static final String HOST = "127.0.0.1";
     private static final String ISOLATION_FILE = "isolated";
-    private static final Duration SERVING_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
     private static final int LOG_TAIL_LINES = 15;
 
     private final ClusterDirectory directory;
+    private final Duration servingTimeout;
 
     private LocalCluster(ClusterDirectory directory) {
+        this(directory, Duration.ofMinutes(5));
+    }
+
+    /** {@code servingTimeout} starts once the nodes have opened their data. */
+    LocalCluster(ClusterDirectory directory, Duration servingTimeout) {
         this.directory = directory;
+        this.servingTimeout = servingTimeout;
     }
 
     /**
@@ -115,6 +121,7 @@ public final class LocalCluster implements AutoCloseable {
                 .toList();
         try {
             stoppedNodes.forEach(node -> launchNode(node.name(), trustDisk));
+            getClusterFile().nodes().forEach(this::waitUntilListening);
             if (directory.isFoundingPending()) {
                 new ClusterFounding(directory)
                         .foundCluster(() -> getClusterFile().nodes().forEach(this::checkRunning));
@@ -146,8 +153,9 @@ public final class LocalCluster implements AutoCloseable {
         launchNode(name, trustDisk);
         ClusterFile file = getClusterFile();
         ClusterFile.Node node = file.getNode(name);
+        waitUntilListening(node);
         try (AdminClient client = new AdminClient(file)) {
-            if (!Polling.waitUntil(SERVING_TIMEOUT, Duration.ofMillis(50), () -> {
+            if (!Polling.waitUntil(servingTimeout, Duration.ofMillis(50), () -> {
                 checkRunning(node);
                 ClusterStatus.NodeView view = ClusterStatus.fetchNode(client, node);
                 // A node without a cluster map cannot verify the access key while its peers are down.
@@ -162,12 +170,12 @@ public final class LocalCluster implements AutoCloseable {
     public void waitUntilServing() {
         ClusterFile file = getClusterFile();
         try (AdminClient client = new AdminClient(file)) {
-            if (!Polling.waitUntil(SERVING_TIMEOUT, Duration.ofMillis(200), () -> {
+            if (!Polling.waitUntil(servingTimeout, Duration.ofMillis(200), () -> {
                 file.nodes().forEach(this::checkRunning);
                 return ClusterStatus.fetchStatus(client).isSettled();
             })) {
                 throw new CommandException("the cluster does not serve every shard after "
-                        + SERVING_TIMEOUT.toSeconds() + " s:\n"
+                        + servingTimeout.toSeconds() + " s:\n"
                         + ClusterStatus.fetchStatus(client).formatText());
             }
         }
@@ -181,9 +189,9 @@ public final class LocalCluster implements AutoCloseable {
                 return;
             }
             onWaiting.run();
-            if (!Polling.waitUntil(SERVING_TIMEOUT, Duration.ofMillis(200), isWarm)) {
+            if (!Polling.waitUntil(servingTimeout, Duration.ofMillis(200), isWarm)) {
                 throw new CommandException("the cluster serves, but is still warming up after "
-                        + SERVING_TIMEOUT.toSeconds() + " s:\n"
+                        + servingTimeout.toSeconds() + " s:\n"
                         + ClusterStatus.fetchStatus(client).formatText());
             }
         }
@@ -248,7 +256,7 @@ public final class LocalCluster implements AutoCloseable {
             return file.withNode(node);
         });
         startNode(addedName[0]);
-        new MembershipCommands(directory).waitUntilJoined(addedName[0], SERVING_TIMEOUT);
+        new MembershipCommands(directory).waitUntilJoined(addedName[0], servingTimeout);
         return addedName[0];
     }
 
@@ -318,6 +326,16 @@ public final class LocalCluster implements AutoCloseable {
 
     private NodeProcess getProcess(ClusterFile.Node node) {
         return new NodeProcess(node.pid() == null ? 0 : node.pid(), getConfigFile(node.name()));
+    }
+
+    /** Has no timeout, because a node first converts its data and replays its log, in a time that grows with their size. */
+    private void waitUntilListening(ClusterFile.Node node) {
+        if (!Polling.waitUntil(Duration.ofNanos(Long.MAX_VALUE), Duration.ofMillis(50), () -> {
+            checkRunning(node);
+            return FreePorts.isListening(ClusterDirectory.getClientAddress(node).port());
+        })) {
+            throw new CommandException("interrupted while node " + node.name() + " was opening its data");
+        }
     }
 
     private void checkRunning(ClusterFile.Node node) {

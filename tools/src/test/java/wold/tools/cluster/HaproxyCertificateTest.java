@@ -8,10 +8,10 @@ import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs examples/haproxy/haproxy.cfg in front of a mock node, which is another frontend of the same process. */
 @Timeout(120)
@@ -19,16 +19,17 @@ class HaproxyCertificateTest {
     @TempDir
     Path directory;
 
-    @Test
-    @ExpectedToFail(value = "X11: the example has no verifyhost", withExceptions = AssertionError.class)
-    void refusesBackendWithCertificateOfAnotherHost() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"other.invalid, 503", "127.0.0.2, 503", "127.0.0.1, 200"})
+    void acceptsOnlyCertificateOfBackendAddress(String certificateHost, int expectedStatus) throws IOException {
         int proxyPort = FreePorts.findRange(2);
         String backendAddress = "127.0.0.1:" + (proxyPort + 1);
         CertificateAuthority.createAuthority(directory, "test");
-        CertificateAuthority.issueProxyCertificate(directory, "other.invalid", directory);
+        CertificateAuthority.issueProxyCertificate(directory, certificateHost, directory);
         String config = Files.readString(Path.of("../examples/haproxy/haproxy.cfg"))
                 .replaceFirst("bind :8443 .*", "bind 127.0.0.1:" + proxyPort)
-                .replaceAll("10\\.0\\.[123]\\.1:8000", backendAddress)
+                .replaceAll(" *server .* backup\n", "")
+                .replace("10.0.1.1:8000", backendAddress)
                 .replace("/etc/haproxy/wold", directory.toString());
         config += """
                 frontend mock_node
@@ -48,7 +49,7 @@ class HaproxyCertificateTest {
             var connection = (HttpURLConnection) URI.create("http://127.0.0.1:" + proxyPort + "/ready")
                     .toURL()
                     .openConnection(Proxy.NO_PROXY);
-            assertThat(connection.getResponseCode()).isEqualTo(503);
+            assertThat(connection.getResponseCode()).isEqualTo(expectedStatus);
         } finally {
             haproxy.destroyForcibly().onExit().join();
         }

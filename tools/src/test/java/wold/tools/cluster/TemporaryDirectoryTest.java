@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.node.config.NodeConfig;
 
 /** Starts a node whose {@code java.io.tmpdir} is a mount in a private namespace. */
@@ -26,9 +25,6 @@ class TemporaryDirectoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "H35: native libraries are extracted to java.io.tmpdir",
-            withExceptions = AssertionError.class)
     void startsWithNoexecMount() throws IOException, InterruptedException {
         assertNodeStarts("noexec");
     }

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.node.config.NodeConfig;
 import wold.node.tls.TlsReloader;
 import wold.tools.Main;
@@ -76,7 +75,6 @@ class TlsCheckTest {
     }
 
     @Test
-    @ExpectedToFail(value = "X10: the authority's expiry is only reported", withExceptions = AssertionError.class)
     void refusesExpiredAuthority() throws IOException, OperatorCreationException {
         try (var certificateParser = new PEMParser(Files.newBufferedReader(directory.resolve("ca.pem")));
                 var keyParser = new PEMParser(Files.newBufferedReader(directory.resolve("ca-key.pem")));
