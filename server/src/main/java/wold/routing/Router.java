@@ -22,8 +22,10 @@ public interface Router {
 
     boolean isInOwnSite(int nodeId);
 
-    /** Returns whether placement puts the leaders of all shards into one site. */
-    boolean hasOneLeaderSite();
+    boolean isSuspected(int nodeId);
+
+    /** Returns a lower bound of the one-way delay to the site of {@code nodeId}; 0 for this site, or if it is unknown. */
+    long getSiteDelayNanos(int nodeId);
 
     /** Returns false if this node is known to be cut off from every other site. */
     boolean canReachMajority();

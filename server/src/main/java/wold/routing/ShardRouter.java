@@ -4,9 +4,11 @@ import static wold.runtime.PeerStatus.NO_NODE;
 
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.agrona.collections.IntHashSet;
 import wold.runtime.Clock;
@@ -19,12 +21,16 @@ public final class ShardRouter implements Router {
     /** For how long a redirect outweighs the local replica. */
     private static final long REDIRECT_VALIDITY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** Of the lowest recent round trip. It is below one half, because paths between two sites differ. */
+    private static final double MIN_ONE_WAY_FRACTION = 0.4;
+
     private static final int PROBES_PER_SITE = 3;
     private static final long PROBE_REFRESH_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Member self;
     private final Clock clock;
     private final IntPredicate isSuspected;
+    private final IntToLongFunction getRoundTripNanos;
     private final LocalReplicas localReplicas;
     private final int[] hintByShard;
     private final int[] siteReplicaByShard;
@@ -48,10 +54,16 @@ public final class ShardRouter implements Router {
     private long nextProbeRefreshNanos = Long.MIN_VALUE;
 
     public ShardRouter(
-            Member self, Topology topology, Clock clock, IntPredicate isSuspected, LocalReplicas localReplicas) {
+            Member self,
+            Topology topology,
+            Clock clock,
+            IntPredicate isSuspected,
+            IntToLongFunction getRoundTripNanos,
+            LocalReplicas localReplicas) {
         this.self = self;
         this.clock = clock;
         this.isSuspected = isSuspected;
+        this.getRoundTripNanos = getRoundTripNanos;
         this.localReplicas = localReplicas;
         this.topology = topology;
         int groupCount = topology.getShardCount() + 1;
@@ -188,9 +200,24 @@ public final class ShardRouter implements Router {
     }
 
     @Override
-    public boolean hasOneLeaderSite() {
-        LeaderPlacement leaders = topology.getLeaderPlacement();
-        return leaders.siteCount() == 1 && leaders.shedShards().isEmpty();
+    public boolean isSuspected(int nodeId) {
+        return nodeId != NO_NODE && isSuspected.test(nodeId);
+    }
+
+    @Override
+    public long getSiteDelayNanos(int nodeId) {
+        NodeEntry node = topology.getNode(nodeId);
+        if (node == null || isInOwnSite(nodeId)) {
+            return 0;
+        }
+        return Arrays.stream(probeIds)
+                .filter(probeId -> Objects.requireNonNull(topology.getNode(probeId))
+                        .getSite()
+                        .equals(node.getSite()))
+                .mapToLong(probeId -> (long) (MIN_ONE_WAY_FRACTION * getRoundTripNanos.applyAsLong(probeId)))
+                .filter(delayNanos -> delayNanos > 0)
+                .min()
+                .orElse(0);
     }
 
     @Override

@@ -184,7 +184,8 @@ final class ControlPlaneCluster implements Clock {
                     FaultInjector.NONE);
             var files = new MapFiles(diskByNodeId.computeIfAbsent(self.id(), _ -> new FakeDisk()), Runnable::run);
             var cache = new MapCache(foundingMap, seeds, files, this);
-            var router = new ShardRouter(self, cache.getMap().topology(), clock, this::isSuspected, this);
+            var router = new ShardRouter(
+                    self, cache.getMap().topology(), clock, this::isSuspected, this::getRoundTripNanos, this);
             var collaborators = new PlacementHost.Collaborators(this, this, router, database, this::getLeaderStatus);
             host = new PlacementHost(self, seeds, loop, cache, collaborators, settings);
             host.setResourceMeter(this);

@@ -19,7 +19,7 @@ class ShardRouterTest implements LocalReplicas {
     private final Map<Integer, Integer> localLeaderByShard = new HashMap<>();
     private final Topology topology = Topologies.createTopology(2, 4, 3);
     private final ShardRouter router =
-            new ShardRouter(Topologies.createMember("a", 0), topology, clock, suspectedIds::contains, this);
+            new ShardRouter(Topologies.createMember("a", 0), topology, clock, suspectedIds::contains, _ -> 0, this);
 
     @Test
     void drainingVoterCountsForMajority() {

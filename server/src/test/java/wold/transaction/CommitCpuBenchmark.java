@@ -266,8 +266,13 @@ final class CommitCpuBenchmark {
         }
 
         @Override
-        public boolean hasOneLeaderSite() {
-            return true;
+        public boolean isSuspected(int otherId) {
+            return false;
+        }
+
+        @Override
+        public long getSiteDelayNanos(int otherId) {
+            return 0;
         }
 
         @Override

@@ -2,22 +2,22 @@ package wold.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.COORDINATOR_SHARD;
+import static wold.simulation.Scenario.NEIGHBOR_SHARD;
 import static wold.simulation.Scenario.REMOTE_SHARD;
 import static wold.simulation.Scenario.SITE_A;
 import static wold.simulation.Scenario.SITE_B;
+import static wold.simulation.Scenario.SITE_C;
 import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.platform.commons.support.ReflectionSupport;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import wold.node.NodeLoop;
-import wold.routing.LeaderPlacement;
-import wold.routing.ShardRouter;
-import wold.routing.Topology;
 import wold.simulation.RecordingClient.Write;
 import wold.simulation.SimulatedNetwork.MessageFilter;
 import wold.transaction.protocol.Result;
@@ -35,8 +35,7 @@ class FalseConflictTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void appliesWriteThatOvertakesThePreviousCommit(boolean isPlain) {
-        scenario.cluster.network.addFilter(
-                (_, _, type, _) -> type == Scenario.RESOLVE ? 50 * MILLISECOND : MessageFilter.PASS);
+        delayResolves(50);
         writeInSequence(SITE_A, isPlain);
     }
 
@@ -62,30 +61,130 @@ class FalseConflictTest {
     }
 
     @Test
-    @ExpectedToFail("L25: the marks of a reported transaction reject writers until a lost Resolve is repeated")
     void appliesWriteAfterThePreviousCommitWasLost() {
         scenario.scheduler.scheduleTask(300 * MILLISECOND, scenario.dropMessages(Scenario.RESOLVE));
         writeInSequence(SITE_A, true);
     }
 
-    /** A durable vote then does not imply that the other votes were cast. */
     @Test
-    void rejectsWriterAtOnceWhileTwoSitesHaveLeaders() throws Exception {
-        for (SimulatedLoop loop : scenario.cluster.listLoops()) {
-            Topology topology = loop.getNodeLoop().getMembership().getMap().topology();
-            var router = (ShardRouter)
-                    ReflectionSupport.tryToReadFieldValue(NodeLoop.class.getDeclaredField("router"), loop.getNodeLoop())
-                            .get();
-            router.setTopology(topology.withLeaderPlacement(new LeaderPlacement(topology.getLeaderSites(), 2)));
+    void appliesWriteOfAHotItemWhileOtherWritersHaveRetrySlots() {
+        delayResolves(150);
+        var isCommitted = new AtomicBoolean();
+        for (int count = 0; count < 8; count++) {
+            scenario.startWrite(
+                    SITE_A,
+                    scenario.createTransaction(key),
+                    result -> isCommitted.compareAndSet(false, result instanceof Result.Committed));
         }
-        String nearKey = scenario.createKey(COORDINATOR_SHARD);
-        scenario.cluster.network.addFilter(
-                (_, _, type, _) -> type == Scenario.PREPARE ? 40 * MILLISECOND : MessageFilter.PASS);
-        scenario.startWrite(SITE_A, scenario.createTransaction(nearKey, key), _ -> {});
-        scenario.scheduler.runFor(55 * MILLISECOND);
+        scenario.waitUntil("one write commits", isCommitted::get);
 
-        assertThat(scenario.sendOnce(SITE_A, scenario.createTransaction(nearKey)))
-                .isInstanceOf(Result.Cancelled.class);
+        scenario.commitWrite(SITE_A, scenario.createPlainWrite(key));
+    }
+
+    @Test
+    void appliesWriteThatOvertakesACommitFromAnotherSite() {
+        moveCoordinatorToSiteB();
+        delayResolves(150);
+
+        scenario.commitWrite(SITE_B, scenario.createTransaction(key));
+        scenario.commitWrite(SITE_A, scenario.createPlainWrite(key));
+        assertThat(scenario.getLeader(REMOTE_SHARD).site).isEqualTo(SITE_A);
+    }
+
+    @Test
+    @ExpectedToFail("L25: only the failed coordinator knows whether it has reported the transaction")
+    void appliesWriteAfterTheCoordinatorFailedWithAnUndeliveredCommit() {
+        scenario.scheduler.scheduleTask(100 * MILLISECOND, scenario.dropMessages(Scenario.RESOLVE));
+        scenario.commitWrite(SITE_A, scenario.createTransaction(key));
+        Scenario.killMachine(scenario.getLeader(COORDINATOR_SHARD));
+
+        scenario.commitWrite(SITE_A, scenario.createPlainWrite(key));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 55, 300})
+    void rejectsWriterAtOnceWhileAnotherVoteIsMissing(int offsetMillis) {
+        scenario.dropReplication(scenario.getLeader(NEIGHBOR_SHARD), NEIGHBOR_SHARD);
+        scenario.startWrite(SITE_A, scenario.createTransaction(scenario.createKey(NEIGHBOR_SHARD), key), _ -> {});
+        scenario.scheduler.runFor(offsetMillis * MILLISECOND);
+
+        assertWritersAreCancelledWithin(55);
+    }
+
+    /** The query takes one round trip to the gateway, and the cancellation another. */
+    @Test
+    void rejectsWriterWhileTheGatewayCannotConfirmItsNotice() {
+        scenario.dropReplication(scenario.getLeader(NEIGHBOR_SHARD), NEIGHBOR_SHARD);
+        scenario.startWrite(SITE_B, scenario.createTransaction(scenario.createKey(NEIGHBOR_SHARD), key), _ -> {});
+        scenario.scheduler.runFor(100 * MILLISECOND);
+
+        assertWritersAreCancelledWithin(100);
+    }
+
+    @Test
+    void rejectsWriterAtOnceBeforeANoticeCanHaveArrived() {
+        assertWriterIsCancelledAfter(SITE_C, "coordinator.afterNotice", 21, SITE_A);
+    }
+
+    @Test
+    void rejectsWriterAtOnceBeforeTheVoteCanHaveReachedAnotherSite() {
+        moveCoordinatorToSiteB();
+        assertWriterIsCancelledAfter(SITE_B, "participant.afterVoteCommitted", 5, SITE_A);
+        assertThat(scenario.getLeader(REMOTE_SHARD).site).isEqualTo(SITE_A);
+    }
+
+    @Test
+    void rejectsWriterThatLeftItsSiteBeforeTheReply() {
+        assertWriterIsCancelledAfter(SITE_B, "coordinator.afterNotice", 5, SITE_C);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesWriteThatAnySiteSendsAtTheMomentOfTheReply(boolean isPlain) {
+        delayResolves(50);
+        for (int sitePair = 0; sitePair < 9; sitePair++) {
+            int nextSite = sitePair % 3;
+            Write nextWrite = isPlain ? scenario.createPlainWrite(key) : scenario.createTransaction(key);
+            var result = new AtomicReference<Result>();
+            scenario.startWrite(
+                    sitePair / 3,
+                    scenario.createTransaction(key),
+                    _ -> scenario.startWrite(nextSite, nextWrite, result::set));
+            scenario.waitUntil("the write is answered", () -> result.get() != null);
+            assertThat(result.get()).isInstanceOfAny(Result.Committed.class, Result.Written.class);
+        }
+    }
+
+    /** Sends a plain write {@code delayMillis} after a transaction from {@code site} has reached {@code faultPoint}. */
+    private void assertWriterIsCancelledAfter(int site, String faultPoint, int delayMillis, int writerSite) {
+        var result = new AtomicReference<Result>();
+        Runnable sendWrite = () -> scenario.startWrite(writerSite, scenario.createPlainWrite(key), result::set);
+        scenario.sendUntilFault(
+                site,
+                scenario.createTransaction(key),
+                faultPoint,
+                _ -> scenario.scheduler.scheduleTask(delayMillis * MILLISECOND, sendWrite));
+        scenario.waitUntil("the write is answered", () -> result.get() != null);
+        assertThat(result.get()).isInstanceOf(Result.Cancelled.class);
+    }
+
+    private void assertWritersAreCancelledWithin(int timeoutMillis) {
+        for (Write write : List.of(scenario.createTransaction(key), scenario.createPlainWrite(key))) {
+            long startNanos = scenario.scheduler.getNanos();
+            assertThat(scenario.sendOnce(SITE_A, write)).isInstanceOf(Result.Cancelled.class);
+            assertThat(scenario.scheduler.getNanos() - startNanos).isLessThan(timeoutMillis * MILLISECOND);
+        }
+    }
+
+    private void moveCoordinatorToSiteB() {
+        scenario.scheduler.runFor(3 * SECOND);
+        Scenario.killMachine(scenario.getLeader(COORDINATOR_SHARD));
+        scenario.commitWrite(SITE_B, scenario.createTransaction(scenario.createKey(REMOTE_SHARD)));
+    }
+
+    private void delayResolves(int delayMillis) {
+        scenario.cluster.network.addFilter(
+                (_, _, type, _) -> type == Scenario.RESOLVE ? delayMillis * MILLISECOND : MessageFilter.PASS);
     }
 
     private void writeInSequence(int site, boolean isPlain) {

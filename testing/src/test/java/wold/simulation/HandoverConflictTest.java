@@ -10,8 +10,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 import wold.history.WriteRequest;
 import wold.simulation.SimulatedNetwork.MessageFilter;
 import wold.transaction.protocol.Result;
@@ -45,9 +43,6 @@ class HandoverConflictTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "T5: a leader transfer delays the end of a mark",
-            withExceptions = AssertionFailedError.class)
     void reportsNoConflictWhileLeadersReturn() {
         stoppedMachine.startProcess();
         scheduler.runUntil(

@@ -235,6 +235,15 @@ public final class RequestRouter {
         }
     }
 
+    /** If the request is answered, the Resolve that follows its durable votes answers the participant. */
+    public void handleNoticeQuery(Message.NoticeQuery notice) {
+        if (findRequest(notice.requestId()) != null) {
+            Message.OutcomeQuery query = notice.query();
+            services.sender.sendMessage(
+                    notice.participantId(), query.participantShard(), new Message.OutcomePending(query));
+        }
+    }
+
     /** Completes the requests whose notices this node's own replicas have confirmed. Called in every iteration. */
     public void pollNotices() {
         prefetchedBlockBits = 0;

@@ -31,9 +31,6 @@ public final class ContentionTracker {
     /** Bounds the retry delays that follow from the hold times of a lasting fault. */
     private static final int MAX_DELAY_MILLIS = 4_000;
 
-    /** The shortest expected round trip between sites. */
-    private static final int DEFAULT_HOLD_MILLIS = 40;
-
     /** Fewer conflicts happen by chance, and a deferral would only delay the item's next writers. */
     private static final int MIN_HOT_CONFLICT_COUNT = 3;
 
@@ -94,17 +91,6 @@ public final class ContentionTracker {
     /** A committing attempt has held its marks, {@code hotItem} among them, from {@code markNanos} until now. */
     public void recordHold(@Nullable Contention hotItem, long markNanos) {
         (hotItem == null ? ordinaryHold : hotItem.hold).recordHold(markNanos, clock.getNanos());
-    }
-
-    /** Returns for how long committing attempts usually hold items that are not hot. */
-    public double computeHoldMillis() {
-        return ordinaryHold.isEmpty()
-                ? DEFAULT_HOLD_MILLIS
-                : ordinaryHold.computeHold().meanMillis();
-    }
-
-    public boolean hasRetrySlots(Contention hotItem) {
-        return hotItem.schedule.countSlotsAfter(clock.getNanos() / 1e6) > 0;
     }
 
     /**

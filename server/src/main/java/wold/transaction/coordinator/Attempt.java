@@ -110,6 +110,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
 
     final long startMillis;
     long firstPrepareNanos;
+    long noticeNanos;
     /** The start of the vote timeout: when the coordinator last sent a Prepare that it had delayed itself. */
     long voteTimerStartMillis;
     /** In shard order. */

@@ -99,6 +99,30 @@ final class AttemptDecider {
         }
     }
 
+    /** A recovering attempt gets no answer, because an earlier leader may have reported it. */
+    void answerOutcomeQuery(ShardLeader leader, int senderId, Message.OutcomeQuery query, @Nullable Attempt attempt) {
+        if (attempt != null && attempt.term == leader.term && attempt.isReleased()) {
+            sendResolve(attempt, attempt.getPart(query.participantShard()), null);
+        } else if (attempt == null || attempt.getPhase() != Attempt.Phase.VOTING) {
+            finisher.answerOrphanQuery(
+                    leader, senderId, new Message.OrphanQuery(query.attempt(), query.voteId()), attempt);
+        } else if (mayNoticeHaveArrived(
+                attempt, query.writerAgeNanos() + services.router.getSiteDelayNanos(senderId))) {
+            Caller caller = Objects.requireNonNull(attempt.firstCaller);
+            services.sender.sendMessage(
+                    caller.nodeId(), caller.loopIndex(), new Message.NoticeQuery(caller.requestId(), senderId, query));
+        } else {
+            services.sender.sendMessage(senderId, query.participantShard(), new Message.OutcomePending(query));
+        }
+    }
+
+    private boolean mayNoticeHaveArrived(Attempt attempt, long writerAgeNanos) {
+        return attempt.isNoticeSent()
+                && services.markClock.getNanos() - writerAgeNanos - attempt.noticeNanos
+                        >= services.router.getSiteDelayNanos(
+                                Objects.requireNonNull(attempt.firstCaller).nodeId());
+    }
+
     /** Stops waiting for the missing votes. */
     void handleTimeout(Attempt attempt) {
         releaseAttempt(attempt);
@@ -128,6 +152,7 @@ final class AttemptDecider {
         }
         if (attempt.computeOutcome() instanceof Outcome.Final outcome) {
             attempt.recordNotice(outcome.isCommitted());
+            attempt.noticeNanos = services.markClock.getNanos();
             List<Position> positions = attempt.listVoteIds();
             positions.add(attempt.getId());
             attempt.leader.sendNotice(caller, attempt.addRetrySlot(outcome.result()), positions, false);

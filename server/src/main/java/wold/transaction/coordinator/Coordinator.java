@@ -154,6 +154,7 @@ public final class Coordinator {
         Attempt attempt = attempts.findById(leader, message.attempt());
         switch (message) {
             case Message.OrphanQuery query -> finisher.answerOrphanQuery(leader, senderId, query, attempt);
+            case Message.OutcomeQuery query -> decider.answerOutcomeQuery(leader, senderId, query, attempt);
             case Message.VoteReport report -> {
                 if (attempt != null && attempt.getPhase() == Attempt.Phase.VOTING) {
                     decider.handleVote(attempt, report);

@@ -1,6 +1,7 @@
 package wold.transaction.coordinator;
 
 import java.util.Objects;
+import wold.runtime.PeerStatus;
 import wold.transaction.coordinator.Attempt.Part;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Message;
@@ -182,7 +183,9 @@ final class PrepareSender {
                         attempt.isReleased(),
                         attempt.reportsTentative || part.hot,
                         part.voteIndex != 0,
-                        attempt.firstCaller != null && attempt.leader.canUseNotice(attempt.firstCaller),
+                        attempt.firstCaller != null && attempt.leader.canUseNotice(attempt.firstCaller)
+                                ? attempt.firstCaller.nodeId()
+                                : PeerStatus.NO_NODE,
                         attempt.retryLatencyMillis,
                         (int) attempt.getPayload().low(),
                         mustVote ? Message.Prepare.Kind.MUST_VOTE : kind,

@@ -22,6 +22,7 @@ public final class Participant {
     private final Voter voter;
     private final VoteResolver resolver;
     private final VoteSweeper sweeper;
+    private final OutcomeQueries outcomeQueries;
 
     public Participant(LoopServices services, TailItems items, VoteReporter reporter) {
         this.services = services;
@@ -29,6 +30,7 @@ public final class Participant {
         resolver = new VoteResolver(services, items);
         voter = new Voter(services, items, reporter, resolver, new HotItemPolicy(services, items));
         sweeper = new VoteSweeper(services, items);
+        outcomeQueries = new OutcomeQueries(services, items);
     }
 
     public VoteSweeper getSweeper() {
@@ -63,6 +65,7 @@ public final class Participant {
             case Message.Resolve resolve -> resolver.handleResolve(leader, senderId, resolve);
             case Message.ConditionalCommit commit -> resolver.handleConditionalCommit(leader, commit);
             case Message.Query query -> handleQuery(leader, senderId, query);
+            case Message.OutcomePending pending -> outcomeQueries.handleOutcomePending(leader, pending.query());
         }
     }
 

@@ -32,7 +32,7 @@ public final class PlainWriter {
     private final TailItems items;
     private final TailTokens tokens;
     private final HotItemPolicy hotItems;
-    private final ResolutionWaits resolutionWaits;
+    private final OutcomeQueries outcomeQueries;
     private final WriteEvaluator evaluator = new WriteEvaluator();
 
     public PlainWriter(LoopServices services, TailItems items, TailTokens tokens) {
@@ -41,7 +41,7 @@ public final class PlainWriter {
         this.items = items;
         this.tokens = tokens;
         hotItems = new HotItemPolicy(services, items);
-        resolutionWaits = new ResolutionWaits(services, items);
+        outcomeQueries = new OutcomeQueries(services, items);
     }
 
     public void handleWrite(ShardLeader leader, Caller caller, Request.Write write) {
@@ -122,8 +122,11 @@ public final class PlainWriter {
             return;
         }
         boolean isWaiting = effect.reason().code() == Reason.Code.CONFLICT
-                && resolutionWaits.awaitResolution(
-                        leader, List.of(operation), () -> resumeWrite(leader, caller, write));
+                && outcomeQueries.queryConflict(
+                        leader,
+                        List.of(operation),
+                        services.router.getSiteDelayNanos(caller.nodeId()),
+                        () -> resumeWrite(leader, caller, write));
         if (!isWaiting && !refuseWithoutMemory(leader, caller, operation.key().length + effect.getItemBytes())) {
             appendWrite(leader, caller, write, freeKey, payload, effect);
         }

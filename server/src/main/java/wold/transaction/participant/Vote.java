@@ -35,12 +35,15 @@ public final class Vote extends Mark {
     /** The {@code writerId} of its Prepare. It is not stored, so an inherited vote has none. */
     int writerId;
 
-    /** See {@link ResolutionWaits}. */
-    @Nullable
-    List<Runnable> waitingWriters;
+    /** Null until a writer needs to know whether a client has the outcome. */
+    OutcomeQueries.@Nullable State queries;
 
-    boolean usesNotice;
-    boolean hasWriterWaitEnded;
+    /** The {@code noticeNodeId} of its Prepare. */
+    int noticeNodeId = PeerStatus.NO_NODE;
+
+    /** When it was first reported as durable. */
+    long durableReportNanos = Long.MAX_VALUE;
+
     boolean dropped;
     boolean watermarkQueued;
 

@@ -19,6 +19,9 @@ public final class VoteReporter {
     }
 
     void sendReport(Vote vote, boolean durable) {
+        if (durable) {
+            vote.durableReportNanos = Math.min(vote.durableReportNanos, services.timers.getNowMillis() * 1_000_000);
+        }
         services.sender.sendMessage(
                 vote.coordinatorId,
                 vote.attemptShard,

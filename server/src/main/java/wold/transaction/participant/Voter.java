@@ -31,7 +31,7 @@ final class Voter {
     private final VoteReporter reporter;
     private final VoteResolver resolver;
     private final HotItemPolicy hotItems;
-    private final ResolutionWaits resolutionWaits;
+    private final OutcomeQueries outcomeQueries;
 
     Voter(
             LoopServices services,
@@ -44,7 +44,7 @@ final class Voter {
         this.reporter = reporter;
         this.resolver = resolver;
         this.hotItems = hotItems;
-        resolutionWaits = new ResolutionWaits(services, items);
+        outcomeQueries = new OutcomeQueries(services, items);
     }
 
     void handlePrepare(ShardLeader leader, int senderId, Message.Prepare prepare) {
@@ -188,8 +188,11 @@ final class Voter {
         if (!yes
                 && (hasMarkOfSameToken(leader, prepare)
                         || (!prepare.released()
-                                && resolutionWaits.awaitResolution(
-                                        leader, operations, () -> resumePrepare(leader, senderId, prepare))))) {
+                                && outcomeQueries.queryConflict(
+                                        leader,
+                                        operations,
+                                        outcomeQueries.computePathDelayNanos(senderId, prepare.noticeNodeId()),
+                                        () -> resumePrepare(leader, senderId, prepare))))) {
             return null;
         }
         List<Reason> reasons = yes
@@ -201,7 +204,7 @@ final class Voter {
         Vote vote = new Vote(leader, prepare.attempt(), leader.term, index, reasons, services.markClock.getNanos());
         vote.hasAllowance = prepare.allowedBytes() > 0;
         vote.writerId = prepare.writerId();
-        vote.usesNotice = prepare.usesNotice();
+        vote.noticeNodeId = prepare.noticeNodeId();
         vote.isFinal = delegation != null;
         items.addMark(vote, yes ? effects : NO_EFFECTS, false);
         vote.hotItem = hotItem;

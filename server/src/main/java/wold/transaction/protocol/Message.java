@@ -72,7 +72,7 @@ public sealed interface Message {
      * @param released whether the attempt is already released, so that a yes vote must not keep its marks
      * @param reportsTentative whether the coordinator has a use for a yes vote before it is durable
      * @param replacesVote whether the participant has reported a tentative vote, which a failover may have lost
-     * @param usesNotice whether the client can have the outcome before the participant knows that its vote is durable
+     * @param noticeNodeId the gateway that can have the outcome before this vote is known to be durable, or no node
      * @param retryLatencyMillis the least time from a conflict until the client's retry is back at the participant
      * @param writerId part of the payload digest, by which the participant recognizes a retry under a new token
      * @param deferralMicros the time of the Deferral that this answers, or 0
@@ -86,7 +86,7 @@ public sealed interface Message {
             boolean released,
             boolean reportsTentative,
             boolean replacesVote,
-            boolean usesNotice,
+            int noticeNodeId,
             int retryLatencyMillis,
             int writerId,
             Kind kind,
@@ -192,6 +192,34 @@ public sealed interface Message {
     }
 
     record OrphanRelease(Position attempt, Position voteId) implements LeaderMessage {}
+
+    /**
+     * Asks whether a client can have had the attempt's outcome {@code writerAgeNanos} ago. The answer is OutcomePending, or a
+     * message that resolves the vote. {@code queryId} counts the queries about this vote.
+     */
+    record OutcomeQuery(Position attempt, Position voteId, int queryId, long writerAgeNanos)
+            implements ParticipantMessage {
+        @Override
+        public int participantShard() {
+            return voteId.shard();
+        }
+    }
+
+    /** Forwards the {@code query} of node {@code participantId} to the gateway that got the attempt's notice. */
+    record NoticeQuery(long requestId, int participantId, OutcomeQuery query) implements Message {}
+
+    /** No client had the attempt's outcome at the time that {@code query} names. */
+    record OutcomePending(OutcomeQuery query) implements CoordinatorMessage {
+        @Override
+        public Position attempt() {
+            return query.attempt();
+        }
+
+        @Override
+        public long senderTerm() {
+            return query.attempt().term();
+        }
+    }
 
     /** One shard's {@link Watermarks}. */
     record Watermark(int shard, long decidedIndex, long resolvedIndex) {}

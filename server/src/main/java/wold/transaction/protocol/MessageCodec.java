@@ -39,14 +39,16 @@ public final class MessageCodec {
         DEFERRAL,
         SIZE_REPORT,
         DELEGATION_REQUEST,
-        CONDITIONAL_COMMIT
+        CONDITIONAL_COMMIT,
+        OUTCOME_QUERY,
+        NOTICE_QUERY,
+        OUTCOME_PENDING
     }
 
     // The flags of a Prepare.
     private static final int RELEASED_FLAG = 1;
     private static final int REPORTS_TENTATIVE_FLAG = 2;
     private static final int DELEGATION_FLAG = 4;
-    private static final int USES_NOTICE_FLAG = 16;
     private static final int REPLACES_VOTE_FLAG = 8;
 
     private static final Message.Prepare.Kind[] PREPARE_KINDS = Message.Prepare.Kind.values();
@@ -149,6 +151,16 @@ public final class MessageCodec {
                 writePosition(beginMessage(nodeId, address, Type.ORPHAN_QUERY, query.attempt()), query.voteId());
             case Message.OrphanRelease release ->
                 writePosition(beginMessage(nodeId, address, Type.ORPHAN_RELEASE, release.attempt()), release.voteId());
+            case Message.OutcomeQuery query ->
+                writeOutcomeQuery(beginMessage(nodeId, address, Type.OUTCOME_QUERY), query);
+            case Message.NoticeQuery notice ->
+                writeOutcomeQuery(
+                        beginMessage(nodeId, address, Type.NOTICE_QUERY)
+                                .writeLong(notice.requestId())
+                                .writeVarint(notice.participantId()),
+                        notice.query());
+            case Message.OutcomePending pending ->
+                writeOutcomeQuery(beginMessage(nodeId, address, Type.OUTCOME_PENDING), pending.query());
             case Message.WatermarkReport report ->
                 writeList(
                         beginMessage(nodeId, address, Type.WATERMARK_REPORT)
@@ -168,8 +180,8 @@ public final class MessageCodec {
         writer.writeByte((prepare.released() ? RELEASED_FLAG : 0)
                         | (prepare.reportsTentative() ? REPORTS_TENTATIVE_FLAG : 0)
                         | (prepare.replacesVote() ? REPLACES_VOTE_FLAG : 0)
-                        | (prepare.usesNotice() ? USES_NOTICE_FLAG : 0)
                         | (delegation == null ? 0 : DELEGATION_FLAG))
+                .writeVarint(prepare.noticeNodeId())
                 .writeVarint(prepare.retryLatencyMillis())
                 .writeInt(prepare.writerId())
                 .writeByte(prepare.kind().ordinal())
@@ -191,6 +203,17 @@ public final class MessageCodec {
     private static void writeResolve(ByteWriter writer, Message.Resolve resolve) {
         writeNullablePosition(writer.writeVarint(resolve.senderTerm()), resolve.voteId());
         writer.writeBoolean(resolve.drop()).writeVarint(resolve.epoch());
+    }
+
+    private static void writeOutcomeQuery(ByteWriter writer, Message.OutcomeQuery query) {
+        writePosition(writer, query.attempt());
+        writePosition(writer, query.voteId());
+        writer.writeVarint(query.queryId()).writeLong(query.writerAgeNanos());
+    }
+
+    private static Message.OutcomeQuery readOutcomeQuery(ByteReader reader) {
+        return new Message.OutcomeQuery(
+                readPosition(reader), readPosition(reader), reader.readVarint(), reader.readLong());
     }
 
     public static Message readMessage(int type, ByteReader reader) {
@@ -252,6 +275,10 @@ public final class MessageCodec {
                         reader.readVarint());
             case ORPHAN_QUERY -> new Message.OrphanQuery(readPosition(reader), readPosition(reader));
             case ORPHAN_RELEASE -> new Message.OrphanRelease(readPosition(reader), readPosition(reader));
+            case OUTCOME_QUERY -> readOutcomeQuery(reader);
+            case NOTICE_QUERY ->
+                new Message.NoticeQuery(reader.readLong(), reader.readVarint(), readOutcomeQuery(reader));
+            case OUTCOME_PENDING -> new Message.OutcomePending(readOutcomeQuery(reader));
             case WATERMARK_REPORT -> {
                 int answerLoopIndex = reader.readVarint() - 1;
                 yield new Message.WatermarkReport(
@@ -296,7 +323,7 @@ public final class MessageCodec {
                 (flags & RELEASED_FLAG) != 0,
                 (flags & REPORTS_TENTATIVE_FLAG) != 0,
                 (flags & REPLACES_VOTE_FLAG) != 0,
-                (flags & USES_NOTICE_FLAG) != 0,
+                reader.readVarint(),
                 reader.readVarint(),
                 reader.readInt(),
                 reader.readEnum(PREPARE_KINDS),

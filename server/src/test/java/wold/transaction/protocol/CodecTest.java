@@ -76,7 +76,7 @@ class CodecTest {
                     true,
                     false,
                     true,
-                    true,
+                    6,
                     43,
                     -7,
                     Message.Prepare.Kind.MUST_VOTE,
@@ -90,7 +90,7 @@ class CodecTest {
                     false,
                     true,
                     false,
-                    false,
+                    0,
                     43,
                     -7,
                     Message.Prepare.Kind.LATER,
@@ -108,6 +108,9 @@ class CodecTest {
             new Message.QueryAnswer(ATTEMPT, 7, 6, VOTE, REASONS, true, 300),
             new Message.OrphanQuery(ATTEMPT, VOTE),
             new Message.OrphanRelease(ATTEMPT, VOTE),
+            new Message.OutcomeQuery(ATTEMPT, VOTE, 5, 1L << 33),
+            new Message.NoticeQuery(-9, 4, new Message.OutcomeQuery(ATTEMPT, VOTE, 5, 1L << 33)),
+            new Message.OutcomePending(new Message.OutcomeQuery(ATTEMPT, VOTE, 5, 1L << 33)),
             new Message.WatermarkReport(List.of(new Message.Watermark(7, 8, 1L << 40)), null),
             new Message.WatermarkReport(List.of(), 0));
 

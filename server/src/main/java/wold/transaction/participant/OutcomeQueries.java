@@ -1,0 +1,179 @@
+package wold.transaction.participant;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.PeerStatus;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.Message;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.PayloadSizes;
+import wold.transaction.replica.ShardLeader;
+
+/**
+ * A client can have an outcome, and its next write can arrive, before Resolve has cleared the marks. So a conflict with
+ * such a mark is reported only after its coordinator has confirmed that no client has the outcome. No safety rule
+ * depends on this.
+ */
+final class OutcomeQueries {
+    private static final int RESEND_MILLIS = 50;
+
+    /** {@code queryId} is that of the first query that was sent after the writer's arrival. */
+    private record Writer(int queryId, int requestBytes, Runnable retry) {}
+
+    /** The queries about one vote. */
+    static final class State {
+        private final ArrayDeque<Writer> writers = new ArrayDeque<>();
+        private int lastQueryId;
+
+        /** No client sent one of the writers' requests later than this. */
+        private long maxSendNanos = Long.MIN_VALUE;
+
+        private long deadlineMillis;
+        private boolean isTimerScheduled;
+
+        /** Set while the writers of an OutcomePending are evaluated, and permanently after a timeout. */
+        private boolean rejectsWriters;
+    }
+
+    private final LoopServices services;
+    private final TailItems items;
+
+    OutcomeQueries(LoopServices services, TailItems items) {
+        this.services = services;
+        this.items = items;
+    }
+
+    /** Returns a lower bound of the delay on the path between this node, {@code coordinatorId} and {@code gatewayId}, if any. */
+    long computePathDelayNanos(int coordinatorId, int gatewayId) {
+        long coordinatorNanos = services.router.getSiteDelayNanos(coordinatorId);
+        // The triangle inequality bounds the delay between the two other nodes.
+        return gatewayId == PeerStatus.NO_NODE
+                ? coordinatorNanos
+                : coordinatorNanos + Math.abs(services.router.getSiteDelayNanos(gatewayId) - coordinatorNanos);
+    }
+
+    /**
+     * Returns false if the conflicts of {@code operations} are to be reported. Otherwise it runs {@code retry} later.
+     *
+     * @param minAgeNanos a lower bound of the time since the client sent the request
+     */
+    boolean queryConflict(ShardLeader leader, List<Operation> operations, long minAgeNanos, Runnable retry) {
+        long sendNanos = services.markClock.getNanos() - minAgeNanos;
+        Vote vote = findQueriedVote(leader, operations, sendNanos);
+        if (vote == null) {
+            return false;
+        }
+        int requestBytes = PayloadSizes.getOperationBytes(operations);
+        if (services.admission.checkVoteMemory(services.memory.getWriteBudget(requestBytes)) != null) {
+            return false;
+        }
+        State state = vote.queries == null ? createState(vote) : vote.queries;
+        if (state.writers.isEmpty()) {
+            restartTimeout(state);
+        }
+        if (!state.isTimerScheduled) {
+            state.isTimerScheduled = true;
+            services.timers.repeatUntil(RESEND_MILLIS, () -> checkWriters(vote, state));
+        }
+        state.maxSendNanos = Math.max(state.maxSendNanos, sendNanos);
+        sendQuery(vote, state);
+        services.memory.reserveWrite(requestBytes);
+        state.writers.add(new Writer(state.lastQueryId, requestBytes, retry));
+        return true;
+    }
+
+    void handleOutcomePending(ShardLeader leader, Message.OutcomeQuery query) {
+        Vote vote = VoteTable.findVote(leader, query.attempt());
+        State state = vote != null && vote.getId().equals(query.voteId()) ? vote.queries : null;
+        if (state != null && !state.rejectsWriters) {
+            restartTimeout(state);
+            state.rejectsWriters = true;
+            resumeWriters(state, query.queryId());
+            state.rejectsWriters = false;
+        }
+    }
+
+    private State createState(Vote vote) {
+        var state = new State();
+        vote.queries = state;
+        Runnable resume = () -> services.context.executor().execute(() -> resumeWriters(state, state.lastQueryId));
+        if (vote.isPending()) {
+            vote.addReader(resume);
+        } else {
+            // A last agent's install rejects writers until it has committed.
+            vote.leader.awaitCommit(vote.index, resume);
+        }
+        return state;
+    }
+
+    private void restartTimeout(State state) {
+        state.deadlineMillis = services.timers.getNowMillis() + services.settings.voteTimeoutMillis();
+    }
+
+    private void sendQuery(Vote vote, State state) {
+        long ageNanos = services.markClock.getNanos() - state.maxSendNanos;
+        services.sender.sendToShard(
+                vote.attemptShard,
+                new Message.OutcomeQuery(vote.getAttempt(), vote.getId(), ++state.lastQueryId, ageNanos));
+    }
+
+    /** Repeats the query or times it out. Returns whether no writer remains. */
+    private boolean checkWriters(Vote vote, State state) {
+        if (!state.writers.isEmpty()) {
+            if (services.timers.getNowMillis() >= state.deadlineMillis) {
+                state.rejectsWriters = true;
+            }
+            if (vote.leader.isServing() && needsQuery(vote, state.maxSendNanos)) {
+                sendQuery(vote, state);
+            } else {
+                resumeWriters(state, state.lastQueryId);
+            }
+        }
+        state.isTimerScheduled = !state.writers.isEmpty();
+        return !state.isTimerScheduled;
+    }
+
+    private void resumeWriters(State state, int maxQueryId) {
+        while (!state.writers.isEmpty() && state.writers.getFirst().queryId <= maxQueryId) {
+            Writer writer = state.writers.removeFirst();
+            services.memory.releaseWrite(writer.requestBytes);
+            writer.retry.run();
+        }
+    }
+
+    /** Returns null if any conflict needs no query. */
+    private @Nullable Vote findQueriedVote(ShardLeader leader, List<Operation> operations, long sendNanos) {
+        Vote queriedVote = null;
+        for (Operation operation : operations) {
+            if (items.findConflictingMark(leader, operation) instanceof Vote vote) {
+                if (!needsQuery(vote, sendNanos)) {
+                    return null;
+                }
+                queriedVote = vote;
+            }
+        }
+        return queriedVote;
+    }
+
+    private boolean needsQuery(Vote vote, long sendNanos) {
+        return (vote.queries == null || !vote.queries.rejectsWriters)
+                && mayBeReportedBy(vote, sendNanos)
+                && !hasCoordinatorFailed(vote);
+    }
+
+    /** A planned transfer also leaves the shard leaderless, but its previous leader is not suspected. */
+    private boolean hasCoordinatorFailed(Vote vote) {
+        return services.router.isLeaderless(vote.attemptShard) && services.router.isSuspected(vote.coordinatorId);
+    }
+
+    /** An outcome needs the durable report of the vote at the coordinator, or a notice with its tentative one at the gateway. */
+    private boolean mayBeReportedBy(Vote vote, long sendNanos) {
+        return vote.term < vote.leader.term
+                || sendNanos - services.router.getSiteDelayNanos(vote.coordinatorId) >= vote.durableReportNanos
+                || (vote.noticeNodeId != PeerStatus.NO_NODE
+                        && vote.reportedTentative
+                        && sendNanos - computePathDelayNanos(vote.coordinatorId, vote.noticeNodeId)
+                                >= vote.createdNanos);
+    }
+}
