@@ -215,3 +215,4 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 ### Tests
 
 - [T3 to T8](bug-t3-t8-loosened-fault-tests.md): Fault tests that had been loosened.
+- [T6](bug-t6-catch-up-timeouts.md): A catch-up after a memory snapshot never ended, or was paced while commits waited.

@@ -37,6 +37,7 @@ reordering, and the test failed for that reason instead. That was not traced. Th
 
 The extra time is deleted. Without it, 313 seeds of the exempted kind passed, each with a forced memory snapshot. The seed that first failed is not recorded.
 A catch-up window of 1 to 3 KiB can still need over 60 s: seed 300555 did on an earlier commit, with round trips that the exemption never covered.
+Three later seeds [failed too](bug-t6-catch-up-timeouts.md).
 
 ## T7: easier mutations (24e8757). Three of four restored
 
@@ -51,6 +52,3 @@ There is no expected failure for the seeds, which take three minutes and could d
   every token. With 164417c, a failed connection no longer fails the requests that wait for others, and those keep their timeouts. Both lighten the load after
   a fault, so figures from before and after them are not comparable.
 - The README's failover times now cover all 65 failover runs of 0.2.0. Two of the eleven that it had left out took over 1 s.
-
-Unused seeds that failed later: 1022593 on 3e77b7e and 1100944 on d8a5dba timed out after a memory snapshot. In 1210450 on d54a2a3 the
-comparison of replicas included an empty one on a node that had left the shard; the five voters had equal rows.

@@ -130,8 +130,11 @@ final class Simulation {
 
     /** Waits for all work to end, compares the replicas, reads every key, and checks the whole history. */
     void auditCluster() {
-        waitUntilQuiescent();
-        tables.forEach(this::compareReplicas);
+        for (TableDefinition table : tables) {
+            // While the previous table is read, a delayed append can briefly recreate a removed replica.
+            waitUntilQuiescent();
+            compareReplicas(table);
+        }
         List<String> keys = tables.stream()
                 .flatMap(table -> client.model.getNames(ItemModel.createTableRange(table.id())).values().stream())
                 .toList();

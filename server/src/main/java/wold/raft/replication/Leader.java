@@ -116,6 +116,15 @@ public final class Leader {
         return hasFullVoter && weightWithSpace < requiredWeight;
     }
 
+    /** Returns whether commits wait until a further voter has caught up. */
+    boolean lacksCaughtUpQuorum() {
+        int caughtUpWeight = 0;
+        for (Progress member : members) {
+            caughtUpWeight += member.isCaughtUp() ? member.weight : 0;
+        }
+        return caughtUpWeight < requiredWeight;
+    }
+
     /** Returns whether nothing was appended recently, so that a transfer delays no request and moves little load. */
     public boolean isIdle() {
         return idleCheckIndex == log.getLastIndex() && loop.nowNanos >= idleFromNanos;

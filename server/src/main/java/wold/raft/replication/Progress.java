@@ -55,6 +55,14 @@ public final class Progress {
     /** The part of the peer's window that the running read of spilled entries holds. */
     private int reservedBytes;
 
+    /** The leader's last index at a rejection, which a member that keeps up acknowledges before the deadline. */
+    private long retransmissionEndIndex;
+
+    private long retransmissionDeadlineNanos;
+
+    /** Whether the member counts as caught up until {@code retransmissionDeadlineNanos}. */
+    private boolean isKeepingUp;
+
     private @Nullable SnapshotSender snapshotSender;
 
     Progress(RaftGroup group, Leader leader, int nodeId) {
@@ -97,11 +105,16 @@ public final class Progress {
 
     /** Returns whether the member follows the live log, has the current configuration, and counts in quorums. */
     public boolean isCaughtUp() {
-        return mode == Mode.STREAMING
-                && windowBytes == 0
+        return ((mode == Mode.STREAMING && windowBytes == 0)
+                        || (isKeepingUp && loop.nowNanos < retransmissionDeadlineNanos))
                 && !peer.isSuspected()
                 && quorumIndex
                         >= Math.max(leader.firstIndex, group.getConfiguration().index());
+    }
+
+    /** Returns whether the shard commits nothing until this member or another voter has caught up. */
+    boolean isDelayingCommits() {
+        return isVoter() && leader.lacksCaughtUpQuorum();
     }
 
     public boolean canLead() {
@@ -176,7 +189,7 @@ public final class Progress {
         if (rejection.epoch() != epoch || mode == Mode.SNAPSHOT) {
             return;
         }
-        loop.retransmissionCount++;
+        recordRetransmission();
         if (mode == Mode.PROBING && rejection.rejectedIndex() <= matchIndex) {
             // The member has lost entries that it had acknowledged.
             matchIndex = 0;
@@ -185,9 +198,22 @@ public final class Progress {
         if (rejection.hintIndex() < matchIndex && matchIndex >= group.spilledLog.getBaseIndex()) {
             // Either the rejection was overtaken by an acknowledgement, or entries were lost; a probe tells which.
             probeAt(matchIndex);
+        } else if (hasDivergedBeforeBase(rejection)) {
+            // The member rejects every position before its base, so it needs this one to detect the conflict.
+            long index = Math.min(rejection.hintIndex(), leader.getWrittenIndex());
+            if (mode != Mode.PROBING || index != sentIndex) {
+                probeAt(index);
+            }
         } else {
             seekPosition(rejection.hintTerm(), rejection.hintIndex());
         }
+    }
+
+    /** A hint above the rejected index is the member's commit position. */
+    private boolean hasDivergedBeforeBase(RaftMessage.Rejection rejection) {
+        return rejection.hintIndex() > rejection.rejectedIndex()
+                && rejection.hintIndex() >= group.spilledLog.getBaseIndex()
+                && log.getTerm(rejection.hintIndex()) != rejection.hintTerm();
     }
 
     /** Continues from the last position that may be common with a log that has the given position. */
@@ -229,7 +255,7 @@ public final class Progress {
     void startSnapshot() {
         if (mode == Mode.SNAPSHOT && snapshotSender == null) {
             loop.reachFaultPoint("raft.beforeSnapshotSend");
-            snapshotSender = new SnapshotSender(group, peer);
+            snapshotSender = new SnapshotSender(group, this);
             loop.snapshots.senders.add(snapshotSender);
             retainedIndex = snapshotSender.lastIndex;
         }
@@ -257,6 +283,16 @@ public final class Progress {
 
     void close() {
         enterMode(Mode.CLOSED, sentIndex);
+    }
+
+    /** An append that was lost or overtaken delays a member by a round trip, which does not make it fall behind. */
+    private void recordRetransmission() {
+        loop.retransmissionCount++;
+        if (matchIndex >= retransmissionEndIndex) {
+            isKeepingUp = isCaughtUp() || loop.nowNanos < retransmissionDeadlineNanos;
+            retransmissionEndIndex = leader.getWrittenIndex();
+            retransmissionDeadlineNanos = loop.nowNanos + 2 * peer.getReplyTimeoutNanos();
+        }
     }
 
     private void readSpilledEntries() {
@@ -287,7 +323,7 @@ public final class Progress {
         long previousIndex = sentIndex;
         sendEntries(source);
         long byteCount = source.getByteCount(previousIndex, sentIndex);
-        if (isVoter() && previousIndex >= group.getCommitIndex()) {
+        if (isDelayingCommits() || (isVoter() && previousIndex >= group.getCommitIndex())) {
             // Commits wait for these entries, so they are the live traffic that the pacing protects.
             peer.acquireUnpacedWindow(byteCount);
         } else {

@@ -13,6 +13,7 @@ final class SnapshotSender {
 
     private final RaftLoop loop;
     private final RaftGroup group;
+    private final Progress member;
     private final Peer peer;
     private final long transferId;
     private final long lastTerm;
@@ -25,10 +26,11 @@ final class SnapshotSender {
     private boolean hasReadEnd;
     private boolean isClosed;
 
-    SnapshotSender(RaftGroup group, Peer peer) {
+    SnapshotSender(RaftGroup group, Progress member) {
         this.loop = group.loop;
         this.group = group;
-        this.peer = peer;
+        this.member = member;
+        this.peer = member.peer;
         this.transferId = ++loop.sentSnapshotCount;
         this.lastIndex = group.getAppliedIndex();
         this.lastTerm = group.log.getTerm(lastIndex);
@@ -44,16 +46,17 @@ final class SnapshotSender {
 
     void readNextChunk() {
         int chunkBytes = loop.settings.snapshotChunkBytes();
+        boolean isPaced = !member.isDelayingCommits();
         if (!isReading
                 && !hasReadEnd
                 && unacknowledgedChunks.size() < loop.settings.snapshotWindowChunks()
                 && peer.hasWindow()
-                && loop.snapshots.credit.hasCredit()) {
+                && (!isPaced || loop.snapshots.credit.hasCredit())) {
             isReading = true;
-            acquireWindow(chunkBytes);
+            acquireWindow(chunkBytes, isPaced);
             reader.readChunk(chunkBytes, rows -> {
                 // The reservation is corrected to the actual size.
-                acquireWindow(rows.length - (long) chunkBytes);
+                acquireWindow(rows.length - (long) chunkBytes, isPaced);
                 onChunkRead(rows);
             });
         }
@@ -97,9 +100,13 @@ final class SnapshotSender {
         }
     }
 
-    private void acquireWindow(long byteCount) {
-        peer.acquireWindow(byteCount);
-        loop.snapshots.credit.chargeBytes(byteCount);
+    private void acquireWindow(long byteCount, boolean isPaced) {
+        if (isPaced) {
+            peer.acquireWindow(byteCount);
+            loop.snapshots.credit.chargeBytes(byteCount);
+        } else {
+            peer.acquireUnpacedWindow(byteCount);
+        }
     }
 
     private void onChunkRead(byte[] rows) {
