@@ -31,29 +31,41 @@ final class ConflictChecker {
             }
         }
         for (RequestSummary loser : byStart) {
-            if (loser.latestNanos >= limits.firstFaultNanos()
-                    || !(loser.outcome instanceof RecordedOutcome.Cancelled(var reasons))) {
-                continue;
-            }
-            List<Mutation> mutations = loser.request.mutations();
-            for (int index = 0; index < Math.min(reasons.size(), mutations.size()); index++) {
-                String key = mutations.get(index).key();
-                if (reasons.get(index).code() == ReasonCode.CONFLICT
-                        && mutations.get(index).action() != Mutation.Action.UNTRACKED
-                        && !hasOverlap(
-                                loser,
-                                writersByKey.getOrDefault(key, List.of()),
-                                limits.markRetentionNanosByKey().applyAsLong(key))) {
-                    violations.add(Violation.create(Rule.REASONS, "no other writer of key=%s overlaps %s", key, loser));
+            for (RequestSummary.Cancellation cancellation : loser.listCancellations()) {
+                if (cancellation.endNanos() < limits.firstFaultNanos()) {
+                    checkCancellation(loser, cancellation, writersByKey, limits, violations);
                 }
             }
         }
     }
 
+    private static void checkCancellation(
+            RequestSummary loser,
+            RequestSummary.Cancellation cancellation,
+            Map<String, List<RequestSummary>> writersByKey,
+            HistoryChecker.Limits limits,
+            List<Violation> violations) {
+        List<RecordedOutcome.Reason> reasons = cancellation.reasons();
+        List<Mutation> mutations = loser.request.mutations();
+        for (int index = 0; index < Math.min(reasons.size(), mutations.size()); index++) {
+            String key = mutations.get(index).key();
+            if (reasons.get(index).code() == ReasonCode.CONFLICT
+                    && mutations.get(index).action() != Mutation.Action.UNTRACKED
+                    && !hasOverlap(
+                            loser,
+                            cancellation.endNanos(),
+                            writersByKey.getOrDefault(key, List.of()),
+                            limits.markRetentionNanosByKey().applyAsLong(key))) {
+                violations.add(Violation.create(Rule.REASONS, "no other writer of key=%s overlaps %s", key, loser));
+            }
+        }
+    }
+
     /** {@code writers} are in start order. */
-    private static boolean hasOverlap(RequestSummary loser, List<RequestSummary> writers, long markRetentionNanos) {
+    private static boolean hasOverlap(
+            RequestSummary loser, long endNanos, List<RequestSummary> writers, long markRetentionNanos) {
         return writers.stream()
-                .takeWhile(writer -> writer.earliestNanos <= loser.latestNanos)
+                .takeWhile(writer -> writer.earliestNanos <= endNanos)
                 .anyMatch(writer -> writer.request.id() != loser.request.id()
                         && writer.latestNanos >= loser.earliestNanos - markRetentionNanos);
     }

@@ -88,6 +88,9 @@ final class LedgerChecker {
             }
             if (write.outcome() instanceof RecordedOutcome.Cancelled(var reasons)) {
                 checkReasons(write, reasons);
+            } else if (write.outcome() instanceof RecordedOutcome.Abandoned(var reasons)) {
+                checkReasons(write, reasons);
+                summary.abandonedSends.add(new RequestSummary.Cancellation(reasons, write.endNanos()));
             }
             answers.add(new Answer(write, write.outcome()));
         }

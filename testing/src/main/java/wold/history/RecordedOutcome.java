@@ -21,6 +21,9 @@ public sealed interface RecordedOutcome {
     /** The request never applies. {@code reasons} are in mutation order. */
     record Cancelled(List<Reason> reasons) implements RecordedOutcome {}
 
+    /** The send met a deleted table, which leaves its token without an outcome. {@code reasons} are in mutation order. */
+    record Abandoned(List<Reason> reasons) implements RecordedOutcome {}
+
     /**
      * Why one item did or did not prevent a write.
      *

@@ -1,10 +1,16 @@
 package wold.history;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the answers to all sends and lookups prove about one request. */
 final class RequestSummary {
+    record Cancellation(List<RecordedOutcome.Reason> reasons, long endNanos) {}
+
     final WriteRequest request;
+
+    final List<Cancellation> abandonedSends = new ArrayList<>();
 
     /** The start of the first send that was not refused. */
     long earliestNanos = Long.MAX_VALUE;
@@ -27,12 +33,20 @@ final class RequestSummary {
         latestNanos = Math.min(latestNanos, endNanos);
     }
 
+    List<Cancellation> listCancellations() {
+        var cancellations = new ArrayList<>(abandonedSends);
+        if (outcome instanceof RecordedOutcome.Cancelled(var reasons)) {
+            cancellations.add(new Cancellation(reasons, latestNanos));
+        }
+        return cancellations;
+    }
+
     boolean isCommitted() {
         return outcome == RecordedOutcome.Status.COMMITTED;
     }
 
     boolean mayApply() {
-        return earliestNanos != Long.MAX_VALUE && (outcome == null || isCommitted());
+        return earliestNanos != Long.MAX_VALUE && abandonedSends.isEmpty() && (outcome == null || isCommitted());
     }
 
     @Override

@@ -28,7 +28,9 @@ final class SerializabilityChecker {
                 read.items().forEach((key, state) -> getHistory(key).addRead(node, state));
             }
         }
-        summaryById.values().forEach(this::addFailedConditions);
+        for (RequestSummary summary : summaryById.values()) {
+            summary.listCancellations().forEach(cancellation -> addFailedConditions(summary, cancellation));
+        }
         var observedIds = new HashSet<Long>();
         historyByKey.values().forEach(history -> history.collectWriteIds(observedIds));
         addRequests(observedIds);
@@ -40,17 +42,17 @@ final class SerializabilityChecker {
     }
 
     /** A failed condition is a read of one item: the participants of a cancelled transaction evaluate independently. */
-    private void addFailedConditions(RequestSummary summary) {
+    private void addFailedConditions(RequestSummary summary, RequestSummary.Cancellation cancellation) {
         List<Mutation> mutations = summary.request.mutations();
-        if (!(summary.outcome instanceof RecordedOutcome.Cancelled(var reasons))
-                || reasons.size() != mutations.size()) {
+        List<RecordedOutcome.Reason> reasons = cancellation.reasons();
+        if (reasons.size() != mutations.size()) {
             return;
         }
         for (int index = 0; index < reasons.size(); index++) {
             Mutation mutation = mutations.get(index);
             if (reasons.get(index).code() == RecordedOutcome.ReasonCode.CONDITION_FAILED
                     && mutation.action() != Mutation.Action.UNTRACKED) {
-                Node node = graph.addNode(summary, summary.earliestNanos, summary.latestNanos);
+                Node node = graph.addNode(summary, summary.earliestNanos, cancellation.endNanos());
                 getHistory(mutation.key()).addRead(node, reasons.get(index).item());
             }
         }

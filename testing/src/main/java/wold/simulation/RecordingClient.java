@@ -82,10 +82,9 @@ final class RecordingClient {
                         write.operations(),
                         answer);
         callDatabase(loop, write.isPlain() ? "plainWrite" : "transaction", request, call, callback, (start, result) -> {
-            // A dropped table abandons the attempt. TableChurn checks that the request never commits.
             RecordedOutcome outcome =
                     !write.isPlain() && result instanceof Result.Cancelled cancelled && cancelled.hasDeletedTable()
-                            ? Status.UNKNOWN
+                            ? new RecordedOutcome.Abandoned(convertReasons(cancelled))
                             : convertWriteResult(start, result);
             events.add(new Event.Write(start, scheduler.getNanos(), request, outcome));
             if (outcome.isFinal()) {
@@ -233,10 +232,7 @@ final class RecordingClient {
     static RecordedOutcome convertResult(Result result) {
         return switch (result) {
             case Result.Committed _, Result.Written _ -> Status.COMMITTED;
-            case Result.Cancelled cancelled ->
-                new RecordedOutcome.Cancelled(cancelled.reasons().stream()
-                        .map(RecordingClient::convertReason)
-                        .toList());
+            case Result.Cancelled cancelled -> new RecordedOutcome.Cancelled(convertReasons(cancelled));
             case Result.Revoked _ -> Status.REVOKED;
             case Result.Mismatch _ -> Status.MISMATCH;
             case Result.InProgress _, Result.Unknown _ -> Status.UNKNOWN;
@@ -245,6 +241,10 @@ final class RecordingClient {
             case Result.Items _, Result.Page _, Result.Versions _, Result.Sizes _, Result.Votes _ ->
                 throw new SimulationFailure("a write was answered with " + result);
         };
+    }
+
+    private static List<RecordedOutcome.Reason> convertReasons(Result.Cancelled cancelled) {
+        return cancelled.reasons().stream().map(RecordingClient::convertReason).toList();
     }
 
     private static RecordedOutcome.Reason convertReason(Reason reason) {

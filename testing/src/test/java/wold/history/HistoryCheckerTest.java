@@ -203,6 +203,25 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void checksTheReasonsOfASendThatMetADeletedTable() {
+        firstFaultNanos = Long.MAX_VALUE;
+        var falseReason = new Reason(ReasonCode.CONDITION_FAILED, ItemState.ABSENT);
+        for (var reasons : List.of(List.of(NONE, NONE), List.of(falseReason, NONE), List.of(CONFLICT, NONE))) {
+            events.clear();
+            addWrite(0, 10, WRITE_X_AND_Y, new RecordedOutcome.Abandoned(reasons));
+            assertViolated(Rule.REASONS);
+        }
+    }
+
+    @Test
+    void rejectsAFailedConditionThatShowsAnAbandonedWrite() {
+        addWrite(0, 10, WRITE_X, new RecordedOutcome.Abandoned(List.of(CONFLICT)));
+        var outcome = new RecordedOutcome.Abandoned(List.of(new Reason(ReasonCode.CONDITION_FAILED, createState(1L))));
+        addWrite(0, 10, createRequest(2, createAppend("x", 0, new Condition.Absent())), outcome);
+        assertViolated(Rule.NOT_APPLIED);
+    }
+
+    @Test
     void rejectsConditionCheckedAgainstUncommittedState() {
         addWrite(0, 10, WRITE_X, new Cancelled(List.of(CONFLICT)));
         var reason = new Reason(ReasonCode.CONDITION_FAILED, createState(1L));

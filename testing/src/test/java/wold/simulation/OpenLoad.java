@@ -64,7 +64,15 @@ final class OpenLoad {
     private final List<Operation> checks;
     private final int itemCount;
 
+    private final boolean failsOver;
+
     OpenLoad(int nodesPerSite, int itemCount) {
+        this(nodesPerSite, itemCount, false);
+    }
+
+    /** With {@code failsOver}, clients skip stopped machines, and resend a request whose outcome is unknown. */
+    OpenLoad(int nodesPerSite, int itemCount, boolean failsOver) {
+        this.failsOver = failsOver;
         this.itemCount = itemCount;
         var simulation = new Simulation(scheduler, SimulationSettings.createStandard(nodesPerSite, SHARD_COUNT, 1, 1));
         cluster = simulation.cluster;
@@ -117,7 +125,7 @@ final class OpenLoad {
     }
 
     private void sendRequest(Transaction transaction, Digest token, int retryCount) {
-        int loopIndex = selectRunningLoop(transaction.loopIndex);
+        int loopIndex = failsOver ? selectRunningLoop(transaction.loopIndex) : transaction.loopIndex;
         SimulatedLoop loop = cluster.machines.get(loopIndex).getProcess().loops.getFirst();
         AdmissionPolicy policy = loop.getNodeLoop().getLoadControl().getPolicy();
         loop.chargeCpu(REFUSAL_COST_NANOS);
@@ -151,7 +159,7 @@ final class OpenLoad {
             transaction.phase.onTimeCount += elapsedNanos <= SECOND ? 1 : 0;
         } else if (result instanceof Result.Cancelled && elapsedNanos < 5 * SECOND) {
             scheduler.scheduleTask(0, () -> sendNewToken(transaction));
-        } else if (result instanceof Result.Unknown && elapsedNanos < SECOND) {
+        } else if (failsOver && result instanceof Result.Unknown && elapsedNanos < SECOND) {
             scheduler.scheduleTask(BACKOFF_NANOS, () -> sendRequest(transaction, token, retryCount + 1));
         } else if (result instanceof Result.Refused) {
             transaction.phase.refusalCount++;

@@ -23,7 +23,7 @@ class RecoveryUnderLoadTest {
 
     @Test
     void recoversFromRestartOfAllNodesOnceTheirCpuCostIsNormal() {
-        var load = new OpenLoad(1, 25);
+        var load = new OpenLoad(1, 25, /* failsOver= */ true);
         load.runPhase(250, 3 * SECOND);
         for (SimulatedMachine machine : load.cluster.machines) {
             Scenario.killMachine(machine);
@@ -70,7 +70,7 @@ class RecoveryUnderLoadTest {
     @Test
     @ExpectedToFail(value = "H10: a starved leader sheds its shards too late", withExceptions = AssertionError.class)
     void holdsGoodputWithAStarvedLeader() {
-        var load = new OpenLoad(2, 2);
+        var load = new OpenLoad(2, 2, /* failsOver= */ true);
         // Without shorter stalls before it, a stall of over 300 ms causes a failover instead.
         load.slowMachine.maxIterationNanos = STARVED_ITERATION_NANOS / 2;
         load.scheduler.runFor(2 * SECOND);
@@ -79,7 +79,7 @@ class RecoveryUnderLoadTest {
     }
 
     private static OpenLoad createLoadWithoutSiteA() {
-        var load = new OpenLoad(2, 25);
+        var load = new OpenLoad(2, 25, /* failsOver= */ true);
         load.runPhase(WIDE_TRANSACTION_RATE, 2 * SECOND);
         load.cluster.listSite(SITE_A).forEach(Scenario::killMachine);
         load.runPhase(WIDE_TRANSACTION_RATE, 5 * SECOND);
@@ -87,7 +87,7 @@ class RecoveryUnderLoadTest {
     }
 
     private static OpenLoad createLoadWithStarvedFollower() {
-        var load = new OpenLoad(2, 2);
+        var load = new OpenLoad(2, 2, /* failsOver= */ true);
         load.cluster.listSite(SITE_B).getFirst().maxIterationNanos = STARVED_ITERATION_NANOS;
         load.runPhase(NARROW_TRANSACTION_RATE, 3 * SECOND);
         return load;
