@@ -65,6 +65,7 @@ public final class WoldClient implements AutoCloseable {
             return builder.endpointOverride(uri)
                     .overrideConfiguration(builder.overrideConfiguration().toBuilder()
                             .retryStrategy(AwsRetryStrategy.doNotRetry())
+                            .addExecutionInterceptor(new TruncationCheck())
                             .build())
                     .build();
         });
