@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id never reused, so a table created under an earlier table's name starts empty
  * @param deleting whether deletion has started; such a table accepts no request
- * @param restored whether it was a staging table, which a restore loaded and then published under {@code name}
  */
 public record TableDefinition(
         int id,
@@ -20,7 +19,7 @@ public record TableDefinition(
         @Nullable String timeToLiveAttribute,
         boolean deleting,
         ConflictMode conflictMode,
-        boolean restored) {
+        TableHistory history) {
     private static final Pattern STAGING_NAME = Pattern.compile(".+\\.restoring-[0-9a-f]{16}");
 
     public TableDefinition(
@@ -43,7 +42,7 @@ public record TableDefinition(
                 timeToLiveAttribute,
                 deleting,
                 conflictMode,
-                false);
+                TableHistory.EMPTY);
     }
 
     /** Returns whether {@code name} has the form that is reserved for a table that a restore is loading. */
@@ -51,7 +50,7 @@ public record TableDefinition(
         return STAGING_NAME.matcher(name).matches();
     }
 
-    public TableDefinition withPublishedName(String newName) {
+    public TableDefinition withPublishedName(String newName, RestorePoint restorePoint) {
         return new TableDefinition(
                 id,
                 newName,
@@ -62,7 +61,26 @@ public record TableDefinition(
                 timeToLiveAttribute,
                 deleting,
                 conflictMode,
-                true);
+                new TableHistory(0, 0, true, restorePoint));
+    }
+
+    public TableDefinition withHistory(TableHistory newHistory) {
+        return new TableDefinition(
+                id,
+                name,
+                partitionKey,
+                sortKey,
+                creationMillis,
+                deletionProtected,
+                timeToLiveAttribute,
+                deleting,
+                conflictMode,
+                newHistory);
+    }
+
+    /** Returns the id by which the ledger identifies this table's plain writes. */
+    public int getOriginalId() {
+        return history.restorePoint().isPresent() ? history.restorePoint().originalTableId() : id;
     }
 
     public TableDefinition withState(int newId, boolean isDeleting) {
@@ -76,7 +94,7 @@ public record TableDefinition(
                 timeToLiveAttribute,
                 isDeleting,
                 conflictMode,
-                restored);
+                history);
     }
 
     /** Replaces the settings that a table's owner can change. */
@@ -92,7 +110,7 @@ public record TableDefinition(
                 newTimeToLiveAttribute,
                 deleting,
                 mode,
-                restored);
+                history);
     }
 
     public TableDefinition withConflictMode(ConflictMode mode) {

@@ -48,8 +48,14 @@ final class ShardClockWriter {
             loggedOffsetMillis = clusterMillis - clockMillis;
             leader.appendCommand(new Command.SetClockOffset(loggedOffsetMillis), false);
         } else if (leader.isCommitted(leader.getTailPosition().index())
-                && clockMillis - leader.ledger.getClockMillis() > entryIntervalMillis) {
+                && clockMillis - leader.ledger.getClockMillis() > getEntryIntervalMillis()) {
             leader.appendCommand(new Command.AdvanceClock(clockMillis), false);
         }
+    }
+
+    /** A failover loses the time since the last entry, and a full ledger admits no writes that would log it. */
+    private long getEntryIntervalMillis() {
+        long ledgerBytes = services.ledgerPages.getNodeUsedBytes() + services.ledgerPages.getSpilledBytes();
+        return ledgerBytes > services.settings.maxLedgerBytes() ? 0 : entryIntervalMillis;
     }
 }

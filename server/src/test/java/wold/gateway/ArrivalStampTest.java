@@ -136,6 +136,18 @@ class ArrivalStampTest {
     }
 
     @Test
+    void passesDateAndDelaySinceTheHandshakeToDatabase() throws IOException {
+        Socket socket = openSocket();
+        // The listener accepts connections in order.
+        assertServesNewConnection();
+        runTicks(200, 250);
+        sendWrite(socket);
+        assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
+        assertThat(fixture.database.boundResendContext.signedSeconds()).isEqualTo(fixture.getWallMillis() / 1000);
+        assertThat(fixture.database.boundResendContext.delayMillis()).isBetween(29_500L, 30_500L);
+    }
+
+    @Test
     void closesIdleConnectionAfterLongPause() throws IOException {
         Socket socket = assertServesNewConnection();
         runTicks(1, 5_000);

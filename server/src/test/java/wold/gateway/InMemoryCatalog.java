@@ -45,6 +45,11 @@ final class InMemoryCatalog implements Catalog {
     }
 
     @Override
+    public long getClusterId() {
+        return 1;
+    }
+
+    @Override
     public long getVersion() {
         return 0;
     }

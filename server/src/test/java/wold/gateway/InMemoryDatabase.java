@@ -21,12 +21,14 @@ import wold.runtime.Row;
 import wold.transaction.client.Database;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.ResendContext;
 import wold.transaction.protocol.Result;
 import wold.transaction.protocol.WriteId;
 
 /** A sorted map without a ledger. A test can script results, and hold answers back. */
 class InMemoryDatabase implements Database {
     long boundArrivalMillis;
+    ResendContext boundResendContext = ResendContext.UNSIGNED;
     /** Each one answers a request in place of the map. */
     final ArrayDeque<Result> scriptedResults = new ArrayDeque<>();
 
@@ -36,6 +38,17 @@ class InMemoryDatabase implements Database {
     boolean holding;
 
     private final NavigableMap<byte[], byte[]> items = new TreeMap<>(Arrays::compareUnsigned);
+
+    @Override
+    public long getClusterMillis() {
+        return 0;
+    }
+
+    @Override
+    public Database bindResendContext(ResendContext resendContext) {
+        boundResendContext = resendContext;
+        return this;
+    }
 
     @Override
     public Database bindArrival(long arrivalMillis) {

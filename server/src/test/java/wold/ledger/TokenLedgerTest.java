@@ -23,6 +23,7 @@ import wold.runtime.ShardStore;
 class TokenLedgerTest {
     private static final long RETENTION_MILLIS = 600_000;
     private static final byte[] COMMITTED = new byte[0];
+    private static final RecordOrigin UNSIGNED = RecordOrigin.createOrigin(RecordOrigin.UNSIGNED, 0);
 
     private record Expected(Digest payload, byte[] outcome, long decisionMillis) {}
 
@@ -35,7 +36,7 @@ class TokenLedgerTest {
     void keepsATokenForTheWholeRetentionAndThenForgetsIt() {
         Digest token = new Digest(1, 2);
         ledger.advanceClock(1_001);
-        ledger.addRecord(token, new Digest(3, 4), COMMITTED);
+        ledger.addRecord(token, new Digest(3, 4), COMMITTED, UNSIGNED);
         ledger.advanceClock(1_000 + RETENTION_MILLIS);
         assertThat(ledger.findEntry(token).payload()).isEqualTo(new Digest(3, 4));
         ledger.advanceClock(1_250 + RETENTION_MILLIS);
@@ -43,13 +44,13 @@ class TokenLedgerTest {
     }
 
     @Test
-    void usesAtMost64BytesPerTokenAndFreesThemOnClose() {
+    void usesAtMost72BytesPerTokenAndFreesThemOnClose() {
         Random random = new Random(1);
         for (int count = 1; count <= 300_000; count++) {
             ledger.advanceClock(count * 7L);
-            ledger.addRecord(createDigest(random), createDigest(random), COMMITTED);
+            ledger.addRecord(createDigest(random), createDigest(random), COMMITTED, UNSIGNED);
             if (count > 10_000) {
-                assertThat(pool.getUsedBytes()).isLessThanOrEqualTo(64 * ledger.getRecordCount());
+                assertThat(pool.getUsedBytes()).isLessThanOrEqualTo(72 * ledger.getRecordCount());
             }
         }
         assertThat(ledger.getRecordCount()).isBetween(85_000L, 86_000L);
@@ -71,7 +72,7 @@ class TokenLedgerTest {
             byte[] outcome = new byte[random.nextInt(2_000) == 0 ? 700_000 : random.nextInt(3) * random.nextInt(20)];
             random.nextBytes(outcome);
             var added = new Expected(createDigest(random), outcome, ledger.getClockMillis());
-            ledger.addRecord(token, added.payload, outcome);
+            ledger.addRecord(token, added.payload, outcome, UNSIGNED);
             tokens.add(token);
             expectedByToken.put(token, added);
             if (random.nextInt(500) == 0) {
@@ -107,7 +108,7 @@ class TokenLedgerTest {
             Digest token = count % 10 > 0 ? createDigest(random) : selectRecent(tokens, random);
             tokens.add(token);
             payloadByToken.put(token, createDigest(random));
-            ledger.addRecord(token, payloadByToken.get(token), COMMITTED);
+            ledger.addRecord(token, payloadByToken.get(token), COMMITTED, UNSIGNED);
             if (count % 100 == 0) {
                 ledger.indexNewRecords();
                 rebuildStepCount += pool.rebuildCount;
@@ -125,7 +126,8 @@ class TokenLedgerTest {
         Random random = new Random(1);
         int rebuildStepCount = 0;
         for (int count = 1; count <= 100_000; count++) {
-            ledger.addRecord(createDigest(random), createDigest(random), new byte[TokenLedger.MAX_INLINE_BYTES]);
+            ledger.addRecord(
+                    createDigest(random), createDigest(random), new byte[TokenLedger.MAX_INLINE_BYTES], UNSIGNED);
             if (count % 100 == 0) {
                 ledger.indexNewRecords();
                 rebuildStepCount += pool.rebuildCount;
@@ -134,11 +136,36 @@ class TokenLedgerTest {
         assertThat(rebuildStepCount).isBetween(1, 4);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 9, 100_000})
+    void keepsRecordsOfClientsAndOfEarlierReleasesForASecondPeriod(int outcomeLength) {
+        List<RecordOrigin> origins = List.of(
+                RecordOrigin.UNKNOWN,
+                RecordOrigin.createOrigin(1_800_000_000, 7).withEpoch(3),
+                RecordOrigin.UNKNOWN);
+        byte[] outcome = new byte[outcomeLength];
+        new Random(1).nextBytes(outcome);
+        for (int index = 0; index < origins.size(); index++) {
+            ledger.addRecord(new Digest(1, index), new Digest(3, 4), outcome, origins.get(index));
+        }
+        ledger.advanceClock(2 * RETENTION_MILLIS - 1);
+        ledger.saveChunks();
+        restartLedger();
+        for (int index = 0; index < origins.size(); index++) {
+            var token = new Digest(1, index);
+            assertThat(ledger.findEntry(token).origin()).isEqualTo(origins.get(index));
+            assertThat(ledger.findEntry(token).expiryMillis()).isEqualTo(RETENTION_MILLIS);
+            assertThat(readOutcome(token)).isEqualTo(outcome);
+        }
+        ledger.advanceClock(2 * RETENTION_MILLIS);
+        assertThat(ledger.getRecordCount()).isZero();
+    }
+
     @Test
     void keepsLargeOutcomesOutOfMemory() {
         Random random = new Random(1);
         for (int count = 0; count < 100; count++) {
-            ledger.addRecord(createDigest(random), createDigest(random), new byte[100_000]);
+            ledger.addRecord(createDigest(random), createDigest(random), new byte[100_000], UNSIGNED);
         }
         assertThat(pool.getUsedBytes()).isEqualTo(LedgerPagePool.PAGE_BYTES);
         assertThat(pool.getSpilledBytes()).isEqualTo(10_000_000);

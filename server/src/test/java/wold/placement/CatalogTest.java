@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import wold.item.ConflictMode;
+import wold.item.RestorePoint;
 import wold.item.TableDefinition;
 import wold.placement.catalog.Catalog;
 import wold.placement.map.AccessKey;
@@ -51,8 +52,8 @@ class CatalogTest {
         List.of("first.staging", "second.staging", "second").forEach(this::createTable);
         int firstId = catalog.getTable("first.staging").id();
         Map<String, UnaryOperator<TableDefinition>> changes = new TreeMap<>();
-        changes.put("first.staging", table -> table.withPublishedName("first"));
-        changes.put("second.staging", table -> table.withPublishedName("second"));
+        changes.put("first.staging", table -> table.withPublishedName("first", RestorePoint.NONE));
+        changes.put("second.staging", table -> table.withPublishedName("second", RestorePoint.NONE));
         assertThat(cluster.awaitStatus(callback -> catalog.publishTables(changes, callback)))
                 .isEqualTo(MapStatus.ALREADY_EXISTS);
         assertThat(catalog.getTable("first")).isNull();
@@ -66,7 +67,7 @@ class CatalogTest {
         Map<String, TableDefinition> tables = cluster.getHost(6).getMap().tables();
         assertThat(tables).containsOnlyKeys("first", "second");
         assertThat(tables.get("first").id()).isEqualTo(firstId);
-        assertThat(tables.values()).allMatch(TableDefinition::restored);
+        assertThat(tables.values()).allMatch(table -> table.history().restored());
     }
 
     @Test

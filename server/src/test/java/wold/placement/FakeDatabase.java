@@ -22,6 +22,7 @@ import wold.runtime.Row;
 import wold.transaction.client.Database;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.ResendContext;
 import wold.transaction.protocol.Result;
 import wold.transaction.protocol.WriteId;
 
@@ -43,6 +44,16 @@ final class FakeDatabase implements Database {
 
     FakeDatabase(Executor delay) {
         this.delay = delay;
+    }
+
+    @Override
+    public long getClusterMillis() {
+        return 0;
+    }
+
+    @Override
+    public Database bindResendContext(ResendContext resendContext) {
+        return this;
     }
 
     @Override

@@ -1,18 +1,36 @@
 package wold.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.COORDINATOR_SHARD;
 import static wold.simulation.Scenario.SITE_A;
 import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.gateway.http.HttpSettings;
 import wold.simulation.RecordingClient.Write;
+import wold.transaction.protocol.ResendContext;
+import wold.transaction.protocol.Result;
 import wold.transaction.support.TransactionSettings;
 
 /** A client resends a committed token at the end of its ten minutes, and the resend reaches the ledger later. */
 class DelayedResendTest {
+    private static final String KEY = "'TableName':'accounts','Key':{'k':{'S':'%s'}}";
+    private static final String UPDATE =
+            "{" + KEY + ",'UpdateExpression':'ADD n :n','ExpressionAttributeValues':{':n':{'N':'1'}}}";
+
+    /** The date that a record stores wraps around within the ten minutes. */
+    private static final long START_SECONDS = (1L << 31) - 400;
+
+    private final Scenario scenario = new Scenario();
+    private final SimulatedApi api = new SimulatedApi(scenario.cluster);
+    private long startNanos;
+
     @Test
     void appliesOnceIfBodyTakesTheWholeTransferTimeout() {
         // Both the headers and the body can wait in the node for the maximum age.
@@ -20,14 +38,75 @@ class DelayedResendTest {
                 + 2 * TransactionSettings.DEFAULT.getMaxRequestAgeMillis());
     }
 
-    @Test
-    @ExpectedToFail("L34: a signature is valid for longer than the retention exceeds ten minutes")
-    void appliesOnceIfNetworkDelaysResendWhileItsSignatureIsValid() {
-        assertAppliedOnce(120_000);
+    /** The longest delays are those after which the signature is still valid. */
+    @ParameterizedTest
+    @CsvSource({"0, 120", "300, 600", "-200, 100"})
+    void appliesOnceIfNetworkDelaysResendWhileItsSignatureIsValid(int skewSeconds, int delaySeconds) {
+        sendFirstWrites(skewSeconds);
+        sendWrites(599 + delaySeconds, 599 + skewSeconds, 0);
+        assertWriteCounts(1);
     }
 
-    private static void assertAppliedOnce(long delayMillis) {
-        var scenario = new Scenario();
+    @Test
+    void appliesOnceIfOnlyTheConnectionShowsTheDelay() {
+        sendFirstWrites(-200);
+        sendWrites(699, 599, 80_000);
+        assertWriteCounts(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L34: behind a proxy, a resend by a host whose clock is ahead is identical to a reuse",
+            withExceptions = AssertionError.class)
+    void appliesOnceIfAProxyDelaysTheResendOfAnotherHost() {
+        sendFirstWrites(-100);
+        sendWrites(699, 599, 0);
+        assertWriteCounts(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-300, 300})
+    void appliesATokenAgainThatIsReusedAfterItsWindow(int skewSeconds) {
+        sendFirstWrites(skewSeconds);
+        sendWrites(650, 650 + skewSeconds, 0);
+        assertWriteCounts(2);
+        sendWrites(1_400, 1_249 + skewSeconds, 0);
+        assertWriteCounts(2);
+    }
+
+    @Test
+    void doesNotReportACommittedTokenAsInProgressIfItsLeaderDoesNotAnswer() {
+        Write write = scenario.createTransaction(scenario.createKey(COORDINATOR_SHARD));
+        scenario.commitWrite(SITE_A, write);
+        scenario.dropMessages(Scenario.REPLY);
+        assertThat(scenario.sendOnce(Scenario.SITE_B, write)).isEqualTo(new Result.Unknown());
+    }
+
+    private void sendFirstWrites(int skewSeconds) {
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("accounts"));
+        startNanos = scenario.scheduler.getNanos();
+        sendWrites(0, skewSeconds, 0);
+    }
+
+    private void sendWrites(int arrivalSeconds, int signedSeconds, int delayMillis) {
+        scenario.scheduler.runFor(startNanos + arrivalSeconds * SECOND - scenario.scheduler.getNanos());
+        api.resendContext = new ResendContext(START_SECONDS + signedSeconds, delayMillis, List.of());
+        api.invocationId = "call";
+        api.sendSuccessfulRequest("UpdateItem", UPDATE.formatted("plain"));
+        api.sendSuccessfulRequest(
+                "TransactWriteItems",
+                "{'ClientRequestToken':'token','TransactItems':[{'Update':" + UPDATE.formatted("transaction") + "}]}");
+    }
+
+    private void assertWriteCounts(int expectedCount) {
+        assertThat(List.of("plain", "transaction"))
+                .map(key -> api.sendRequest("GetItem", "{" + KEY.formatted(key) + "}")
+                        .at("/Item/n/N")
+                        .asInt())
+                .containsExactly(expectedCount, expectedCount);
+    }
+
+    private void assertAppliedOnce(long delayMillis) {
         String key = scenario.createKey(COORDINATOR_SHARD);
         Write write = scenario.createTransaction(key);
         scenario.commitWrite(SITE_A, write);

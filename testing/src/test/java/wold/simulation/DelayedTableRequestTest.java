@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scheduler.SECOND;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A request waits in a paused gateway while its table is deleted and created again. */
 class DelayedTableRequestTest {
@@ -17,7 +18,6 @@ class DelayedTableRequestTest {
     private final SimulatedApi api = new SimulatedApi(scenario.cluster);
 
     @Test
-    @ExpectedToFail(value = "L17: the request selects its table after the pause", withExceptions = AssertionError.class)
     void keepsNewerTableAfterThreeSecondPause() {
         assertNewerTableRemains(3);
     }
@@ -25,6 +25,35 @@ class DelayedTableRequestTest {
     @Test
     void keepsNewerTableAfterSevenSecondPause() {
         assertNewerTableRemains(7);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            DeleteTable | {'TableName':'orders'}
+            UpdateTable | {'TableName':'orders','ConflictMode':'PIPELINED'}
+            UpdateTimeToLive | {'TableName':'orders','TimeToLiveSpecification':{'Enabled':true,'AttributeName':'t'}}
+            """)
+    void changesARestoredTableOnlyAfterItsPublication(String operation, String body) {
+        String stagingName = "orders.restoring-0123456789abcdef";
+        sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition(stagingName));
+        long arrivalNanos = scenario.scheduler.getNanos();
+        sendSuccessfulRequest(
+                "PublishTables", "{'Tables':[{'TableName':'orders','StagingTableName':'" + stagingName + "'}]}");
+        var response = api.sendDelayedRequest(
+                operation, body, (scenario.scheduler.getNanos() - arrivalNanos) / Scheduler.MILLISECOND);
+        assertThat(response.toString()).contains("was not started");
+        assertThat(api.sendRequest("DescribeTable", TABLE)
+                        .requiredAt("/Table/SettingsVersion")
+                        .asInt())
+                .isZero();
+        sendSuccessfulRequest(operation, body);
+    }
+
+    @Test
+    void deletesANewTableDespiteTheLagOfAConnectionsStamp() {
+        sendSuccessfulRequest("CreateTable", DEFINITION);
+        assertThat(SimulatedApi.getErrorType(api.sendDelayedRequest("DeleteTable", TABLE, 300)))
+                .isEmpty();
     }
 
     private void assertNewerTableRemains(long pauseSeconds) {

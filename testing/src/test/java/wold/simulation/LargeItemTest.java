@@ -292,6 +292,24 @@ class LargeItemTest {
     }
 
     /** {@code peakBytes} is the highest charge of one node. */
+    @Test
+    void sendsNoCopyOfALargePrepareThatMayStillBeInTransit() {
+        var prepareCount = scenario.countMessages(Scenario.PREPARE);
+        scenario.cluster.network.addFilter(
+                (_, _, type, _) -> type == Scenario.PREPARE ? Scheduler.SECOND : SimulatedNetwork.MessageFilter.PASS);
+        List<Operation> operations =
+                List.of(createPut(listIds(SHARD_COUNT, SHARD_COUNT).get(Scenario.REMOTE_SHARD)));
+        var submitCount = scenario.countMessages(Scenario.CALL);
+        Digest token = createToken();
+        scenario.cluster.connectClient(
+                0,
+                selectSite(Scenario.SITE_B),
+                loop -> loop.getDatabase().writeTransaction(token, token, operations, _ -> {}));
+        scenario.scheduler.runFor(650 * Scheduler.MILLISECOND);
+        assertThat(List.of(submitCount.get(), prepareCount.get())).containsExactly(1, 1);
+        scenario.cluster.network.filters.clear();
+    }
+
     private record Burst(List<Class<?>> resultTypes, long peakBytes) {}
 
     private Burst runBurst(int callCount, BiConsumer<Database, Consumer<Result>> call) {

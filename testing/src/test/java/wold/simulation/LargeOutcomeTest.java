@@ -56,6 +56,27 @@ class LargeOutcomeTest {
     }
 
     @Test
+    void drainsAFullLedgerAlthoughNoLeaderServesForTenSeconds() {
+        sendWrite(
+                WriteAction.createPut(Items.encode(Map.of("pk", "large", "sk", "0", "t", "x".repeat(100_000)))), false);
+        for (int count = 0; count < 6; count++) {
+            sendWrite(createIncrement(ReturnValues.ALL_OLD), false);
+        }
+        assertThat(sendWrite(createIncrement(ReturnValues.ALL_OLD), false))
+                .isEqualTo(new Result.Refused(Refusal.OUTCOME_STORAGE));
+        for (int failoverCount = 0; failoverCount < 100; failoverCount++) {
+            SimulatedMachine leader = simulation.inspector.findLeader(0);
+            leader.killProcess(2 * Scheduler.SECOND);
+            simulation.scheduler.runFor(9 * Scheduler.SECOND);
+            simulation.scheduler.runUntil(
+                    10 * Scheduler.SECOND,
+                    () -> simulation.inspector.findLeader(0) != null,
+                    () -> "shard 0 has no leader");
+        }
+        assertThat(sendWrite(createIncrement(ReturnValues.ALL_OLD), false)).isInstanceOf(Result.Written.class);
+    }
+
+    @Test
     void reportsWriteWhoseSecondTransmissionAppliesAfterTheFirstWasThrottled() {
         gatewayFilter = Scenario.selectSite(Scenario.SITE_C);
         sendWrite(

@@ -111,7 +111,7 @@ class PublishedBugsTest {
     void appliesOnceWhenTheGatewayResendsAfterLostReplies() {
         Write plainWrite = scenario.createPlainWrite(remoteKey);
         scenario.dropMessages(Scenario.REPLY, Scenario.NOTICE);
-        assertThat(scenario.sendOnce(SITE_C, write)).isEqualTo(new Result.InProgress());
+        assertThat(scenario.sendOnce(SITE_C, write)).isEqualTo(new Result.Unknown());
         assertThat(scenario.sendOnce(SITE_C, plainWrite)).isEqualTo(new Result.Unknown());
         scenario.assertApplied(remoteKey, write, plainWrite);
     }

@@ -17,6 +17,7 @@ import wold.item.TableDefinition;
 import wold.node.NodeLoop;
 import wold.placement.catalog.Catalog;
 import wold.placement.map.AccessKey;
+import wold.transaction.protocol.ResendContext;
 
 /** Sends API requests to a simulated cluster. Their JSON has single quotes in place of double quotes. */
 final class SimulatedApi {
@@ -24,6 +25,7 @@ final class SimulatedApi {
     final Map<String, TableDefinition> staleTables = new HashMap<>();
 
     String invocationId;
+    ResendContext resendContext = ResendContext.UNSIGNED;
 
     private final SimulatedCluster cluster;
 
@@ -33,6 +35,20 @@ final class SimulatedApi {
 
     JsonNode sendRequest(String operation, String singleQuotedBody) {
         return sendDelayedRequest(operation, singleQuotedBody, 0);
+    }
+
+    JsonNode sendSuccessfulRequest(String operation, String singleQuotedBody) {
+        JsonNode response = sendRequest(operation, singleQuotedBody);
+        if (!getErrorType(response).isEmpty()) {
+            throw new IllegalStateException("operation=" + operation + " got response=" + response);
+        }
+        return response;
+    }
+
+    /** Returns the body of CreateTable for a table whose key is the string {@code k}. */
+    static String formatDefinition(String tableName) {
+        return "{'TableName':'" + tableName + "','KeySchema':[{'AttributeName':'k','KeyType':'HASH'}],"
+                + "'AttributeDefinitions':[{'AttributeName':'k','AttributeType':'S'}]}";
     }
 
     /** Executes a request that arrived at the gateway {@code delayMillis} ago. */
@@ -49,7 +65,7 @@ final class SimulatedApi {
                             .execute(
                                     "DynamoDB_20120810." + operation,
                                     key,
-                                    new Request(body, arrivalMillis, invocationId, callback));
+                                    new Request(body, arrivalMillis, invocationId, resendContext, callback));
                 }));
         return JsonMapper.shared().readTree(response.body());
     }
@@ -71,7 +87,12 @@ final class SimulatedApi {
                 });
     }
 
-    private record Request(byte[] getBody, long getArrivalMillis, String getInvocationId, Consumer<Response> callback)
+    private record Request(
+            byte[] getBody,
+            long getArrivalMillis,
+            String getInvocationId,
+            ResendContext getResendContext,
+            Consumer<Response> callback)
             implements ApiRequest {
         @Override
         public int getBodyLength() {

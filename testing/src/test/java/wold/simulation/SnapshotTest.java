@@ -19,6 +19,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wold.history.Condition;
 import wold.history.Mutation;
 import wold.item.Digest;
@@ -123,6 +125,58 @@ class SnapshotTest {
         scenario.commitWrite(SITE_B, scenario.createTransaction(cutKey));
         scenario.commitWrite(SITE_C, scenario.createTransaction(uncutKey));
         assertSnapshotHolds(first);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void excludesAnOverlappingWriteThatAReaderSawAfterAnExcludedOne(boolean readsBothShards) {
+        SimulatedMachine uncutLeader = scenario.getLeader(UNCUT_SHARD);
+        var lastShardRequestCount = new AtomicInteger();
+        List<Result> results = new ArrayList<>();
+        Write overlapping = scenario.createPlainWrite(uncutKey);
+        var answerNanos = new AtomicLong();
+        scenario.cluster.network.addFilter((sender, receiver, type, address) -> {
+            long nowNanos = scenario.scheduler.getNanos();
+            boolean isRequest = type == SnapshotHost.FIRST_MESSAGE_TYPE;
+            // The first request renews, and the second opens shard 0. The write learns late that this was still closed.
+            if (isRequest && sender.site == SITE_B && address == 0 && lastShardRequestCount.incrementAndGet() == 2) {
+                answerNanos.set(nowNanos + 800 * MILLISECOND);
+                scenario.startWrite(SITE_A, overlapping, results::add);
+                return 100 * MILLISECOND;
+            }
+            if (type == SnapshotHost.FIRST_MESSAGE_TYPE + 1 && receiver.equals(uncutLeader)) {
+                return Math.max(0, answerNanos.get() - nowNanos);
+            }
+            return isRequest && address == UNCUT_SHARD && answerNanos.get() > 0
+                    ? SimulatedNetwork.MessageFilter.DROP
+                    : SimulatedNetwork.MessageFilter.PASS;
+        });
+        scenario.cluster.faultPoints.armFault((_, name, _) -> name.equals("snapshot.afterCutAppended"), _ -> {});
+        scenario.cluster.connectClient(
+                0,
+                Scenario.selectSite(SITE_B),
+                loop -> startCall(
+                        loop, (snapshots, answer) -> snapshots.createSnapshot(TOKEN, LEASE_MILLIS, answer), _ -> {}));
+        scenario.waitUntil("a shard cuts its log", () -> !scenario.cluster.faultPoints.isArmed());
+        scenario.scheduler.runFor(20 * MILLISECOND);
+
+        scenario.commitWrite(SITE_A, scenario.createPlainWrite(cutKey));
+        assertThat(results).isEmpty();
+        assertThat(scenario.readItems(SITE_A, readsBothShards ? List.of(cutKey, uncutKey) : List.of(uncutKey), false))
+                .isInstanceOf(Result.Items.class);
+        List<Long> readWriteIds = scenario.client.getLastSeen(uncutKey).writeIds();
+        scenario.waitUntil("the overlapping write has an answer", () -> !results.isEmpty());
+
+        scenario.cluster.network.filters.clear();
+        assertThat(createSnapshot(TOKEN)).isEqualTo(new SnapshotResult.Created(1));
+        assertThat(readSnapshotWriteIds(cutKey)).containsExactly(first.request().id());
+        assertThat(readSnapshotWriteIds(uncutKey)).isSubsetOf(readWriteIds);
+    }
+
+    private List<Long> readSnapshotWriteIds(String key) {
+        return ItemModel.decodeItem(
+                        ((SnapshotResult.Page) readPartition(key)).items().getFirst())
+                .writeIds();
     }
 
     @Test

@@ -15,6 +15,7 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.json.JsonMapper;
 import wold.gateway.http.Response;
+import wold.transaction.protocol.ResendContext;
 
 /**
  * Logs an administrative request twice: before it runs, because the change can outlive a crash of this node, and with
@@ -85,6 +86,11 @@ final class AuditedRequest implements ApiRequest {
     @Override
     public int getBodyLength() {
         return request.getBodyLength();
+    }
+
+    @Override
+    public ResendContext getResendContext() {
+        return request.getResendContext();
     }
 
     @Override

@@ -13,6 +13,7 @@ import wold.gateway.http.Response;
 import wold.gateway.json.Json;
 import wold.gateway.json.JsonReader;
 import wold.item.KeySchema;
+import wold.item.RestorePoint;
 import wold.item.ValidationException;
 import wold.load.Refusal;
 import wold.transaction.protocol.Operation;
@@ -52,7 +53,11 @@ final class BatchWriteRequest implements Runnable {
     private @Nullable Result failure;
 
     /** The program has the only copy of a put's item. */
-    private record Entry(String tableName, KeySchema schema, Operation operation) {}
+    private record Entry(String tableName, KeySchema schema, Operation operation) {
+        RestorePoint getRestorePoint() {
+            return schema.getTable().history().restorePoint();
+        }
+    }
 
     private record ThrottledWrite(Entry entry, WriteId requestId, Result result) {}
 
@@ -110,12 +115,12 @@ final class BatchWriteRequest implements Runnable {
             if (capacityDetail.isRequested()) {
                 WritePrograms.requireOldItemSize(operation.program());
             }
-            sendWrite(entry, call.createRequestId(operation.key()));
+            sendWrite(entry, call.createRequestId(entry.getRestorePoint().getOriginalKey(operation.key())));
         }
     }
 
     private void sendWrite(Entry entry, @Nullable WriteId requestId) {
-        call.getDatabase().writeItem(requestId, entry.operation(), result -> {
+        call.getDatabase(List.of(entry.getRestorePoint())).writeItem(requestId, entry.operation(), result -> {
             if (requestId != null
                     && result instanceof Result.Refused refused
                     && refused.cause() == Result.Cause.CAPACITY

@@ -22,6 +22,8 @@ public final class Failures {
             "The change is stored, but a shard has not confirmed it. Repeat the request until it succeeds");
     static final Response TABLE_DELETED = ApiError.RESOURCE_NOT_FOUND.toResponse(
             "Requested resource not found: a table was deleted during the request");
+    static final Response NEWER_TABLE = ApiError.UNAVAILABLE.toResponse(
+            NOT_STARTED + "it may have arrived before the table of this name was created");
     static final Response UNKNOWN = ApiError.INTERNAL.toResponse(
             "The outcome of this request is unknown: no answer arrived before its deadline. It may or may not apply");
 
@@ -35,6 +37,8 @@ public final class Failures {
             ApiError.UNAVAILABLE.toResponse(NOT_STARTED + "it may have waited too long in a paused or starting node");
     private static final Response IN_PROGRESS = ApiError.TRANSACTION_IN_PROGRESS.toResponse(
             "The transaction with the given request token is already in progress. Send the same token again");
+    private static final Response PARTLY_REVERTED = ApiError.INTERNAL.toResponse(
+            "The transaction of this token committed, but some of its tables have since been restored from an earlier backup. Only the other tables have its writes");
     private static final Response MISMATCH = ApiError.PARAMETER_MISMATCH.toResponse(
             "The request uses the same client token or invocation id as a previous, but non-identical request");
 
@@ -60,6 +64,7 @@ public final class Failures {
                     case NO_MAJORITY -> NO_MAJORITY;
                     case TIMEOUT -> TIMEOUT;
                     case STALE, OLD_MAP -> STALE;
+                    case PARTLY_REVERTED -> PARTLY_REVERTED;
                     case TABLE_DELETED -> TABLE_DELETED;
                     case TOO_LARGE -> ApiError.VALIDATION.toResponse(RequestMemory.TRANSACTION_TOO_LARGE);
                 };

@@ -3,11 +3,14 @@ package wold.gateway.api;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.http.Response;
 import wold.gateway.json.JsonReader;
+import wold.gateway.json.Violations;
 import wold.item.ConflictMode;
+import wold.item.RestorePoint;
 import wold.item.TableDefinition;
 import wold.item.ValidationException;
 import wold.placement.map.MapStatus;
@@ -25,9 +28,11 @@ final class PublishTablesRequest implements Runnable {
             String name,
             boolean deletionProtected,
             @Nullable String timeToLiveAttribute,
-            ConflictMode conflictMode) {
+            ConflictMode conflictMode,
+            RestorePoint restorePoint) {
         TableDefinition applyTo(TableDefinition table) {
-            return table.withPublishedName(name).withSettings(deletionProtected, timeToLiveAttribute, conflictMode);
+            return table.withPublishedName(name, restorePoint)
+                    .withSettings(deletionProtected, timeToLiveAttribute, conflictMode);
         }
     }
 
@@ -39,7 +44,7 @@ final class PublishTablesRequest implements Runnable {
             if (!name.equals("Tables")) {
                 throw json.createUnsupportedError();
             }
-            publications = Parameters.readList(json, MAX_TABLE_COUNT, PublishTablesRequest::readPublication);
+            publications = Parameters.readList(json, MAX_TABLE_COUNT, this::readPublication);
         }
         for (Publication publication : Parameters.require(publications, "Tables")) {
             if (changeByStagingName.put(publication.stagingName(), publication::applyTo) != null) {
@@ -48,13 +53,15 @@ final class PublishTablesRequest implements Runnable {
         }
     }
 
-    private static Publication readPublication(JsonReader json) {
+    private Publication readPublication(JsonReader json) {
         json.beginObject();
         String stagingName = null;
         String tableName = null;
         boolean deletionProtected = false;
         String timeToLiveAttribute = null;
         ConflictMode conflictMode = ConflictMode.EXCLUSIVE;
+        UUID lineageId = null;
+        Integer epoch = null;
         for (String name; (name = json.nextMember()) != null; ) {
             switch (name) {
                 case "StagingTableName" -> stagingName = json.readString();
@@ -62,6 +69,8 @@ final class PublishTablesRequest implements Runnable {
                 case "DeletionProtectionEnabled" -> deletionProtected = json.readBoolean();
                 case "TimeToLiveAttributeName" -> timeToLiveAttribute = CreateTableRequest.readAttributeName(json);
                 case "ConflictMode" -> conflictMode = json.readEnum(ConflictMode.values());
+                case "LineageId" -> lineageId = parseLineageId(json.readString());
+                case "Epoch" -> epoch = json.readInt(1, Integer.MAX_VALUE);
                 default -> throw json.createUnsupportedError();
             }
         }
@@ -73,7 +82,23 @@ final class PublishTablesRequest implements Runnable {
                     "StagingTableName=%s must end with .restoring- and 16 hexadecimal digits, and TableName=%s must not"
                             .formatted(stagingName, tableName));
         }
-        return new Publication(stagingName, tableName, deletionProtected, timeToLiveAttribute, conflictMode);
+        RestorePoint restorePoint = RestorePoint.NONE;
+        if (lineageId != null
+                && lineageId.getMostSignificantBits()
+                        == call.getContext().catalog().getClusterId()) {
+            restorePoint =
+                    new RestorePoint((int) lineageId.getLeastSignificantBits(), Parameters.require(epoch, "Epoch"), 0);
+        }
+        return new Publication(
+                stagingName, tableName, deletionProtected, timeToLiveAttribute, conflictMode, restorePoint);
+    }
+
+    /** The halves of the id are those of a cluster and of a table. */
+    private static UUID parseLineageId(String text) {
+        if (!text.matches("[0-9a-f]{8}(-[0-9a-f]{4}){2}-0000-0000[0-7][0-9a-f]{7}")) {
+            throw Violations.createError("LineageId", text, "be the LineageId of a table description");
+        }
+        return UUID.fromString(text);
     }
 
     @Override

@@ -109,7 +109,7 @@ final class TableRequests {
 
     static Runnable prepareDelete(Call call) {
         String name = readTableName(call);
-        return () -> readTable(
+        return () -> readTableToChange(
                 call,
                 name,
                 table -> call.getCatalog().deleteTable(table, status -> {
@@ -130,19 +130,37 @@ final class TableRequests {
         call.refreshCatalog(() -> passCachedTable(call, name, onFound));
     }
 
+    /** A request can wait in a paused node while its client repeats it elsewhere, and then creates a table of that name. */
+    private static void readTableToChange(Call call, String name, Consumer<TableDefinition> onFound) {
+        readTable(call, name, table -> {
+            if (call.getArrivalMillis() < table.history().activationMillis()) {
+                call.sendResponse(Failures.NEWER_TABLE);
+            } else {
+                onFound.accept(table);
+            }
+        });
+    }
+
     /** Changes the table and passes its new definition to {@code onUpdated}, or responds with an error. */
     static void updateTable(
             Call call, String name, UnaryOperator<TableDefinition> change, Consumer<TableDefinition> onUpdated) {
-        readTable(
+        readTableToChange(
                 call,
                 name,
-                table -> call.getCatalog().updateTable(table, change, status -> {
+                table -> call.getCatalog().updateTable(table, current -> applyChange(current, change), status -> {
                     if (status == MapStatus.OK) {
                         passCachedTable(call, name, onUpdated);
                     } else {
                         respondWithFailure(call, status, name);
                     }
                 }));
+    }
+
+    private static TableDefinition applyChange(TableDefinition table, UnaryOperator<TableDefinition> change) {
+        TableDefinition changed = change.apply(table);
+        return changed.equals(table)
+                ? table
+                : changed.withHistory(table.history().withNextSettingsVersion());
     }
 
     static void passCachedTable(Call call, String name, Consumer<TableDefinition> onFound) {
@@ -171,7 +189,11 @@ final class TableRequests {
                     .writeNumberProperty("CreationDateTime", creationSeconds)
                     .writeStringProperty("TableId", tableId.toString())
                     .writeBooleanProperty("DeletionProtectionEnabled", table.deletionProtected())
-                    .writeStringProperty("ConflictMode", table.conflictMode().name());
+                    .writeStringProperty("ConflictMode", table.conflictMode().name())
+                    .writeNumberProperty("SettingsVersion", table.history().settingsVersion())
+                    .writeStringProperty(
+                            "LineageId",
+                            new UUID(call.getContext().catalog().getClusterId(), table.getOriginalId()).toString());
             writeKeys(json, table, "KeySchema", "KeyType", key -> key.equals(table.partitionKey()) ? "HASH" : "RANGE");
             writeKeys(
                     json,
@@ -183,7 +205,7 @@ final class TableRequests {
                 json.writeNumberProperty("ItemCount", size.itemCount())
                         .writeNumberProperty("TableSizeBytes", size.byteCount());
             }
-            if (table.restored()) {
+            if (table.history().restored()) {
                 json.writeObjectPropertyStart("RestoreSummary")
                         .writeNumberProperty("RestoreDateTime", creationSeconds)
                         .writeBooleanProperty("RestoreInProgress", false)

@@ -16,9 +16,11 @@ import wold.item.Digest;
 import wold.item.Items;
 import wold.item.KeySchema;
 import wold.item.KeySchemaException;
+import wold.item.RestorePoint;
 import wold.item.TableDefinition;
 import wold.item.ValidationException;
 import wold.placement.catalog.Catalog;
+import wold.placement.map.MapStatus;
 import wold.runtime.ByteWriter;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
@@ -31,12 +33,15 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
     private static final int MAX_PAYLOAD_BYTES = 4 << 20;
 
     private final Call call;
-    private final @Nullable Digest clientToken;
+    private @Nullable Digest clientToken;
     private final UnboundAction[] unboundActions;
     private final long[] keyLocators;
 
     /** One for each action, unless there is a {@link #rejection}. */
     private List<Operation> operations;
+
+    /** One for each operation that writes. */
+    private final List<RestorePoint> restorePoints = new ArrayList<>();
 
     private Digest payload;
     private boolean triedInheritedPayload;
@@ -130,8 +135,15 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
         }
     }
 
-    private void addOperation(int index, KeySchema schema, Operation operation) {
+    private void bindOperation(KeySchema schema, Operation operation) {
         operations.add(operation);
+        if (WritePrograms.isWrite(operation.program())) {
+            restorePoints.add(schema.getTable().history().restorePoint());
+        }
+    }
+
+    private void addOperation(int index, KeySchema schema, Operation operation) {
+        bindOperation(schema, operation);
         byte[] program = operation.program();
         byte[] keyAttributes = WritePrograms.hasAttributes(program) ? null : schema.decodeKey(operation.key());
         unboundActions[index] = new UnboundAction(schema.getTable().name(), program, keyAttributes);
@@ -143,11 +155,12 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
      */
     private Runnable rebindTables() {
         operations = new ArrayList<>(unboundActions.length);
+        restorePoints.clear();
         for (int index = 0; index < unboundActions.length; index++) {
             UnboundAction action = unboundActions[index];
             try {
                 KeySchema schema = call.getContext().tables().resolveTable(action.tableName());
-                operations.add(action.bindTo(schema));
+                bindOperation(schema, action.bindTo(schema));
                 keyLocators[index] = action.createKeyLocator(schema);
             } catch (ApiException | ValidationException e) {
                 recordRejection(index, e);
@@ -191,7 +204,7 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
             call.releaseInput(this::rebindTables);
             RandomGenerator random = call.getContext().loop().random();
             Digest token = clientToken == null ? new Digest(random.nextLong(), random.nextLong()) : clientToken;
-            call.getDatabase().writeTransaction(token, payload, operations, keyLocators, this);
+            call.getDatabase(restorePoints).writeTransaction(token, payload, operations, keyLocators, this);
         } else if (clientToken == null) {
             call.handleCatalogError(rejection.response());
         } else if (rejection.cancellation() != null && call.hasRefreshedCatalog()) {
@@ -263,7 +276,17 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
     /** The request is its own callback: after the wait, a lambda would be one more cache miss. */
     @Override
     public void accept(Result result) {
-        if (result instanceof Result.Committed) {
+        if (result instanceof Result.Committed && rejection != null && !call.hasRefreshedCatalog()) {
+            // A table that is missing here may just have been restored, without the writes of this commit.
+            Response error = rejection.response();
+            call.getContext().catalog().refresh(status -> {
+                if (status == MapStatus.OK) {
+                    call.handleCatalogError(error);
+                } else {
+                    respondToCommit();
+                }
+            });
+        } else if (result instanceof Result.Committed) {
             respondToCommit();
         } else if (result instanceof Result.Cancelled cancelled && !Call.isTableDeleted(result)) {
             call.sendResponse(Cancellations.describeTransaction(cancelled, listItems(cancelled.reasons())));
@@ -271,6 +294,11 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
             run();
         } else if (result instanceof Result.Absent && rejection != null) {
             call.handleCatalogError(rejection.response());
+        } else if (result instanceof Result.Absent && clientToken != null) {
+            // The reverted commit keeps its record, because a backup that has its writes may be restored next.
+            clientToken = call.getContext().digests().digestRevertedToken(clientToken);
+            run();
+
         } else if (result instanceof Result.Revoked) {
             call.sendResponse(Cancellations.describeRevoked(unboundActions.length));
         } else {

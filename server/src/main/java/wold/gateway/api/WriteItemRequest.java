@@ -1,5 +1,6 @@
 package wold.gateway.api;
 
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wold.expression.Dialect;
@@ -9,6 +10,7 @@ import wold.gateway.http.Response;
 import wold.gateway.json.Json;
 import wold.gateway.json.JsonReader;
 import wold.item.Items;
+import wold.item.RestorePoint;
 import wold.item.ScalarList;
 import wold.item.ValidationException;
 import wold.item.Value;
@@ -78,13 +80,14 @@ final class WriteItemRequest implements Runnable {
         if (body.capacityDetail().isRequested()) {
             WritePrograms.requireOldItemSize(operation.program());
         }
-        WriteId requestId = call.createRequestId(operation.key());
+        RestorePoint restorePoint = body.write().schema().getTable().history().restorePoint();
+        WriteId requestId = call.createRequestId(restorePoint.getOriginalKey(operation.key()));
         if (body.rejection() == null) {
-            call.getDatabase().writeItem(requestId, operation, this::handleResult);
+            call.getDatabase(List.of(restorePoint)).writeItem(requestId, operation, this::handleResult);
         } else if (requestId == null) {
             call.sendResponse(body.rejection());
         } else {
-            call.getDatabase().lookUpWrite(requestId, operation, this::handleResult);
+            call.getDatabase(List.of(restorePoint)).lookUpWrite(requestId, operation, this::handleResult);
         }
     }
 

@@ -31,6 +31,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final HttpServer server;
     private final Channel channel;
     private final ConnectionStamp stamp;
+    private final DelayEstimator delayEstimator;
     private @Nullable Protocol protocol;
     private boolean flushScheduled;
     private boolean flushesAfterWrite;
@@ -58,6 +59,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         this.server = server;
         this.channel = channel;
         this.stamp = stamp;
+        delayEstimator = new DelayEstimator(stamp.getMillis());
         progressNanos = server.getNanos();
     }
 
@@ -94,6 +96,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             isShutdownAnnounced = true;
             protocol.announceShutdown();
         }
+    }
+
+    DelayEstimator getDelayEstimator() {
+        return delayEstimator;
     }
 
     long getArrivalMillis() {

@@ -18,7 +18,7 @@ import wold.placement.map.AccessKey;
 
 /** Checks the SigV4 signature of {@code POST /} requests. One thread may use an instance. */
 public final class SignatureVerifier {
-    /** Half of the ledger's window, so that a delayed duplicate is never authentic after its token has expired. */
+    /** A signature is valid for up to twice this time, for which the ledger must keep an expired record. */
     private static final long MAX_SKEW_SECONDS = 300;
 
     private static final int MAX_CACHE_ENTRIES = 1024;
@@ -52,7 +52,7 @@ public final class SignatureVerifier {
 
     private record Credential(
             AsciiString prefix,
-            Verification.Verified success,
+            AccessKey accessKey,
             AsciiString day,
             SigningKey signingKey,
             AsciiString signedHeaders,
@@ -76,7 +76,7 @@ public final class SignatureVerifier {
         }
         Credential cached = lastCredential;
         if (cached != null) {
-            AccessKey accessKey = cached.success().accessKey();
+            AccessKey accessKey = cached.accessKey();
             if (accessKey.equals(accessKeys.apply(accessKey.id()))) {
                 return verifyRequest(cached, authorization, headers, body, length, wallMillis);
             }
@@ -109,7 +109,7 @@ public final class SignatureVerifier {
         }
         var credential = new Credential(
                 copyText(prefix),
-                new Verification.Verified(accessKey),
+                accessKey,
                 AsciiString.of(day),
                 new SigningKey(accessKey.secret(), day, region),
                 AsciiString.of(parts.group(3)),
@@ -145,7 +145,7 @@ public final class SignatureVerifier {
         byte[] expected = request.sign(credential.signedHeaders(), body, 0, length, timestamp, credential.signingKey());
         authorization.copy(authorization.length() - expected.length, actualSignature, 0, expected.length);
         return MessageDigest.isEqual(expected, actualSignature)
-                ? credential.success()
+                ? new Verification.Verified(credential.accessKey(), lastSecond)
                 : new Verification.Invalid("The request signature we calculated does not match the signature you "
                         + "provided. Check your secret access key and signing method.");
     }

@@ -4,8 +4,8 @@ import wold.placement.map.AccessKey;
 
 /** The result of checking a request's signature. */
 public sealed interface Verification {
-    /** The holder of {@code accessKey} signed the request recently. */
-    record Verified(AccessKey accessKey) implements Verification {}
+    /** The holder of {@code accessKey} signed the request recently, at {@code signedSeconds} of its own clock. */
+    record Verified(AccessKey accessKey, long signedSeconds) implements Verification {}
 
     /** The request has no {@code Authorization} header. */
     record Unsigned() implements Verification {}

@@ -15,6 +15,8 @@ public interface Catalog {
     /** Returns a view whose changes answer UNAUTHORIZED once the requester's key is revoked, and never apply once they are stale. */
     Catalog bindRequester(Requester requester);
 
+    long getClusterId();
+
     /** Returns the cached map's version. Every later call of a getter sees that version or a newer one. */
     long getVersion();
 

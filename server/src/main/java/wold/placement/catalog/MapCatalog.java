@@ -5,11 +5,13 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import wold.item.RestorePoint;
 import wold.item.TableDefinition;
 import wold.placement.map.AccessKey;
 import wold.placement.map.ClusterMap;
 import wold.placement.map.ControlContext;
 import wold.placement.map.MapCache;
+import wold.placement.map.MapChange;
 import wold.placement.map.MapChange.Outcome;
 import wold.placement.map.MapStatus;
 import wold.placement.map.MetadataClient;
@@ -20,6 +22,9 @@ import wold.transaction.client.Database;
 public final class MapCatalog implements Catalog {
     /** No table or key is added beyond this map size, so that nodes and moves always fit the 400 KiB item. */
     private static final int MAX_MAP_BYTES = 256 << 10;
+
+    /** Exceeds the lag of a running node's arrival stamps: their interval, and the delay of cluster time between sites. */
+    private static final long ACTIVATION_DELAY_MILLIS = 400;
 
     private final MapCache cache;
     private final MetadataClient metadata;
@@ -45,6 +50,11 @@ public final class MapCatalog implements Catalog {
     @Override
     public Catalog bindRequester(Requester boundRequester) {
         return new MapCatalog(context, database, metadata, dropper, boundRequester);
+    }
+
+    @Override
+    public long getClusterId() {
+        return cache.getMap().clusterId();
     }
 
     @Override
@@ -91,12 +101,13 @@ public final class MapCatalog implements Catalog {
 
     @Override
     public void createTable(TableDefinition definition, Consumer<MapStatus> callback) {
-        metadata.updateMap(
-                requester,
+        activateTables(
                 map -> map.tables().containsKey(definition.name())
                         ? new Outcome(map, MapStatus.ALREADY_EXISTS)
                         : Outcome.acceptIfSmallerThan(
-                                MAX_MAP_BYTES, map, map.withTable(definition.withState(map.nextTableId(), false))),
+                                MAX_MAP_BYTES,
+                                map,
+                                map.withTable(stampActivation(definition.withState(map.nextTableId(), false), map))),
                 callback);
     }
 
@@ -111,6 +122,7 @@ public final class MapCatalog implements Catalog {
                         return new Outcome(map, MapStatus.NOT_FOUND);
                     }
                     TableDefinition changed = change.apply(table);
+
                     // Only a new attribute name grows the map, and a full map must still allow clearing the protection.
                     return table.timeToLiveAttribute() == null && changed.timeToLiveAttribute() != null
                             ? Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withTable(changed))
@@ -135,10 +147,39 @@ public final class MapCatalog implements Catalog {
     @Override
     public void publishTables(
             Map<String, UnaryOperator<TableDefinition>> changeByStagingName, Consumer<MapStatus> callback) {
-        metadata.updateMap(requester, map -> renameTables(map, changeByStagingName), callback);
+        activateTables(map -> renameTables(map, changeByStagingName), callback);
     }
 
-    private static Outcome renameTables(ClusterMap map, Map<String, UnaryOperator<TableDefinition>> changeByName) {
+    /** A request whose stamp precedes a table's activation cannot change it, so the answer waits until stamps have advanced. */
+    private void activateTables(MapChange change, Consumer<MapStatus> callback) {
+        long[] activationMillis = {0};
+        metadata.updateMap(
+                requester,
+                map -> {
+                    activationMillis[0] = database.getClusterMillis();
+                    return change.applyTo(map);
+                },
+                status -> {
+                    long delayMillis = activationMillis[0] + ACTIVATION_DELAY_MILLIS - database.getClusterMillis();
+                    if (requester != null && status == MapStatus.OK && delayMillis > 0) {
+                        context.timers().scheduleTask(delayMillis, () -> callback.accept(status));
+                    } else {
+                        callback.accept(status);
+                    }
+                });
+    }
+
+    private TableDefinition stampActivation(TableDefinition table, ClusterMap map) {
+        return table.withHistory(table.history().withActivation(database.getClusterMillis(), map.nextTableId()));
+    }
+
+    /** A cluster that was founded again with the same id assigns the table ids of its earlier backups again. */
+    private static boolean isOriginalIdFree(ClusterMap map, TableDefinition table) {
+        return table.getOriginalId() < map.nextTableId()
+                && map.tables().values().stream().noneMatch(other -> other.getOriginalId() == table.getOriginalId());
+    }
+
+    private Outcome renameTables(ClusterMap map, Map<String, UnaryOperator<TableDefinition>> changeByName) {
         ClusterMap changed = map;
         for (var entry : changeByName.entrySet()) {
             TableDefinition table = map.tables().get(entry.getKey());
@@ -149,7 +190,11 @@ public final class MapCatalog implements Catalog {
             if (changed.tables().containsKey(renamed.name())) {
                 return new Outcome(map, MapStatus.ALREADY_EXISTS);
             }
-            changed = changed.withoutTable(table.name()).withTable(renamed);
+            changed = changed.withoutTable(table.name());
+            if (!isOriginalIdFree(changed, renamed)) {
+                renamed = renamed.withPublishedName(renamed.name(), RestorePoint.NONE);
+            }
+            changed = changed.withTable(stampActivation(renamed, map));
         }
         return Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, changed);
     }

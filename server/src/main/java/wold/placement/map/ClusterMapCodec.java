@@ -12,8 +12,10 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import wold.item.ConflictMode;
+import wold.item.RestorePoint;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
+import wold.item.TableHistory;
 import wold.routing.LeaderPlacement;
 import wold.routing.Member;
 import wold.routing.Move;
@@ -32,6 +34,7 @@ public final class ClusterMapCodec {
     private static final int DELETING_FLAG = 1;
     private static final int PIPELINED_FLAG = 2;
     private static final int RESTORED_FLAG = 4;
+    private static final int HISTORY_FLAG = 8;
 
     // The flags of an access key. Format 1 has a boolean here, which equals DATA_RIGHTS_FLAG.
     private static final int DATA_RIGHTS_FLAG = 1;
@@ -204,9 +207,13 @@ public final class ClusterMapCodec {
         if (table.timeToLiveAttribute() != null) {
             writeString(writer, table.timeToLiveAttribute());
         }
-        writer.writeByte((table.deleting() ? DELETING_FLAG : 0)
-                | (table.restored() ? RESTORED_FLAG : 0)
+        TableHistory history = table.history();
+        writer.writeByte(HISTORY_FLAG
+                | (table.deleting() ? DELETING_FLAG : 0)
+                | (history.restored() ? RESTORED_FLAG : 0)
                 | (table.conflictMode() == ConflictMode.PIPELINED ? PIPELINED_FLAG : 0));
+        writer.writeVarint(history.activationMillis()).writeVarint(history.settingsVersion());
+        history.restorePoint().writeTo(writer);
     }
 
     private static TableDefinition readTable(ByteReader reader) {
@@ -228,7 +235,13 @@ public final class ClusterMapCodec {
                 timeToLiveAttribute,
                 (flags & DELETING_FLAG) != 0,
                 (flags & PIPELINED_FLAG) != 0 ? ConflictMode.PIPELINED : ConflictMode.EXCLUSIVE,
-                (flags & RESTORED_FLAG) != 0);
+                (flags & HISTORY_FLAG) == 0
+                        ? TableHistory.EMPTY
+                        : new TableHistory(
+                                reader.readVarlong(),
+                                reader.readVarint(),
+                                (flags & RESTORED_FLAG) != 0,
+                                RestorePoint.readFrom(reader)));
     }
 
     private static void writeKeyAttribute(ByteWriter writer, KeyAttribute attribute) {

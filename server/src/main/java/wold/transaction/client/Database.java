@@ -8,6 +8,7 @@ import wold.item.Digest;
 import wold.runtime.KeyRange;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.ResendContext;
 import wold.transaction.protocol.Result;
 import wold.transaction.protocol.WriteId;
 
@@ -29,13 +30,19 @@ public interface Database {
      */
     Database bindMapVersion(LongSupplier mapVersion);
 
+    /** Returns a view whose requests are a client's, instead of {@link ResendContext#UNSIGNED}. */
+    Database bindResendContext(ResendContext resendContext);
+
+    long getClusterMillis();
+
     /** Runs {@code resend}, which repeats refused requests, on this loop after about {@code delayMillis}. */
     void scheduleResend(int delayMillis, Runnable resend);
 
     /**
      * Commits operations on distinct keys atomically, at most once for {@code token}. Answers Committed, Cancelled,
-     * Revoked, Mismatch or InProgress. Without operations it only looks the token up, and can answer Absent. A Cancelled
+     * Revoked, Mismatch, InProgress or Unknown. Without operations it only looks the token up, and can answer Absent. A Cancelled
      * with the reason TABLE_DELETED is no outcome: the token can still commit with the keys of a newer table.
+     * If a restore has reverted all writes of the token's commit, it answers Absent, and if only some of them, Refused.
      *
      * @param payload identifies the client's actions, and must not depend on the ids or schemas of their tables
      * @param keyLocators one for each operation, which a cancellation keeps in that operation's reason; or none

@@ -57,6 +57,8 @@ public final class RequestRouter {
         boolean outstanding;
         /** Whether a transmission before the last one may have been appended. */
         boolean mayHaveStarted;
+        /** Whether a leader has reported an attempt without an outcome for the token. */
+        boolean hasUndecidedAttempt;
 
         @Nullable
         Result noticeResult;
@@ -178,6 +180,7 @@ public final class RequestRouter {
             // An earlier transmission of this request is running or may yet arrive, so this is not its answer.
             // A leader that has refused the request gets it again only after the resend interval.
             pending.outstanding &= result instanceof Result.Refused;
+            pending.hasUndecidedAttempt |= result instanceof Result.InProgress;
         } else {
             completeRequest(pending, result, position);
         }
@@ -185,6 +188,9 @@ public final class RequestRouter {
 
     public void handleRetry(int senderId, Message.Retry retry) {
         PendingRequest pending = findRequest(retry.requestId());
+        if (pending != null && retry.mayHaveStarted()) {
+            pending.hasUndecidedAttempt = true;
+        }
         if (pending == null || !pending.outstanding || retry.sendCount() != pending.sendCount) {
             return;
         }
@@ -435,7 +441,11 @@ public final class RequestRouter {
         if (!isWrite(pending.request) || !(pending.outstanding || pending.mayHaveStarted)) {
             return new Result.Refused(router.canReachMajority() ? Result.Cause.TIMEOUT : Result.Cause.NO_MAJORITY);
         }
-        return pending.request instanceof Request.Submit || pending.request instanceof Request.Revoke
+        // The outcome of a token can be minutes old, and its replay lost. That cannot happen with a leader on this
+        // node.
+        boolean isUndecided =
+                pending.hasUndecidedAttempt || (pending.outstanding && pending.targetId == services.context.nodeId());
+        return isUndecided && (pending.request instanceof Request.Submit || pending.request instanceof Request.Revoke)
                 ? new Result.InProgress()
                 : new Result.Unknown();
     }

@@ -12,6 +12,7 @@ import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Request;
+import wold.transaction.protocol.ResendContext;
 import wold.transaction.protocol.Result;
 import wold.transaction.protocol.WriteId;
 
@@ -23,27 +24,43 @@ public final class RoutedDatabase implements Database {
     private final RequestRouter requests;
     private final LongSupplier arrivalMillis;
     private final LongSupplier mapVersion;
+    private final ResendContext resendContext;
 
     public RoutedDatabase(LoopServices services, RequestRouter requests) {
-        this(services, requests, services::getClusterMillis, () -> Caller.NO_MAP_VERSION);
+        this(services, requests, services::getClusterMillis, () -> Caller.NO_MAP_VERSION, ResendContext.UNSIGNED);
     }
 
     private RoutedDatabase(
-            LoopServices services, RequestRouter requests, LongSupplier arrivalMillis, LongSupplier mapVersion) {
+            LoopServices services,
+            RequestRouter requests,
+            LongSupplier arrivalMillis,
+            LongSupplier mapVersion,
+            ResendContext resendContext) {
         this.services = services;
         this.requests = requests;
         this.arrivalMillis = arrivalMillis;
         this.mapVersion = mapVersion;
+        this.resendContext = resendContext;
     }
 
     @Override
     public Database bindArrival(long boundMillis) {
-        return new RoutedDatabase(services, requests, () -> boundMillis, mapVersion);
+        return new RoutedDatabase(services, requests, () -> boundMillis, mapVersion, resendContext);
     }
 
     @Override
     public Database bindMapVersion(LongSupplier boundVersion) {
-        return new RoutedDatabase(services, requests, arrivalMillis, boundVersion);
+        return new RoutedDatabase(services, requests, arrivalMillis, boundVersion, resendContext);
+    }
+
+    @Override
+    public Database bindResendContext(ResendContext boundContext) {
+        return new RoutedDatabase(services, requests, arrivalMillis, mapVersion, boundContext);
+    }
+
+    @Override
+    public long getClusterMillis() {
+        return services.getClusterMillis();
     }
 
     @Override
@@ -57,26 +74,38 @@ public final class RoutedDatabase implements Database {
 
         sendRequest(
                 getTokenShard(token),
-                new Request.Submit(token, payload, operations, keyLocators, List.of(), requests.getRoundTripMillis()),
+                new Request.Submit(
+                        token,
+                        payload,
+                        operations,
+                        keyLocators,
+                        List.of(),
+                        requests.getRoundTripMillis(),
+                        resendContext),
                 callback);
     }
 
     @Override
     public void rejectTransaction(Digest token, Digest payload, List<Reason> reasons, Consumer<Result> callback) {
         sendRequest(
-                getTokenShard(token), new Request.Submit(token, payload, List.of(), new long[0], reasons, 0), callback);
+                getTokenShard(token),
+                new Request.Submit(token, payload, List.of(), new long[0], reasons, 0, resendContext),
+                callback);
     }
 
     @Override
     public void lookUpWrite(WriteId requestId, Operation operation, Consumer<Result> callback) {
-        sendRequest(getKeyShard(operation.key()), new Request.Write(requestId, operation, 0, true), callback);
+        sendRequest(
+                getKeyShard(operation.key()),
+                new Request.Write(requestId, operation, 0, true, resendContext),
+                callback);
     }
 
     @Override
     public void writeItem(@Nullable WriteId requestId, Operation operation, Consumer<Result> callback) {
         sendRequest(
                 getKeyShard(operation.key()),
-                new Request.Write(requestId, operation, requests.getRoundTripMillis(), false),
+                new Request.Write(requestId, operation, requests.getRoundTripMillis(), false, resendContext),
                 callback);
     }
 
@@ -101,12 +130,12 @@ public final class RoutedDatabase implements Database {
 
     @Override
     public void describeTransaction(Digest token, Consumer<Result> callback) {
-        sendRequest(getTokenShard(token), new Request.Describe(token), callback);
+        sendRequest(getTokenShard(token), new Request.Describe(token, resendContext), callback);
     }
 
     @Override
     public void cancelTransaction(Digest token, Consumer<Result> callback) {
-        sendRequest(getTokenShard(token), new Request.Revoke(token), callback);
+        sendRequest(getTokenShard(token), new Request.Revoke(token, resendContext), callback);
     }
 
     @Override

@@ -116,7 +116,12 @@ public final class Coordinator {
         if (abandonedAttempt != null) {
             forgetAbandonedAttempt(leader, submit.token());
         }
-        var begin = new Command.Begin(submit.token(), submit.payload(), operationShards, submit.keyLocators());
+        var begin = new Command.Begin(
+                submit.token(),
+                submit.payload(),
+                operationShards,
+                submit.keyLocators(),
+                submit.resendContext().createOrigin(leader.snapshot.getLastCutEpoch()));
         Attempt attempt = addAttempt(leader, leader.getPosition(leader.appendCommand(begin, true)), begin);
         attempt.operations = operations;
         attempt.setReservedBytes(services.memory, operations.getByteCount());

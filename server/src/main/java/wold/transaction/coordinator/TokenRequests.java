@@ -15,6 +15,7 @@ import wold.transaction.protocol.Outcome;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Request;
+import wold.transaction.protocol.ResendContext;
 import wold.transaction.protocol.Result;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.replica.TailTokens;
@@ -45,7 +46,7 @@ public final class TokenRequests {
             }
             return;
         }
-        LedgerEntry entry = tokens.findEntry(leader, submit.token());
+        LedgerEntry entry = tokens.findEntry(leader, submit.token(), submit.resendContext());
         if (entry == null) {
             startAttempt(leader, caller, submit, null);
             return;
@@ -55,45 +56,54 @@ public final class TokenRequests {
             tokens.replyFromEntry(leader, caller, submit.token(), new Result.Mismatch());
             return;
         }
+        long revertedCount = submit.resendContext().countRevertedWrites(entry.origin());
         if (outcome instanceof Outcome.Abandoned(Position abandonedAttempt)) {
             startAttempt(leader, caller, submit, abandonedAttempt);
+        } else if (revertedCount > 0) {
+            boolean isWhollyReverted =
+                    revertedCount == submit.resendContext().restorePoints().size();
+            leader.sendReply(
+                    caller, isWhollyReverted ? new Result.Absent() : new Result.Refused(Result.Cause.PARTLY_REVERTED));
         } else {
             tokens.replayEntry(leader, caller, submit.token(), entry);
         }
     }
 
-    public void handleDescribe(ShardLeader leader, Caller caller, Digest token) {
-        if (!answerIfKnown(leader, caller, token)) {
+    public void handleDescribe(ShardLeader leader, Caller caller, Request.Describe describe) {
+        if (!answerIfKnown(leader, caller, describe.token(), describe.resendContext())) {
             leader.replyAfterConfirmation(caller, new Result.Absent());
         }
     }
 
     /** Any answer that says the token cannot apply holds for a whole retention period from this request. */
-    public void handleRevoke(ShardLeader leader, Caller caller, Digest token) {
+    public void handleRevoke(ShardLeader leader, Caller caller, Request.Revoke revoke) {
+        Digest token = revoke.token();
+        ResendContext context = revoke.resendContext();
         Attempt attempt = coordinator.findAttempt(leader, token);
         if (attempt != null && !attempt.isAbandoned()) {
             if (attempt.outcome instanceof Outcome.Final(Result.Cancelled cancelled)) {
-                recordCancellation(leader, caller, token, attempt.getPayload(), cancelled);
+                recordCancellation(leader, caller, token, attempt.getPayload(), cancelled, context);
             } else {
                 coordinator.addCaller(attempt, caller);
             }
             return;
         }
-        LedgerEntry entry = tokens.findEntry(leader, token);
+        LedgerEntry entry = tokens.findEntry(leader, token, context);
         Outcome outcome = entry == null ? null : decodeInlineOutcome(entry);
         if (entry == null || outcome instanceof Outcome.Abandoned) {
-            recordCancellation(leader, caller, token, TailTokens.NO_PAYLOAD, new Result.Revoked());
+            recordCancellation(leader, caller, token, TailTokens.NO_PAYLOAD, new Result.Revoked(), context);
         } else if (outcome == null) {
-            renewSpilledCancellation(leader, caller, token, entry);
+            renewSpilledCancellation(leader, caller, token, entry, context);
         } else if (outcome instanceof Outcome.Final(Result result) && !outcome.isCommitted()) {
-            recordCancellation(leader, caller, token, entry.payload(), result);
+            recordCancellation(leader, caller, token, entry.payload(), result, context);
         } else {
             tokens.replayEntry(leader, caller, token, entry);
         }
     }
 
     /** A commit is never spilled. */
-    private void renewSpilledCancellation(ShardLeader leader, Caller caller, Digest token, LedgerEntry entry) {
+    private void renewSpilledCancellation(
+            ShardLeader leader, Caller caller, Digest token, LedgerEntry entry, ResendContext context) {
         Refusal refusal = services.policy.checkSpilledOutcome(
                 entry.outcomeLength(), services.ledgerPages.getSpilledBytes(), services.settings.maxLedgerBytes());
         if (refusal != null) {
@@ -101,8 +111,8 @@ public final class TokenRequests {
             return;
         }
         tokens.readSpilledResult(leader, caller, token, entry, result -> {
-            if (leader.isServing() && entry.equals(tokens.findEntry(leader, token))) {
-                recordCancellation(leader, caller, token, entry.payload(), result);
+            if (leader.isServing() && entry.equals(tokens.findEntry(leader, token, context))) {
+                recordCancellation(leader, caller, token, entry.payload(), result, context);
             } else {
                 // The term ended, or the entry expired or was replaced, during the read.
                 leader.requestRetry(caller, false);
@@ -111,14 +121,15 @@ public final class TokenRequests {
     }
 
     /** Appends a new record even if the ledger has {@code result}, because the old record may be about to expire. */
-    private void recordCancellation(ShardLeader leader, Caller caller, Digest token, Digest payload, Result result) {
+    private void recordCancellation(
+            ShardLeader leader, Caller caller, Digest token, Digest payload, Result result, ResendContext context) {
         Result refusal = services.admission.findRefusal(caller, leader.lacksQuorumSpace());
         if (refusal != null) {
             leader.sendReply(caller, refusal);
             return;
         }
         coordinator.forgetAbandonedAttempt(leader, token);
-        tokens.appendResult(leader, token, payload, result, ItemChange.NO_CHANGES);
+        tokens.appendResult(leader, token, payload, result, ItemChange.NO_CHANGES, context.createOrigin(0));
         tokens.replyFromEntry(leader, caller, token, result);
     }
 
@@ -134,13 +145,13 @@ public final class TokenRequests {
     }
 
     /** Returns false if the token has neither an outcome nor a running attempt. */
-    private boolean answerIfKnown(ShardLeader leader, Caller caller, Digest token) {
+    private boolean answerIfKnown(ShardLeader leader, Caller caller, Digest token, ResendContext context) {
         Attempt attempt = coordinator.findAttempt(leader, token);
         if (attempt != null && !attempt.isAbandoned()) {
             coordinator.addCaller(attempt, caller);
             return true;
         }
-        LedgerEntry entry = tokens.findEntry(leader, token);
+        LedgerEntry entry = tokens.findEntry(leader, token, context);
         if (entry != null && !(decodeInlineOutcome(entry) instanceof Outcome.Abandoned)) {
             tokens.replayEntry(leader, caller, token, entry);
             return true;
@@ -152,7 +163,12 @@ public final class TokenRequests {
             ShardLeader leader, Caller caller, Request.Submit submit, @Nullable Position abandonedAttempt) {
         if (!submit.rejection().isEmpty()) {
             recordCancellation(
-                    leader, caller, submit.token(), submit.payload(), new Result.Cancelled(submit.rejection(), -1));
+                    leader,
+                    caller,
+                    submit.token(),
+                    submit.payload(),
+                    new Result.Cancelled(submit.rejection(), -1),
+                    submit.resendContext());
             return;
         }
         if (submit.operations().isEmpty()) {

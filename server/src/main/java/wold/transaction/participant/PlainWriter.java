@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import wold.expression.WriteEvaluator;
 import wold.expression.WritePrograms;
 import wold.item.Digest;
+import wold.item.RestorePoint;
 import wold.ledger.LedgerEntry;
 import wold.load.AdmissionQueue;
 import wold.load.Refusal;
@@ -66,17 +67,18 @@ public final class PlainWriter {
     private void evaluateWrite(ShardLeader leader, Caller caller, Request.Write write) {
         Operation operation = write.operation();
         WriteId id = write.requestId();
-        Digest payload = id == null ? TailTokens.NO_PAYLOAD : computePayload(operation);
+        Digest payload = id == null ? TailTokens.NO_PAYLOAD : computePayload(write);
         Digest freeKey = null;
         if (id != null) {
             for (Digest key : id.listLedgerKeys(payload).reversed()) {
-                LedgerEntry entry = tokens.findEntry(leader, key);
+                LedgerEntry entry = tokens.findEntry(leader, key, write.resendContext());
                 if (entry == null) {
                     freeKey = key;
-                } else if (id.matchesEntry(payload, entry.payload())) {
+                } else if (id.matchesEntry(payload, entry.payload())
+                        && write.resendContext().countRevertedWrites(entry.origin()) == 0) {
                     if (id.isOvertakenBy(payload, entry.payload())) {
                         Digest claimKey = WriteId.getClaimKey(key, payload);
-                        LedgerEntry claim = tokens.findEntry(leader, claimKey);
+                        LedgerEntry claim = tokens.findEntry(leader, claimKey, write.resendContext());
                         if (claim == null) {
                             claimRetry(leader, caller, write, claimKey, id.addNonce(payload));
                             return;
@@ -152,7 +154,13 @@ public final class PlainWriter {
     /** A call has one first attempt. The claim records which one a retry overtook, so that any other is a new call. */
     private void claimRetry(ShardLeader leader, Caller caller, Request.Write write, Digest claimKey, Digest payload) {
         if (canAppend(leader, caller)) {
-            tokens.appendResult(leader, claimKey, payload, new Result.Written(null, null), ItemChange.NO_CHANGES);
+            tokens.appendResult(
+                    leader,
+                    claimKey,
+                    payload,
+                    new Result.Written(null, null),
+                    ItemChange.NO_CHANGES,
+                    write.resendContext().createOrigin(0));
             leader.awaitCommit(() -> resumeWrite(leader, caller, write));
         }
     }
@@ -229,7 +237,13 @@ public final class PlainWriter {
                 change == null ? ItemChange.NO_CHANGES : ItemChange.encodeAll(List.of(change), services.scratch);
         long index = ledgerKey == null
                 ? leader.appendCommand(new Command.Write(changes), true)
-                : tokens.appendResult(leader, ledgerKey, payload, result, changes);
+                : tokens.appendResult(
+                        leader,
+                        ledgerKey,
+                        payload,
+                        result,
+                        changes,
+                        write.resendContext().createOrigin(change == null ? 0 : leader.snapshot.getLastCutEpoch()));
         if (change != null && change.isWrite()) {
             items.addWrite(leader, effect, index);
         }
@@ -253,8 +267,13 @@ public final class PlainWriter {
                 : new Result.Written(null, attributes, writeUnits);
     }
 
-    private Digest computePayload(Operation operation) {
-        var digested = new Operation(operation.key(), WritePrograms.clearUndigestedFlags(operation.program()));
+    private Digest computePayload(Request.Write write) {
+        Operation operation = write.operation();
+        List<RestorePoint> restorePoints = write.resendContext().restorePoints();
+        byte[] key = restorePoints.isEmpty()
+                ? operation.key()
+                : restorePoints.getFirst().getOriginalKey(operation.key());
+        var digested = new Operation(key, WritePrograms.clearUndigestedFlags(operation.program()));
         return Operation.computeDigest(List.of(digested), services.scratch);
     }
 

@@ -72,9 +72,14 @@ public final class Vote extends Mark {
         return installedAtOnce && !leader.isCommitted(index);
     }
 
-    /** Returns whether a coordinator can know of this vote. Until then, its attempt has not taken effect. */
+    /**
+     * Returns whether a coordinator can know of this vote. Until then, its attempt has not taken effect. A vote that
+     * precedes a snapshot's cut counts too, because its attempt may be in the snapshot, and so precede every later read.
+     */
     public boolean isDisclosed() {
-        return reportedTentative || leader.isCommitted(index);
+        return reportedTentative
+                || leader.isCommitted(index)
+                || (leader.hasOpenSnapshot && leader.getEpoch(index) == 0);
     }
 
     /** Returns whether it may be of the token of {@code prepare}, from an attempt that lost its Begin or was abandoned. */

@@ -2,6 +2,7 @@ package wold.transaction.protocol;
 
 import java.util.List;
 import wold.item.Digest;
+import wold.ledger.RecordOrigin;
 
 /**
  * A log entry. The leader has evaluated it against its tail state, so replicas apply it without any check, and it
@@ -9,7 +10,8 @@ import wold.item.Digest;
  */
 public sealed interface Command {
     /** Starts an attempt whose operations, in request order, belong to {@code operationShards}. */
-    record Begin(Digest token, Digest payload, int[] operationShards, long[] keyLocators) implements Command {}
+    record Begin(Digest token, Digest payload, int[] operationShards, long[] keyLocators, RecordOrigin origin)
+            implements Command {}
 
     /** {@code outcome} is an encoded {@link Outcome}; a commit has the term and index of each vote, in participant order. */
     record Decision(long beginIndex, long clockMillis, byte[] outcome, byte[] voteIds, int epoch) implements Command {}
@@ -29,7 +31,8 @@ public sealed interface Command {
     record Write(byte[] changes) implements Command {}
 
     /** A ledger entry without an attempt, for a plain write with a request id or a revoked token. */
-    record RecordOutcome(Digest token, Digest payload, long clockMillis, byte[] outcome, byte[] changes)
+    record RecordOutcome(
+            Digest token, Digest payload, long clockMillis, byte[] outcome, byte[] changes, RecordOrigin origin)
             implements Command {}
 
     record Fence(int coordinatorShard, long term) implements Command {}

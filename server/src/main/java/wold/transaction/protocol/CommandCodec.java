@@ -4,6 +4,7 @@ import static wold.transaction.protocol.FieldCodec.readDigest;
 import static wold.transaction.protocol.FieldCodec.writeDigest;
 
 import java.util.List;
+import wold.ledger.RecordOrigin;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 
@@ -40,9 +41,8 @@ public final class CommandCodec {
                 for (int shard : begin.operationShards()) {
                     writer.writeVarint(shard);
                 }
-                if (begin.keyLocators().length > 0) {
-                    FieldCodec.writeKeyLocators(writer, begin.keyLocators());
-                }
+                FieldCodec.writeKeyLocators(writer, begin.keyLocators());
+                writer.writeLong(begin.origin().word());
             }
             case Command.Decision decision -> {
                 writeType(writer, Type.DECISION)
@@ -71,7 +71,8 @@ public final class CommandCodec {
                 writeDigest(writer, entry.payload());
                 writer.writeVarint(entry.clockMillis())
                         .writeBytes(entry.outcome())
-                        .writeBytes(entry.changes());
+                        .writeBytes(entry.changes())
+                        .writeLong(entry.origin().word());
             }
             case Command.Fence fence ->
                 writeType(writer, Type.FENCE)
@@ -103,7 +104,8 @@ public final class CommandCodec {
                 readDigest(body),
                 readDigest(body),
                 readShards(body),
-                body.hasRemaining() ? FieldCodec.readKeyLocators(body) : new long[0]);
+                body.hasRemaining() ? FieldCodec.readKeyLocators(body) : new long[0],
+                readOrigin(body));
     }
 
     public static Command.Decision readDecision(ByteReader body) {
@@ -138,7 +140,16 @@ public final class CommandCodec {
 
     public static Command.RecordOutcome readRecordOutcome(ByteReader body) {
         return new Command.RecordOutcome(
-                readDigest(body), readDigest(body), body.readVarlong(), body.readBytes(), body.readBytes());
+                readDigest(body),
+                readDigest(body),
+                body.readVarlong(),
+                body.readBytes(),
+                body.readBytes(),
+                readOrigin(body));
+    }
+
+    private static RecordOrigin readOrigin(ByteReader body) {
+        return body.hasRemaining() ? new RecordOrigin(body.readLong()) : RecordOrigin.UNKNOWN;
     }
 
     public static Command.Fence readFence(ByteReader body) {

@@ -22,15 +22,21 @@ public sealed interface Request {
             List<Operation> operations,
             long[] keyLocators,
             List<Reason> rejection,
-            int roundTripMillis)
+            int roundTripMillis,
+            ResendContext resendContext)
             implements Request {}
 
-    record Describe(Digest token) implements Request {}
+    record Describe(Digest token, ResendContext resendContext) implements Request {}
 
-    record Revoke(Digest token) implements Request {}
+    record Revoke(Digest token, ResendContext resendContext) implements Request {}
 
     /** With {@code isLookup}, a write without an outcome is answered with Absent and not evaluated. */
-    record Write(@Nullable WriteId requestId, Operation operation, int roundTripMillis, boolean isLookup)
+    record Write(
+            @Nullable WriteId requestId,
+            Operation operation,
+            int roundTripMillis,
+            boolean isLookup,
+            ResendContext resendContext)
             implements Request {}
 
     record DropTable(int tableId) implements Request {}

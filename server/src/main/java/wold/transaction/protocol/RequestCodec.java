@@ -39,9 +39,16 @@ final class RequestCodec {
                 FieldCodec.writeKeyLocators(writer, submit.keyLocators());
                 FieldCodec.writeReasons(writer, submit.rejection());
                 writer.writeVarint(submit.roundTripMillis());
+                submit.resendContext().writeTo(writer);
             }
-            case Request.Describe describe -> writeDigest(writeType(writer, Type.DESCRIBE), describe.token());
-            case Request.Revoke revoke -> writeDigest(writeType(writer, Type.REVOKE), revoke.token());
+            case Request.Describe describe -> {
+                writeDigest(writeType(writer, Type.DESCRIBE), describe.token());
+                describe.resendContext().writeTo(writer);
+            }
+            case Request.Revoke revoke -> {
+                writeDigest(writeType(writer, Type.REVOKE), revoke.token());
+                revoke.resendContext().writeTo(writer);
+            }
             case Request.Write write -> {
                 writeType(writer, Type.WRITE).writeBoolean(write.requestId() != null);
                 if (write.requestId() != null) {
@@ -50,6 +57,7 @@ final class RequestCodec {
                 }
                 FieldCodec.writeOperation(writer, write.operation());
                 writer.writeVarint(write.roundTripMillis()).writeBoolean(write.isLookup());
+                write.resendContext().writeTo(writer);
             }
             case Request.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
             case Request.FenceMap fence -> writeType(writer, Type.FENCE_MAP).writeVarint(fence.minMapVersion());
@@ -85,15 +93,17 @@ final class RequestCodec {
                         OperationList.readFrom(reader),
                         FieldCodec.readKeyLocators(reader),
                         FieldCodec.readReasons(reader),
-                        reader.readVarint());
-            case DESCRIBE -> new Request.Describe(readDigest(reader));
-            case REVOKE -> new Request.Revoke(readDigest(reader));
+                        reader.readVarint(),
+                        ResendContext.readFrom(reader));
+            case DESCRIBE -> new Request.Describe(readDigest(reader), ResendContext.readFrom(reader));
+            case REVOKE -> new Request.Revoke(readDigest(reader), ResendContext.readFrom(reader));
             case WRITE ->
                 new Request.Write(
                         reader.readBoolean() ? new WriteId(readDigest(reader), reader.readInt()) : null,
                         FieldCodec.readOperation(reader),
                         reader.readVarint(),
-                        reader.readBoolean());
+                        reader.readBoolean(),
+                        ResendContext.readFrom(reader));
             case DROP_TABLE -> new Request.DropTable(reader.readVarint());
             case FENCE_MAP -> new Request.FenceMap(reader.readVarlong());
             case READ -> new Request.Read(readSelection(reader));

@@ -48,7 +48,7 @@ public final class ShardReader {
 
     private static final int MAX_ACTIVE_LARGE_SCANS = 2;
     /** The heap size of the callbacks of a waiting read. */
-    private static final int WAITING_READ_BYTES = 256;
+    public static final int WAITING_READ_BYTES = 256;
 
     /** {@code onEvaluation} runs at each moment that the read may turn out to be evaluated at. */
     private record Read(
@@ -76,7 +76,7 @@ public final class ShardReader {
         memoryQueue = new ReadMemoryQueue(services);
     }
 
-    static int getWaitingBytes(Request.Selection selection) {
+    public static int getWaitingBytes(Request.Selection selection) {
         return WAITING_READ_BYTES + PayloadSizes.getSelectionBytes(selection);
     }
 

@@ -43,7 +43,12 @@ public final class LeaderSnapshot {
     }
 
     public int getEpoch(long index) {
-        return isCut() && index > state.phaseIndex() ? state.epoch() : 0;
+        return (isCut() || state.phase() == Phase.RELEASED) && index > state.phaseIndex() ? state.epoch() : 0;
+    }
+
+    /** Returns the epoch through which all snapshots lack the next entry. */
+    public int getLastCutEpoch() {
+        return state.phase().hasReached(Phase.CUT) ? state.epoch() : state.epoch() - 1;
     }
 
     /**

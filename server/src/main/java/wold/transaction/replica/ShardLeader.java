@@ -83,9 +83,9 @@ public final class ShardLeader extends LeaderLog {
                 + (isSweepScheduled ? 1 : 0);
     }
 
-    /** Returns the epoch of the open snapshot if the entry at {@code index} follows its cut, and otherwise 0. */
+    /** Returns the epoch of the latest snapshot if the entry at {@code index} follows its cut, and otherwise 0. */
     public int getEpoch(long index) {
-        return hasOpenSnapshot ? snapshot.getEpoch(index) : 0;
+        return snapshot.getEpoch(index);
     }
 
     public void addAttempt(Attempt attempt) {

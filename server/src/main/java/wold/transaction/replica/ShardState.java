@@ -175,7 +175,7 @@ public final class ShardState {
             case RECORD_OUTCOME -> {
                 Command.RecordOutcome entry = CommandCodec.readRecordOutcome(command);
                 ledger.advanceClock(entry.clockMillis());
-                ledger.addRecord(entry.token(), entry.payload(), entry.outcome());
+                ledger.addRecord(entry.token(), entry.payload(), entry.outcome(), entry.origin());
                 ItemChange.installAll(new ByteReader(entry.changes()), store, droppedTableIds);
             }
             case FENCE -> {
@@ -269,9 +269,15 @@ public final class ShardState {
                     "the Decision at index=%d refers to beginIndex=%d with tag=%d", index, decision.beginIndex(), tag);
         }
         entries.updateEntry(index, 0);
-        ByteReader begin = entries.openBody();
+        Command.Begin begin = CommandCodec.readBegin(entries.openBody());
+        boolean isCommit = decision.voteIds().length > 0;
+        int epoch = isCommit ? Math.max(begin.origin().getEpoch(), decision.epoch()) : 0;
         ledger.advanceClock(decision.clockMillis());
-        ledger.addRecord(FieldCodec.readDigest(begin), FieldCodec.readDigest(begin), decision.outcome());
+        ledger.addRecord(
+                begin.token(),
+                begin.payload(),
+                decision.outcome(),
+                begin.origin().withEpoch(epoch));
     }
 
     private void applyResolve(Command.Resolve resolve) {

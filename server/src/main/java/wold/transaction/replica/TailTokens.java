@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.ledger.LedgerEntry;
+import wold.ledger.RecordOrigin;
 import wold.ledger.TokenLedger;
 import wold.load.AdmissionPolicy;
 import wold.load.Refusal;
@@ -15,6 +16,7 @@ import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Outcome;
+import wold.transaction.protocol.ResendContext;
 import wold.transaction.protocol.Result;
 
 /** The ledgers of a loop's leaders in their tail state: the applied records, under those that are not yet applied. */
@@ -31,6 +33,7 @@ public final class TailTokens {
 
     private final TimerWheel timers;
     private final AdmissionPolicy policy;
+    private final long retentionMillis;
     private final Map<ShardToken, UnappliedRecord> unappliedByToken = new HashMap<>();
     private final Map<Caller, Integer> loadingBytesByCaller = new HashMap<>();
     private int loadingBytes;
@@ -38,20 +41,28 @@ public final class TailTokens {
     public TailTokens(LoopServices services) {
         timers = services.timers;
         policy = services.policy;
+        retentionMillis = services.settings.tokenRetentionMillis();
     }
 
-    public @Nullable LedgerEntry findEntry(ShardLeader leader, Digest token) {
+    /** Returns an expired entry only to a request that may have been sent before the expiry. */
+    public @Nullable LedgerEntry findEntry(ShardLeader leader, Digest token, ResendContext context) {
         UnappliedRecord unapplied = findUnapplied(leader, token);
-        return unapplied != null ? unapplied.entry : leader.ledger.findEntry(token);
+        LedgerEntry entry = unapplied != null ? unapplied.entry : leader.ledger.findEntry(token);
+        boolean isValid = entry != null
+                && (leader.ledger.getClockMillis() - context.delayMillis() < entry.expiryMillis()
+                        || entry.origin().mayBeWithinWindow(context.signedSeconds(), retentionMillis));
+        return isValid ? entry : null;
     }
 
     /** Appends a final result, together with the encoded item changes that it reports, and returns the index. */
-    public long appendResult(ShardLeader leader, Digest token, Digest payload, Result result, byte[] changes) {
+    public long appendResult(
+            ShardLeader leader, Digest token, Digest payload, Result result, byte[] changes, RecordOrigin origin) {
         byte[] outcome = new Outcome.Final(result).encode();
         long index = leader.appendCommand(
-                new Command.RecordOutcome(token, payload, leader.getClockMillis(), outcome, changes), true);
+                new Command.RecordOutcome(token, payload, leader.getClockMillis(), outcome, changes, origin), true);
         var key = new ShardToken(leader.shard, token);
-        var unapplied = new UnappliedRecord(leader, index, new LedgerEntry(payload, outcome, outcome.length));
+        var unapplied = new UnappliedRecord(
+                leader, index, new LedgerEntry(payload, outcome, outcome.length, origin, Long.MAX_VALUE));
         unappliedByToken.put(key, unapplied);
         timers.repeatUntil(LeaderLog.CLEANUP_MILLIS, () -> {
             boolean finished = !leader.isServing() || leader.isApplied(index);

@@ -12,7 +12,7 @@ import wold.transaction.replica.ShardLeader;
  * Gives a snapshot one instant, although the shards cut their logs at different times: the commit of OPEN in {@link
  * #LAST_OPENED_SHARD}. No shard cuts before it, so every write outside the snapshot is confirmed after it. A write that
  * reaches an open shard without a cut waits here for the answer whether that instant has passed, so every write that
- * starts after it is outside.
+ * starts after it is outside. Reads wait too, so that none follows the instant and misses a write of the snapshot.
  */
 public final class CutBarrier {
     static final int LAST_OPENED_SHARD = 0;

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import wold.item.Digest;
+import wold.item.RestorePoint;
+import wold.ledger.RecordOrigin;
 import wold.load.Refusal;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
@@ -28,22 +30,26 @@ class CodecTest {
     private static final Request.Keys KEYS = new Request.Keys(List.of(KEY), true);
     private static final Request.Range RANGE = new Request.Range(new KeyRange(KEY, VALUE), true, 5, 6, false);
 
+    private static final ResendContext CONTEXT =
+            new ResendContext(1L << 31, 45_000, List.of(RestorePoint.NONE, new RestorePoint(2, 3, 9)));
+
     private static final List<Message> MESSAGES = List.of(
             createCall(new Request.Submit(
-                    TOKEN, PAYLOAD, List.of(OPERATION, OPERATION), new long[] {0, 1L << 35}, List.of(), 43)),
+                    TOKEN, PAYLOAD, List.of(OPERATION, OPERATION), new long[] {0, 1L << 35}, List.of(), 43, CONTEXT)),
             createCall(new Request.Submit(
                     TOKEN,
                     PAYLOAD,
                     List.of(),
                     new long[0],
                     List.of(Reason.NONE, Reason.createInvalid("key").withKeyLocator(1 << 18)),
-                    0)),
-            createCall(new Request.Describe(TOKEN)),
-            createCall(new Request.Revoke(TOKEN)),
-            createCall(new Request.Write(new WriteId(TOKEN, -7), OPERATION, 43, true)),
-            createCall(new Request.Write(null, OPERATION, 0, true)),
-            createCall(new Request.Write(new WriteId(TOKEN, -7), OPERATION, 43, false)),
-            createCall(new Request.Write(null, OPERATION, 0, false)),
+                    0,
+                    ResendContext.UNSIGNED)),
+            createCall(new Request.Describe(TOKEN, CONTEXT)),
+            createCall(new Request.Revoke(TOKEN, CONTEXT)),
+            createCall(new Request.Write(new WriteId(TOKEN, -7), OPERATION, 43, true, CONTEXT)),
+            createCall(new Request.Write(null, OPERATION, 0, true, CONTEXT)),
+            createCall(new Request.Write(new WriteId(TOKEN, -7), OPERATION, 43, false, CONTEXT)),
+            createCall(new Request.Write(null, OPERATION, 0, false, CONTEXT)),
             createCall(new Request.DropTable(4)),
             createCall(new Request.FenceMap(1L << 40)),
             createCall(new Request.Read(KEYS)),
@@ -163,8 +169,8 @@ class CodecTest {
     @Test
     void decodesEveryCommandToWhatWasStored() {
         List<Command> commands = List.of(
-                new Command.Begin(TOKEN, PAYLOAD, new int[] {1023, 0, 1023}, new long[0]),
-                new Command.Begin(TOKEN, PAYLOAD, new int[] {1, 2}, new long[] {0, 1L << 35}),
+                new Command.Begin(TOKEN, PAYLOAD, new int[] {1023, 0, 1023}, new long[0], RecordOrigin.UNKNOWN),
+                new Command.Begin(TOKEN, PAYLOAD, new int[] {1, 2}, new long[] {0, 1L << 35}, CONTEXT.createOrigin(4)),
                 new Command.Decision(4, 5, VALUE, KEY, 0),
                 new Command.Decision(4, 5, VALUE, KEY, 7),
                 new Command.End(new long[] {4, 300}),
@@ -172,7 +178,7 @@ class CodecTest {
                 new Command.Vote(ATTEMPT, REASONS, VALUE),
                 new Command.Resolve(9, Command.Resolution.RELEASED, true),
                 new Command.Write(VALUE),
-                new Command.RecordOutcome(TOKEN, PAYLOAD, 5, VALUE, KEY),
+                new Command.RecordOutcome(TOKEN, PAYLOAD, 5, VALUE, KEY, CONTEXT.createOrigin(4)),
                 new Command.Fence(3, 4),
                 new Command.AdvanceClock(5),
                 new Command.SetClockOffset(1L << 36),

@@ -9,6 +9,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -20,6 +21,7 @@ import java.util.StringJoiner;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -128,6 +130,49 @@ class BackupValidityTest extends BackupTestBase {
                                     proxy.clusterFile, directory.resolve("backup"))
                             .requireFailure())
                     .contains("time to live of table expiring changed");
+        }
+    }
+
+    @Test
+    void failsIfASettingChangesAndChangesBackAroundTheSnapshot() throws IOException {
+        createTable("toggled");
+        var changeCount = new AtomicInteger();
+        try (var proxy = new InterceptingProxy(client, directory, (operation, _) -> {
+            boolean isCreation = operation.equals("CreateSnapshot");
+            if (isCreation ? changeCount.compareAndSet(0, 1) : changeCount.compareAndSet(1, 2)) {
+                sendRequest("UpdateTable", Map.of("TableName", "toggled", "DeletionProtectionEnabled", isCreation));
+            }
+            return Optional.empty();
+        })) {
+            assertThat(runCommand(
+                                    "backup --cluster %s --output %s --table toggled",
+                                    proxy.clusterFile, directory.resolve("backup"))
+                            .requireFailure())
+                    .contains("a setting of table toggled changed");
+        }
+    }
+
+    @Test
+    void renewsTheLeaseWhileItsDescriptionIsUnanswered() throws IOException {
+        var creationAndRenewal = new CountDownLatch(2);
+        var isRenewedFirst = new AtomicBoolean();
+        try (var proxy = new InterceptingProxy(client, directory, (operation, _) -> {
+                    if (operation.equals("CreateSnapshot")) {
+                        creationAndRenewal.countDown();
+                    } else if (operation.equals("DescribeSnapshot")) {
+                        for (int pollCount = 0; pollCount < 300 && creationAndRenewal.getCount() > 0; pollCount++) {
+                            Throttle.sleepFor(Duration.ofMillis(100));
+                        }
+                        isRenewedFirst.set(creationAndRenewal.getCount() == 0);
+                    }
+                    return Optional.empty();
+                });
+                var proxyClient = new AdminClient(ClusterFile.read(proxy.clusterFile));
+                var _ = SnapshotLease.createSnapshot(
+                        new ClusterClient(proxyClient), "undescribed", 6, new PrintWriter(new StringWriter()))) {
+            assertThat(isRenewedFirst).isTrue();
+        } finally {
+            client.callCluster("ReleaseSnapshot", Map.of("ClientRequestToken", "undescribed"));
         }
     }
 

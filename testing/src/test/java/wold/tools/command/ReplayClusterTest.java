@@ -106,6 +106,16 @@ class ReplayClusterTest {
     }
 
     @Test
+    void appliesEqualCallsWithoutInvocationIdOnceEach() {
+        String update = ADD.formatted("separate", 1);
+        sendRequest("UpdateItem", update);
+        sendRequest("UpdateItem", update);
+        signingMillis += 1_000;
+        assertThat(sendRequest("UpdateItem", update).at("/Attributes/n/N").asInt())
+                .isEqualTo(3);
+    }
+
+    @Test
     void replaysCapacityOfTheItemThatWasDeleted() {
         sendRequest(
                 "PutItem", "{'TableName':'counters','Item':{'id':{'S':'large'},'v':{'S':'" + "x".repeat(3000) + "'}}}");
@@ -231,18 +241,24 @@ class ReplayClusterTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "L8: the id of a plain write depends on its table's id, which a restore changes",
-            withExceptions = AssertionError.class)
     void appliesAPlainWriteOnceAcrossARestoreWithoutTheTokenWait(@TempDir Path backupDirectory) {
         createTable("restored", "id");
         String update = ADD.formatted("a", 1).replace("counters", "restored");
         sendRequest("UpdateItem", update, "amz-sdk-invocation-id", "restored").required("Attributes");
         runClusterCommand("backup", "--output=" + backupDirectory, "--table=restored");
+        String laterAction =
+                "{'Update':" + update.replace("'a'", "'b'").replace(",'ReturnValues':'UPDATED_NEW'", "") + "}";
+        assertThat(sendTransaction("reverted", laterAction)).isEqualTo("{}");
         sendRequest("DeleteTable", "{'TableName':'restored'}").required("TableDescription");
         runClusterCommand("restore", "--input=" + backupDirectory, "--skip-token-wait");
         JsonNode replay = sendRequest("UpdateItem", update, "amz-sdk-invocation-id", "restored");
         assertThat(replay.requiredAt("/Attributes/n/N").asString()).isEqualTo("1");
+        assertThat(sendTransaction("reverted", laterAction)).isEqualTo("{}");
+        assertThat(sendRequest("GetItem", "{'TableName':'restored','Key':{'id':{'S':'b'}}}")
+                        .at("/Item/n/N")
+                        .asInt(0))
+                .as("a write from after the snapshot")
+                .isOne();
     }
 
     private static void runClusterCommand(String... arguments) {

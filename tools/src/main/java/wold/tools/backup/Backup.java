@@ -153,6 +153,11 @@ final class Backup {
                 throw new CommandException("the time to live of table " + table.name()
                         + " changed while the snapshot was being created; start again");
             }
+            if (!Objects.equals(
+                    table.settingsVersion(), earlier == null ? Integer.valueOf(0) : earlier.settingsVersion())) {
+                throw new CommandException("a setting of table " + table.name()
+                        + " changed while the snapshot was being created; start again");
+            }
         }
     }
 

@@ -88,7 +88,10 @@ final class Restore {
         var publications = targets.stream()
                 .map(target -> target.export()
                         .schema()
-                        .createPublication(target.state().getStagingTable().name(), target.name()))
+                        .createPublication(
+                                target.state().getStagingTable().name(),
+                                target.name(),
+                                target.export().epoch()))
                 .toList();
         AdminClient.Response response =
                 cluster.sendRequest("PublishTables", Map.of("Tables", publications), cluster.getNodes());

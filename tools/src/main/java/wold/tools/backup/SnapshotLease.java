@@ -37,17 +37,13 @@ final class SnapshotLease implements AutoCloseable {
                         cluster,
                         token,
                         response.requireSuccess().parseBody().path("Epoch").asInt());
+                lease.scheduleRenewals(leaseSeconds, request, log);
                 // The worker that created the snapshot may have chosen a shorter lease.
-                long intervalMillis = 1000L
-                        * Math.clamp(
-                                describeSnapshot(cluster, token)
-                                        .path("LeaseSeconds")
-                                        .asInt(),
-                                1,
-                                leaseSeconds)
-                        / RENEWALS_PER_LEASE;
-                var _ = lease.timer.scheduleWithFixedDelay(
-                        () -> lease.renewLease(request, log), intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+                int actualSeconds =
+                        describeSnapshot(cluster, token).path("LeaseSeconds").asInt();
+                if (actualSeconds < leaseSeconds) {
+                    lease.scheduleRenewals(Math.max(1, actualSeconds), request, log);
+                }
                 return lease;
             }
             if (waitedSeconds == 0) {
@@ -74,6 +70,12 @@ final class SnapshotLease implements AutoCloseable {
 
     void releaseShard(int shard) {
         cluster.callOperation("ReleaseSnapshot", Map.of("ClientRequestToken", token, "Shard", shard));
+    }
+
+    private void scheduleRenewals(int leaseSeconds, Map<String, Object> request, PrintWriter log) {
+        long intervalMillis = 1000L * leaseSeconds / RENEWALS_PER_LEASE;
+        var _ = timer.scheduleWithFixedDelay(
+                () -> renewLease(request, log), intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
     }
 
     /** A failure is only logged: if the lease ends, the next read fails. */

@@ -14,11 +14,12 @@ import tools.jackson.databind.JsonNode;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.tools.cluster.CommandException;
 
-/** One table of a backup, or a DynamoDB export. {@code directory} holds its manifests and {@code data/}. */
+/** One table of a backup, or a DynamoDB export. {@code directory} holds its manifests and {@code data/}, and {@code epoch} is that of a backup's snapshot, or 0. */
 record TableExport(
         TableSchema schema,
         Path directory,
         List<DataFile> files,
+        int epoch,
         @Nullable Instant dynamoDbExportTime) {
     private static final int MAX_SEARCH_DEPTH = 8;
 
@@ -57,7 +58,11 @@ record TableExport(
         BackupManifest manifest = JsonFiles.readValue(backup.getManifestFile(), BackupManifest.class);
         return manifest.tables().stream()
                 .map(table -> new TableExport(
-                        table.schema(), backup.getExportDirectory(table.schema().name()), table.files(), null))
+                        table.schema(),
+                        backup.getExportDirectory(table.schema().name()),
+                        table.files(),
+                        manifest.epoch(),
+                        null))
                 .toList();
     }
 
@@ -106,6 +111,7 @@ record TableExport(
                 TableSchema.createWithKeys(tableName, keys),
                 summaryFile.resolveSibling(".").normalize(),
                 files,
+                0,
                 summary.exportTime());
     }
 }

@@ -1,5 +1,6 @@
 package wold.tools.backup;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
@@ -18,18 +19,27 @@ import wold.item.TableDefinition.KeyAttribute;
  *
  * @param keys the partition key, and the sort key if there is one
  * @param creationTime distinguishes the table from others that had its name
+ * @param lineageId identifies the table, and those restored from it, in its cluster; absent in a backup of release 0.2.0
+ * @param settingsVersion the number of changes of the settings; absent in a backup of release 0.2.0
  */
 record TableSchema(
         String name,
         List<KeyAttribute> keys,
         String creationTime,
-        @JsonSetter(nulls = Nulls.SET) @Nullable String conflictMode,
-        @JsonSetter(nulls = Nulls.SET) @Nullable String timeToLiveAttribute,
-        boolean deletionProtected) {
+
+        @JsonProperty(required = true) @JsonSetter(nulls = Nulls.SET) @Nullable
+        String conflictMode,
+
+        @JsonProperty(required = true) @JsonSetter(nulls = Nulls.SET) @Nullable
+        String timeToLiveAttribute,
+
+        @JsonProperty(required = true) boolean deletionProtected,
+        @JsonSetter(nulls = Nulls.SET) @Nullable String lineageId,
+        @JsonSetter(nulls = Nulls.SET) @Nullable Integer settingsVersion) {
     private static final String NOT_FOUND = "ResourceNotFoundException";
 
     static TableSchema createWithKeys(String name, List<KeyAttribute> keys) {
-        return new TableSchema(name, keys, "", null, null, false);
+        return new TableSchema(name, keys, "", null, null, false, null, null);
     }
 
     /** Returns nothing if the table is absent or being deleted. */
@@ -51,7 +61,9 @@ record TableSchema(
                                 timeToLive
                                         .at("/TimeToLiveDescription/AttributeName")
                                         .stringValue(null),
-                                table.path("DeletionProtectionEnabled").asBoolean())));
+                                table.path("DeletionProtectionEnabled").asBoolean(),
+                                table.path("LineageId").stringValue(null),
+                                table.path("SettingsVersion").asInt(0))));
     }
 
     static List<String> listTableNames(ClusterClient cluster) {
@@ -89,8 +101,8 @@ record TableSchema(
                 "ResourceInUseException");
     }
 
-    /** Returns the element of a PublishTables request that gives a staging table these settings. */
-    Map<String, Object> createPublication(String stagingName, String targetName) {
+    /** Returns the element of a PublishTables request that gives a staging table these settings. {@code epoch} is that of the backup. */
+    Map<String, Object> createPublication(String stagingName, String targetName, int epoch) {
         Map<String, Object> publication = new HashMap<>(Map.of(
                 "StagingTableName",
                 stagingName,
@@ -103,6 +115,9 @@ record TableSchema(
         }
         if (timeToLiveAttribute != null) {
             publication.put("TimeToLiveAttributeName", timeToLiveAttribute);
+        }
+        if (lineageId != null && targetName.equals(name)) {
+            publication.putAll(Map.of("LineageId", lineageId, "Epoch", epoch));
         }
         return publication;
     }
