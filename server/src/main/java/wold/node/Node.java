@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -14,10 +15,12 @@ import wold.load.AdmissionLevel;
 import wold.placement.map.ClusterMap;
 import wold.placement.map.MapCache;
 import wold.placement.map.MapFiles;
+import wold.placement.map.MapStatus;
 import wold.raft.ReplicaStatus;
 import wold.raft.ResetOrder;
 import wold.raft.ResetResult;
 import wold.raft.RollbackDetector;
+import wold.runtime.Clock;
 import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
 import wold.storage.NodeStorage;
@@ -34,6 +37,8 @@ public final class Node implements AutoCloseable {
     private final Transport transport;
     private final NodeStorage storage;
     private final MapCache cache;
+    private final Clock clock;
+    private final long startNanos;
     private final AtomicIntegerArray leaderIdByShard;
     private final List<NodeLoop> loops = new ArrayList<>();
 
@@ -56,6 +61,8 @@ public final class Node implements AutoCloseable {
         var memory = new RequestMemory(settings.transaction().maxRequestBytes());
         var watermarks = new Watermarks(identity.shardCount() + 1);
         LoopContext firstLoop = environment.loops().getFirst();
+        clock = firstLoop.clock();
+        startNanos = clock.getNanos();
         var rollbackDetector =
                 new RollbackDetector(firstLoop.clock(), firstLoop.random().nextLong());
         var admissionLevel = new AdmissionLevel(environment.loops().size());
@@ -101,23 +108,47 @@ public final class Node implements AutoCloseable {
         collectStatus(new ArrayList<>(), new ArrayList<>(), callback);
     }
 
+    /** Any thread may call it. */
+    public long getUptimeMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(clock.getNanos() - startNanos);
+    }
+
     /**
-     * Passes each order to its shard's loop; see {@code RaftHost#resetShard}. Any thread may call it. The result has an
-     * entry for each order, whose key is the shard.
-     *
-     * @throws IllegalArgumentException if an order names a shard that does not exist
+     * Passes each order to its shard's loop; see {@code RaftHost#resetShard}. Orders of data shards are pending until the
+     * metadata group has confirmed the requester's key. Any thread may call it. The result has an entry for each order, whose
+     * key is the shard, or fails with an {@link IllegalArgumentException} if an order is invalid.
      */
-    public CompletableFuture<List<Map.Entry<Integer, ResetResult>>> resetShards(List<ResetOrder> orders) {
+    public CompletableFuture<List<Map.Entry<Integer, ResetResult>>> resetShards(
+            List<ResetOrder> orders, ShardReset reset) {
         for (ResetOrder order : orders) {
             if (order.shard() > identity.shardCount()) {
-                throw new IllegalArgumentException(
-                        "shard=" + order.shard() + " exceeds shardCount=" + identity.shardCount());
+                return CompletableFuture.failedFuture(new IllegalArgumentException(
+                        "shard=" + order.shard() + " exceeds shardCount=" + identity.shardCount()));
             }
         }
-        return queryLoops(loop -> orders.stream()
-                        .filter(order -> loop.ownsShard(order.shard()))
-                        .map(order -> Map.entry(order.shard(), loop.getRaft().resetShard(order)))
-                        .toList())
+        var refresh = new CompletableFuture<MapStatus>();
+        if (orders.stream().allMatch(order -> order.shard() == identity.shardCount())) {
+            refresh.complete(MapStatus.OK);
+        } else {
+            NodeLoop loop = loops.getFirst();
+            loop.getContext().executor().execute(() -> loop.getCatalog().refresh(refresh::complete));
+        }
+        return refresh.thenCompose(status -> {
+                    ClusterMap map = getMap();
+                    boolean hasMap = status == MapStatus.OK
+                            && map.version() >= reset.mapReset().minVersion();
+                    if (hasMap) {
+                        reset.checkNodes(orders, map);
+                    }
+                    return queryLoops(loop -> orders.stream()
+                            .filter(order -> loop.ownsShard(order.shard()))
+                            .map(order -> Map.entry(
+                                    order.shard(),
+                                    hasMap && getMap().version() == map.version()
+                                            ? reset.applyOrder(loop.getRaft(), order, map)
+                                            : ResetResult.PENDING))
+                            .toList());
+                })
                 .thenApply(results -> results.stream().flatMap(List::stream).toList());
     }
 

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import wold.raft.ReplicaStatus.WaitReason;
+import wold.routing.Member;
 import wold.routing.NodeEntry;
 import wold.routing.Topology;
 
@@ -11,14 +12,15 @@ import wold.routing.Topology;
  * What one node contributes to a {@link ResetPlan}; the response of {@code DescribeReplicas}.
  *
  * @param votersByShard the desired voters in the node's cluster map
- * @param holderIds the nodes of that map that can hold replicas
+ * @param holders the nodes of that map that can hold replicas
  * @param removedIds the nodes that have left the cluster
  */
 public record ReplicaInventory(
         int nodeId,
+        long uptimeMillis,
         long mapVersion,
         List<List<Integer>> votersByShard,
-        List<Integer> holderIds,
+        List<Member> holders,
         List<Integer> removedIds,
         List<Replica> replicas) {
     /** The components are those of {@code ReplicaStatus}. */
@@ -32,11 +34,12 @@ public record ReplicaInventory(
             boolean incomplete,
             WaitReason waitReason) {}
 
-    public static ReplicaInventory createFrom(NodeStatus status) {
+    public static ReplicaInventory createFrom(NodeStatus status, long uptimeMillis) {
         int nodeId = status.self().id();
         Topology topology = status.map().topology();
         return new ReplicaInventory(
                 nodeId,
+                uptimeMillis,
                 status.map().version(),
                 IntStream.rangeClosed(0, topology.getShardCount())
                         .mapToObj(shard -> Arrays.stream(topology.getReplicas(shard))
@@ -46,7 +49,7 @@ public record ReplicaInventory(
                 topology.getNodes().stream()
                         .filter(node -> node.state() != NodeEntry.State.REMOVED
                                 && !node.member().gatewayOnly())
-                        .map(NodeEntry::getId)
+                        .map(NodeEntry::member)
                         .toList(),
                 topology.getNodes().stream()
                         .filter(node -> node.state() == NodeEntry.State.REMOVED)

@@ -6,12 +6,18 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import wold.node.ReplicaInventory.Replica;
+import wold.placement.MapReset;
 import wold.raft.ReplicaStatus.WaitReason;
 import wold.raft.ResetOrder;
+import wold.routing.Member;
 import wold.runtime.Generations;
+import wold.transaction.support.TransactionSettings;
 
 /**
  * The shards that cannot serve without a possible loss of commits, and how to restart each from its longest log.
@@ -20,9 +26,17 @@ import wold.runtime.Generations;
  * @param erasedReplicas the replicas with entries that {@code orders} erase
  * @param missingNodeIds the nodes that gave no inventory or are still loading, if a shard does not serve. The plan is valid
  *     only if there are none, because they may hold longer logs or continue to serve the old generation
+ * @param mapReset the corrections for the order of {@code metadataShard}, if there is one
+ * @param tokenWaitMillis the time until no client may resend a token that the lost disks have recorded
  */
 public record ResetPlan(
-        List<ResetOrder> orders, List<Integer> emptyShards, List<Replica> erasedReplicas, Set<Integer> missingNodeIds) {
+        List<ResetOrder> orders,
+        List<Integer> emptyShards,
+        List<Replica> erasedReplicas,
+        Set<Integer> missingNodeIds,
+        int metadataShard,
+        MapReset mapReset,
+        long tokenWaitMillis) {
     private static final Comparator<Replica> LOG_ORDER =
             Comparator.comparingLong(Replica::lastTerm).thenComparingLong(Replica::lastIndex);
 
@@ -30,36 +44,107 @@ public record ResetPlan(
      * Every node must answer, because the map names where replicas should be, and they may be anywhere else.
      *
      * @param inventories not empty
-     * @param deployedIds the nodes that can hold replicas according to the operator's files, which a lost map does not affect
+     * @param deployed the nodes that can hold replicas according to the operator's files, which a lost map does not affect
+     * @param removedNames the nodes that have left the cluster according to those files
      * @param usedGeneration the highest generation of an earlier plan, which no surviving disk need remember
      */
     public static ResetPlan createPlan(
-            List<ReplicaInventory> inventories, List<Integer> deployedIds, int usedGeneration) {
+            List<ReplicaInventory> inventories, List<Member> deployed, List<String> removedNames, int usedGeneration) {
         ReplicaInventory newest = Collections.max(inventories, Comparator.comparingLong(ReplicaInventory::mapVersion));
         List<List<Integer>> votersByShard = newest.votersByShard();
-        Set<Integer> unansweredIds = new TreeSet<>(deployedIds);
-        unansweredIds.addAll(newest.holderIds());
+        MapReset mapReset = createMapReset(newest, deployed, removedNames);
+        Set<Integer> unansweredIds = Stream.concat(deployed.stream(), newest.holders().stream())
+                .filter(member -> !removedNames.contains(member.name()))
+                .map(Member::id)
+                .collect(Collectors.toCollection(TreeSet::new));
         newest.removedIds().forEach(unansweredIds::remove);
         inventories.forEach(inventory -> unansweredIds.remove(inventory.nodeId()));
+        // A map's version carries its generation as a term does.
         long highestTerm = inventories.stream()
-                .flatMap(inventory -> inventory.replicas().stream())
-                .mapToLong(Replica::term)
+                .flatMapToLong(inventory -> LongStream.concat(
+                        LongStream.of(inventory.mapVersion()),
+                        inventory.replicas().stream().mapToLong(Replica::term)))
                 .max()
                 .orElse(0);
         int generation = Math.toIntExact(Math.max(usedGeneration, Generations.getGeneration(highestTerm)) + 1);
         Map<Integer, List<Replica>> replicasByShard = inventories.stream()
                 .flatMap(inventory -> inventory.replicas().stream())
                 .collect(Collectors.groupingBy(Replica::shard));
-        var plan = new ResetPlan(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new TreeSet<>());
+        var plan = new ResetPlan(
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new TreeSet<>(),
+                votersByShard.size() - 1,
+                mapReset,
+                computeTokenWaitMillis(inventories));
         for (int shard = 0; shard < votersByShard.size(); shard++) {
             plan.addShard(
                     shard,
-                    votersByShard.get(shard),
+                    mapReset.votersByShard().getOrDefault(shard, votersByShard.get(shard)),
                     replicasByShard.getOrDefault(shard, List.of()),
                     unansweredIds,
                     generation);
         }
         return plan;
+    }
+
+    /** Returns the part of this plan that concerns {@code shards}. */
+    public ResetPlan selectShards(Set<Integer> shards) {
+        return new ResetPlan(
+                orders.stream().filter(order -> shards.contains(order.shard())).toList(),
+                emptyShards.stream().filter(shards::contains).toList(),
+                erasedReplicas.stream()
+                        .filter(replica -> shards.contains(replica.shard()))
+                        .toList(),
+                missingNodeIds,
+                metadataShard,
+                mapReset,
+                tokenWaitMillis);
+    }
+
+    /** A lost disk has recorded no outcome since the start of the process that runs in its place. */
+    private static long computeTokenWaitMillis(List<ReplicaInventory> inventories) {
+        long minUptimeMillis = inventories.stream()
+                .mapToLong(ReplicaInventory::uptimeMillis)
+                .min()
+                .orElseThrow();
+        return Math.max(0, TransactionSettings.DEFAULT.tokenRetentionMillis() - minUptimeMillis);
+    }
+
+    private static MapReset createMapReset(ReplicaInventory newest, List<Member> deployed, List<String> removedNames) {
+        Set<Integer> knownIds = new TreeSet<>(newest.removedIds());
+        newest.holders().forEach(holder -> knownIds.add(holder.id()));
+        List<Member> added = deployed.stream()
+                .filter(member -> !knownIds.contains(member.id()))
+                .toList();
+        Map<Integer, List<Integer>> votersByShard = new TreeMap<>();
+        for (Member holder : newest.holders()) {
+            if (removedNames.contains(holder.name())) {
+                List<Integer> successorIds = Stream.concat(newest.holders().stream(), added.stream())
+                        .filter(member -> member.site().equals(holder.site()) && !removedNames.contains(member.name()))
+                        .map(Member::id)
+                        .toList();
+                replaceVoter(newest.votersByShard(), votersByShard, holder.id(), successorIds);
+            }
+        }
+        return new MapReset(newest.mapVersion(), List.of(), removedNames, added, votersByShard);
+    }
+
+    private static void replaceVoter(
+            List<List<Integer>> oldVotersByShard,
+            Map<Integer, List<Integer>> newVotersByShard,
+            int removedId,
+            List<Integer> successorIds) {
+        for (int shard = 0; shard < oldVotersByShard.size(); shard++) {
+            var voters = new ArrayList<>(newVotersByShard.getOrDefault(shard, oldVotersByShard.get(shard)));
+            if (voters.contains(removedId) && !voters.containsAll(successorIds)) {
+                List<Integer> freeIds =
+                        successorIds.stream().filter(id -> !voters.contains(id)).toList();
+                voters.set(voters.indexOf(removedId), freeIds.get(shard % freeIds.size()));
+                newVotersByShard.put(shard, voters);
+            }
+        }
     }
 
     private void addShard(

@@ -5,6 +5,7 @@ import java.util.Map;
 import wold.raft.log.DiskEpoch;
 import wold.raft.log.GroupStorage;
 import wold.raft.log.HardState;
+import wold.runtime.PeerStatus;
 
 /**
  * Keeps every disk of a member but its newest out of the group's quorums. A marker cannot show that the node has since run
@@ -15,10 +16,11 @@ public final class DiskFence {
     private final RaftLoop loop;
     private final RaftGroup group;
     private final GroupStorage storage;
-    private long renewedIndex;
     private long renewalNanos;
     /** Whether the last increment of the epoch is unsynced. A peer that knew it would refuse this disk after a crash. */
     private boolean isRenewing;
+
+    private long epochBeforeRenewal;
 
     DiskFence(RaftGroup group) {
         this.loop = group.loop;
@@ -26,8 +28,13 @@ public final class DiskFence {
         this.storage = group.storage;
     }
 
+    /** A trusted disk names the epoch in which it was last current, because its claim would hide that it is a copy. */
     public long getOwnEpoch() {
-        return storage.getDiskEpoch(loop.nodeId).claimed() - (isRenewing ? 1 : 0);
+        if (isRenewing) {
+            return epochBeforeRenewal;
+        }
+        DiskEpoch epoch = storage.getDiskEpoch(loop.nodeId);
+        return group.isRecovering() ? epoch.claimed() : epoch.recovered();
     }
 
     /** Returns the known epochs for a leader's message that does not wait for a sync. */
@@ -50,29 +57,42 @@ public final class DiskFence {
         return true;
     }
 
-    /** Starts a recovery if a peer knows of a newer disk of this node. */
-    public void observeOwnEpoch(long claimedEpoch) {
+    /** Starts a recovery if the leader knows of a newer disk of this node. Returns whether to handle its append. */
+    public boolean observeOwnEpoch(int leaderId, long claimedEpoch) {
         if (claimedEpoch > getOwnEpoch()) {
+            if (isTrustedWithoutProof() || isRenewing) {
+                // Only the reply shows whether that disk has been current.
+                renewalNanos = loop.nowNanos;
+                group.sendMessage(leaderId, new RaftMessage.TermQuery(loop.nonce, getOwnEpoch()));
+                return false;
+            }
             distrustDisk(new DiskEpoch(claimedEpoch, 0));
         }
+        return true;
     }
 
     public void recordRecovery() {
         announceEpoch(getOwnEpoch());
     }
 
-    /** Called periodically on a current replica. The other members then recognize any earlier copy of its disk. */
+    /**
+     * Called periodically on a current replica. The other members then recognize any earlier copy of its disk. It needs a
+     * leader, because an isolated copy would otherwise increment its epoch until it reaches the newest.
+     */
     void renewEpoch() {
         if (loop.nowNanos - renewalNanos >= loop.settings.electionTimeoutNanos()
-                && renewedIndex != group.getLastIndex()
+                && (group.getLeader() != null
+                        || (group.getLeaderId() != PeerStatus.NO_NODE && group.follower.getMatchIndex() > 0))
                 && !isRenewing
                 && !loop.isDiskFull) {
-            long epoch = getOwnEpoch() + 1;
-            renewalNanos = loop.nowNanos;
-            renewedIndex = group.getLastIndex();
-            isRenewing = true;
-            announceEpoch(epoch);
+            incrementEpoch(storage.getDiskEpoch(loop.nodeId).claimed());
         }
+    }
+
+    private void incrementEpoch(long highestEpoch) {
+        epochBeforeRenewal = getOwnEpoch();
+        isRenewing = true;
+        announceEpoch(highestEpoch + 1);
     }
 
     /** Tells the other members only once the record is durable, since a disk without it counts as incomplete. */
@@ -82,6 +102,7 @@ public final class DiskFence {
         var notice = new RaftMessage.EpochNotice(Map.of(loop.nodeId, epoch));
         loop.syncQueue.runAfterSync(() -> {
             isRenewing = false;
+            renewalNanos = loop.nowNanos;
             listOtherMembers().forEach(nodeId -> group.sendMessage(nodeId, notice));
         });
     }
@@ -104,9 +125,21 @@ public final class DiskFence {
     void observeEpochs(Map<Integer, DiskEpoch> epochsByNodeId) {
         recordPeerEpochs(epochsByNodeId);
         DiskEpoch observed = epochsByNodeId.getOrDefault(loop.nodeId, DiskEpoch.NONE);
-        if (observed.exceeds(storage.getDiskEpoch(loop.nodeId))) {
+        DiskEpoch own = storage.getDiskEpoch(loop.nodeId);
+        if (isTrustedWithoutProof() && observed.recovered() <= own.recovered()) {
+            if (observed.claimed() > own.recovered()) {
+                // The disk of that claim has not finished its recovery, so it has acknowledged nothing.
+                incrementEpoch(Math.max(own.claimed(), observed.claimed()));
+            }
+        } else if (observed.exceeds(own)) {
             distrustDisk(observed);
         }
+    }
+
+    /** Returns whether {@code --trust-disk} has made the replica current, and its epoch was not renewed since. */
+    private boolean isTrustedWithoutProof() {
+        DiskEpoch own = storage.getDiskEpoch(loop.nodeId);
+        return !group.isRecovering() && own.claimed() > own.recovered();
     }
 
     void recordPeerEpochs(Map<Integer, DiskEpoch> epochsByNodeId) {

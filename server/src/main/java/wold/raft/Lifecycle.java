@@ -1,6 +1,7 @@
 package wold.raft;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wold.raft.election.Recovery;
 import wold.raft.log.Configuration;
@@ -33,9 +34,11 @@ public final class Lifecycle {
         HardState hardState = group.storage.getHardState();
         group.storage.discardReplayedParts();
         group.restoreTerm();
-        if (loop.diskTrust != DiskTrust.BY_IDENTITY && !hardState.isIncomplete()) {
-            group.storage.writeDiskIdentity(
-                    loop.diskTrust == DiskTrust.TRUSTED ? loop.storage.getDiskIdentity() : HardState.INCOMPLETE);
+        if (loop.diskTrust == DiskTrust.TRUSTED && !hardState.isIncomplete()) {
+            group.diskFence.claimEpoch();
+            group.storage.writeDiskIdentity(loop.storage.getDiskIdentity());
+        } else if (loop.diskTrust == DiskTrust.ROLLED_BACK && !hardState.isIncomplete()) {
+            group.storage.writeDiskIdentity(HardState.INCOMPLETE);
         }
         if (!hardState.isRemoved()) {
             loadState(() -> {});
@@ -98,7 +101,7 @@ public final class Lifecycle {
     }
 
     /** See {@link RaftHost#resetShard}. */
-    ResetResult resetReplica(ResetOrder order) {
+    ResetResult resetReplica(ResetOrder order, Set<Integer> removedIds, List<byte[]> commands) {
         long firstTerm = Generations.getFirstTerm(order.generation());
         boolean isSource = order.sourceId() == loop.nodeId;
         if (group.isRemoved()) {
@@ -111,7 +114,7 @@ public final class Lifecycle {
             return ResetResult.PENDING;
         }
         if (group.getTerm() < firstTerm && (isSource || group.log.getLastIndex() > 0)) {
-            ResetResult objection = pollResetObjection(order);
+            ResetResult objection = pollResetObjection(order, removedIds);
             if (objection != null) {
                 return objection;
             }
@@ -131,7 +134,11 @@ public final class Lifecycle {
                 distrustState();
                 configuration.writeTo(loop.beginEntry());
                 group.log.appendEntry(firstTerm, RaftLog.CONFIGURATION, loop.entryWriter);
-                group.storage.writeEntries(index - 1, index);
+                for (byte[] command : commands) {
+                    group.log.appendEntry(
+                            firstTerm, RaftLog.COMMAND, loop.beginEntry().writeRaw(command, 0, command.length));
+                }
+                group.storage.writeEntries(index - 1, group.log.getLastIndex());
                 group.refreshConfiguration();
             } else {
                 removeReplica(configuration);
@@ -148,11 +155,11 @@ public final class Lifecycle {
         }
     }
 
-    private @Nullable ResetResult pollResetObjection(ResetOrder order) {
+    private @Nullable ResetResult pollResetObjection(ResetOrder order, Set<Integer> removedIds) {
         if (resetCheck == null || !resetCheck.isValidFor(order)) {
             resetCheck = new ResetCheck(group, order);
         }
-        ResetResult objection = resetCheck.pollObjection();
+        ResetResult objection = resetCheck.pollObjection(removedIds);
         if (objection != ResetResult.PENDING && objection != ResetResult.MEMBER_UNREACHABLE) {
             resetCheck = null;
         }

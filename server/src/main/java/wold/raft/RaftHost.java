@@ -2,6 +2,7 @@ package wold.raft;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wold.raft.replication.Peer;
 import wold.runtime.ByteReader;
@@ -195,11 +196,14 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     /**
      * Applies an operator's order once the other members have confirmed its preconditions. Repeat the call while it is
      * pending. Every other node refuses the order until the source has applied it.
+     *
+     * @param removedIds nodes whose removal the placement has missed. They need not answer if they are suspected
+     * @param commands the first entries of the new generation
      */
-    public ResetResult resetShard(ResetOrder order) {
+    public ResetResult resetShard(ResetOrder order, Set<Integer> removedIds, List<byte[]> commands) {
         RaftGroup group = findGroup(order.shard());
         if (group != null) {
-            return group.lifecycle.resetReplica(order);
+            return group.lifecycle.resetReplica(order, removedIds, commands);
         }
         if (order.sourceId() == loop.nodeId) {
             getOrCreateGroup(order.shard()).lifecycle.start();

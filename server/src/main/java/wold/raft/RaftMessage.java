@@ -273,7 +273,13 @@ public sealed interface RaftMessage {
 
     /** {@code isIncomplete} also holds for an obsolete replica. */
     record ResetReply(
-            long nonce, long term, long lastTerm, long lastIndex, boolean isIncomplete, Configuration configuration)
+            long nonce,
+            long term,
+            long lastTerm,
+            long lastIndex,
+            boolean isIncomplete,
+            Configuration configuration,
+            long placementVersion)
             implements RaftMessage {
         @Override
         public int getType() {
@@ -284,6 +290,7 @@ public sealed interface RaftMessage {
         public void writeTo(ByteWriter writer) {
             writer.writeLong(nonce).writeVarint(term).writeVarint(lastTerm).writeVarint(lastIndex);
             configuration.writeTo(writer.writeBoolean(isIncomplete));
+            writer.writeVarint(placementVersion);
         }
     }
 
@@ -330,7 +337,8 @@ public sealed interface RaftMessage {
                         body.readVarlong(),
                         body.readVarlong(),
                         body.readBoolean(),
-                        Configuration.readFrom(body));
+                        Configuration.readFrom(body),
+                        body.readVarlong());
             default -> throw new DecodingException("unknown raft message type=" + type);
         };
     }

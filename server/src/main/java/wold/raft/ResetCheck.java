@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,8 @@ final class ResetCheck {
                 group.log.getLastTerm(),
                 group.log.getLastIndex(),
                 group.storage.getHardState().isIncomplete() || group.isObsolete(),
-                group.getNewestKnownConfiguration());
+                group.getNewestKnownConfiguration(),
+                group.loop.placement.getVersion());
     }
 
     /** The source's replies expire, because a lost disk can return. */
@@ -55,9 +57,9 @@ final class ResetCheck {
 
     /** Queries the nodes whose replies are missing. Returns null once the order may be applied. */
     @Nullable
-    ResetResult pollObjection() {
+    ResetResult pollObjection(Set<Integer> removedIds) {
         if (order.sourceId() == loop.nodeId) {
-            return pollMembers();
+            return pollMembers(removedIds);
         }
         ResetReply source = repliesByNodeId.get(order.sourceId());
         if (source == null) {
@@ -66,7 +68,7 @@ final class ResetCheck {
         return Generations.getGeneration(source.lastTerm()) == order.generation() ? null : ResetResult.SOURCE_NOT_RESET;
     }
 
-    private @Nullable ResetResult pollMembers() {
+    private @Nullable ResetResult pollMembers(Set<Integer> removedIds) {
         repliesByNodeId.put(loop.nodeId, createReply(group, nonce));
         Configuration newest = repliesByNodeId.values().stream()
                 .map(ResetReply::configuration)
@@ -74,13 +76,19 @@ final class ResetCheck {
                 .orElseThrow();
         var missingIds = new TreeSet<>(newest.getMembers());
         missingIds.removeIf(loop.placement::isRemoved);
-        missingIds.addAll(order.voters());
         Arrays.stream(loop.placement.getDesiredVoters(group.shard)).forEach(missingIds::add);
+        missingIds.removeIf(nodeId -> removedIds.contains(nodeId) && loop.peerStatus.isSuspected(nodeId));
+        missingIds.addAll(order.voters());
         missingIds.removeAll(repliesByNodeId.keySet());
         return missingIds.isEmpty() ? evaluateReplies(newest) : sendQueries(missingIds);
     }
 
     private @Nullable ResetResult evaluateReplies(Configuration configuration) {
+        if (repliesByNodeId.values().stream()
+                .anyMatch(reply -> reply.placementVersion() > loop.placement.getVersion())) {
+            // The newer map may lack the key that has signed the order.
+            return ResetResult.PENDING;
+        }
         long highestTerm = repliesByNodeId.values().stream()
                 .mapToLong(ResetReply::term)
                 .max()

@@ -12,7 +12,7 @@ import wold.runtime.Generations;
  * @param voters the voters of the new generation
  */
 public record ResetOrder(int shard, int generation, int sourceId, List<Integer> voters) {
-    private static final int MAX_GENERATION = Short.MAX_VALUE;
+    public static final int MAX_GENERATION = 511;
 
     /** Throws {@link IllegalArgumentException} for a component that is out of range. No voter may be null. */
     public ResetOrder {

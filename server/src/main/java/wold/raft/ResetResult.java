@@ -4,6 +4,7 @@ package wold.raft;
 public enum ResetResult {
     APPLIED("the order's effect is durable"),
     PENDING("the order must be repeated"),
+    KEY_REVOKED("the access key of the order has been revoked"),
     MEMBER_UNREACHABLE("a member that may hold commits does not answer"),
     MAJORITY_INTACT("a majority of its voters has intact disks"),
     SOURCE_BEHIND("another member has a longer log than SourceId"),

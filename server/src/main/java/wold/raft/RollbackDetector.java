@@ -29,7 +29,7 @@ public final class RollbackDetector {
     /** Exceeds the time for which a live migration stops a machine's clock. */
     private static final long TOLERANCE_NANOS = SECONDS.toNanos(1);
     /** Exceeds the interval of the periodic stamps. */
-    private static final long MIN_GAP_NANOS = SECONDS.toNanos(2);
+    public static final long MIN_GAP_NANOS = SECONDS.toNanos(2);
 
     private static final long NO_ECHO = Long.MIN_VALUE;
 

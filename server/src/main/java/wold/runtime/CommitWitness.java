@@ -1,6 +1,7 @@
 package wold.runtime;
 
 import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -14,6 +15,9 @@ public final class CommitWitness {
 
     private static final int CHECKSUM_OFFSET = RECORD_BYTES - Integer.BYTES;
 
+    /** The checksum is inverted from this data format on, so that an earlier release skips the record after a rollback. */
+    private static final int INVERTED_CHECKSUM_FORMAT = 3;
+
     /** Both components are 0 if nothing is recorded. */
     public record Position(long term, long index) {}
 
@@ -26,13 +30,21 @@ public final class CommitWitness {
         indexes = new long[groupCount];
     }
 
+    /** Returns the highest data format that has written a record of {@code encoded}, or 0. */
+    public static int findDataFormat(byte[] encoded) {
+        return IntStream.range(0, encoded.length / RECORD_BYTES)
+                .map(shard -> findRecordFormat(encoded, shard * RECORD_BYTES))
+                .max()
+                .orElse(0);
+    }
+
     /** Skips the records of {@code encoded} that are damaged or missing. */
     public static CommitWitness decodeRecords(int groupCount, byte[] encoded) {
         var witness = new CommitWitness(groupCount);
         ByteBuffer buffer = ByteBuffer.wrap(encoded);
         for (int shard = 0; shard < Math.min(groupCount, encoded.length / RECORD_BYTES); shard++) {
             int offset = shard * RECORD_BYTES;
-            if (buffer.getInt(offset + CHECKSUM_OFFSET) == computeChecksum(encoded, offset)) {
+            if (findRecordFormat(encoded, offset) != 0) {
                 witness.recordPosition(shard, buffer.getLong(offset), buffer.getLong(offset + Long.BYTES));
             }
         }
@@ -59,9 +71,18 @@ public final class CommitWitness {
             }
         }
         for (int offset = 0; offset < buffer.capacity(); offset += RECORD_BYTES) {
-            buffer.putInt(offset + CHECKSUM_OFFSET, computeChecksum(buffer.array(), offset));
+            buffer.putInt(offset + CHECKSUM_OFFSET, ~computeChecksum(buffer.array(), offset));
         }
         return buffer.array();
+    }
+
+    /** Returns 0 for a damaged record. */
+    private static int findRecordFormat(byte[] encoded, int offset) {
+        return switch (ByteBuffer.wrap(encoded).getInt(offset + CHECKSUM_OFFSET) ^ computeChecksum(encoded, offset)) {
+            case ~0 -> INVERTED_CHECKSUM_FORMAT;
+            case 0 -> INVERTED_CHECKSUM_FORMAT - 1;
+            default -> 0;
+        };
     }
 
     private static int computeChecksum(byte[] encoded, int offset) {

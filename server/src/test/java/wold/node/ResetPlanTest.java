@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import wold.node.ReplicaInventory.Replica;
 import wold.raft.ReplicaStatus.WaitReason;
 import wold.raft.ResetOrder;
+import wold.routing.Member;
 import wold.runtime.Generations;
 
 /** Nodes 1 to 3 hold the only shard and are stopped. The map has reassigned it to nodes 4 to 6, but no move could run. */
@@ -15,14 +16,22 @@ class ResetPlanTest {
 
     @Test
     void requiresStoppedNodesThatAreNoLongerDesiredVoters() {
-        ResetPlan plan = ResetPlan.createPlan(createInventories(List.of(1, 2, 3, 4, 5, 6), List.of()), List.of(), 0);
+        ResetPlan plan =
+                ResetPlan.createPlan(createInventories(List.of(1, 2, 3, 4, 5, 6), List.of()), List.of(), List.of(), 0);
         assertThat(plan.missingNodeIds()).containsExactly(1, 2, 3);
     }
 
     @Test
     void requiresDeployedNodesThatNoSurvivingMapListsUnlessTheyWereRemoved() {
-        ResetPlan plan = ResetPlan.createPlan(createInventories(RUNNING_IDS, List.of(3)), List.of(1, 2, 3), 0);
+        ResetPlan plan = ResetPlan.createPlan(
+                createInventories(RUNNING_IDS, List.of(3)), createMembers(List.of(1, 2, 3)), List.of(), 0);
         assertThat(plan.missingNodeIds()).containsExactly(1, 2);
+    }
+
+    @Test
+    void exceedsAGenerationThatNoDiskRemembers() {
+        ResetPlan plan = ResetPlan.createPlan(createInventories(RUNNING_IDS, List.of()), List.of(), List.of(), 7);
+        assertThat(plan.orders()).extracting(ResetOrder::generation).containsExactly(8);
     }
 
     @Test
@@ -43,15 +52,29 @@ class ResetPlanTest {
         return ResetPlan.createPlan(
                 replicas.stream()
                         .map(replica -> new ReplicaInventory(
-                                replica.nodeId(), 1, List.of(RUNNING_IDS), RUNNING_IDS, List.of(), List.of(replica)))
+                                replica.nodeId(),
+                                0,
+                                1,
+                                List.of(RUNNING_IDS),
+                                createMembers(RUNNING_IDS),
+                                List.of(),
+                                List.of(replica)))
                         .toList(),
-                RUNNING_IDS,
+                createMembers(RUNNING_IDS),
+                List.of(),
                 1);
+    }
+
+    private static List<Member> createMembers(List<Integer> nodeIds) {
+        return nodeIds.stream()
+                .map(id -> new Member(id, "node" + id, "site" + id % 3, "localhost:1", "http://localhost:2"))
+                .toList();
     }
 
     private static List<ReplicaInventory> createInventories(List<Integer> holderIds, List<Integer> removedIds) {
         return RUNNING_IDS.stream()
-                .map(nodeId -> new ReplicaInventory(nodeId, 1, List.of(RUNNING_IDS), holderIds, removedIds, List.of()))
+                .map(nodeId -> new ReplicaInventory(
+                        nodeId, 0, 1, List.of(RUNNING_IDS), createMembers(holderIds), removedIds, List.of()))
                 .toList();
     }
 }

@@ -61,6 +61,27 @@ class CatchUpRateTest {
         assertThat(cluster.countSnapshots()).isEqualTo(shardCount);
     }
 
+    @Test
+    void doesNotPaceEntriesForWhichCommitsWait() {
+        TestCluster cluster = TestCluster.startCluster(3, 3, 8, TestCluster.SMALL_SETTINGS);
+        cluster.roundTripMillis = 2;
+        cluster.getNode(2).crash();
+        cluster.isLost = envelope -> envelope.targetId() == 3;
+        cluster.appendCommands(20, 80);
+        cluster.runFor(5);
+        cluster.isLost = _ -> false;
+        cluster.appendCommands(1);
+
+        // The backlog is about 14 windows, and a paced window takes 80 ms.
+        cluster.runFor(300);
+
+        assertThat(cluster.getNode(1).stateMachines.values())
+                .hasSize(8)
+                .allSatisfy(stateMachine -> assertThat(stateMachine.replica.getCommitIndex())
+                        .isGreaterThan(20)
+                        .isEqualTo(stateMachine.replica.getLastIndex()));
+    }
+
     /** Returns the simulated time in which a restarted follower receives a backlog of about 50 windows. */
     private static long measureCatchUpMillis(int tickIntervalMillis, int maxLogBytes) {
         TestCluster cluster =

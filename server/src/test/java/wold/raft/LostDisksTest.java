@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -315,7 +316,8 @@ class LostDisksTest {
     }
 
     private void assertRefusal(int nodeId, ResetOrder order, ResetResult expectedResult) {
-        cluster.runUntil(1_000, () -> cluster.getNode(nodeId).host.resetShard(order) == expectedResult);
+        cluster.runUntil(
+                1_000, () -> cluster.getNode(nodeId).host.resetShard(order, Set.of(), List.of()) == expectedResult);
     }
 
     private void resetShard(int generation, int sourceId) {
@@ -333,7 +335,7 @@ class LostDisksTest {
     }
 
     private void applyOrder(TestNode node, ResetOrder order) {
-        cluster.runUntil(1_000, () -> node.host.resetShard(order) == ResetResult.APPLIED);
+        cluster.runUntil(1_000, () -> node.host.resetShard(order, Set.of(), List.of()) == ResetResult.APPLIED);
     }
 
     private void commitWithout(int... stoppedNodeIds) {

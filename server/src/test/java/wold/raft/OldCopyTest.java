@@ -56,7 +56,6 @@ class OldCopyTest {
     }
 
     @Test
-    @ExpectedToFail(value = "L2: an idle shard does not renew its disk epoch", withExceptions = AssertionError.class)
     void peerRecognizesACopyOfAnIdleShard() {
         cluster.runFor(30_000);
         commitAndRollBack(() -> cluster.runFor(30_000));
@@ -67,12 +66,38 @@ class OldCopyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "H37: the empty disk's epoch overrides the first --trust-disk",
-            withExceptions = AssertionError.class)
     void trustedCurrentDiskServesAfterAStartOnAnEmptyDisk() {
         assertTrustedCurrentDiskServes(() -> {
             restoredNode.replaceDisk(new FakeStorage.Disk());
+            restoredNode.start();
+            cluster.runFor(5_000);
+        });
+    }
+
+    @Test
+    void repeatedStartsDoNotMakeACopyCurrent() {
+        commitAndRollBack(12_000);
+        restoredNode.replaceDisk(restoredNode.disk);
+        restoredNode.diskTrust = DiskTrust.TRUSTED;
+        for (int count = 0; count < 10; count++) {
+            runWithoutPeers();
+        }
+        assertNoLeaderAfterRestart();
+    }
+
+    @Test
+    void unfinishedRecoveryDoesNotMakeATrustedCopyCurrent() {
+        commitAndRollBack(12_000);
+        restoredNode.replaceDisk(restoredNode.disk);
+        runWithoutPeers();
+        restoredNode.diskTrust = DiskTrust.TRUSTED;
+        assertNoLeaderAfterRestart();
+    }
+
+    @Test
+    void trustedCurrentDiskServesAfterAnUnfinishedRecovery() {
+        assertTrustedCurrentDiskServes(() -> {
+            restoredNode.replaceDisk(restoredNode.disk);
             restoredNode.start();
             cluster.runFor(5_000);
         });
@@ -84,6 +109,12 @@ class OldCopyTest {
             restoredNode.crash();
             cluster.runFor(5_000);
         });
+    }
+
+    private void runWithoutPeers() {
+        restoredNode.start();
+        cluster.runFor(6_000);
+        restoredNode.crash();
     }
 
     private void assertTrustedCurrentDiskServes(Runnable beforeTrustedStart) {

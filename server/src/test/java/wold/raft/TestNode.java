@@ -2,7 +2,9 @@ package wold.raft;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
@@ -38,6 +40,11 @@ final class TestNode implements Outbox, PeerStatus, Clock {
     private RollbackDetector rollbackDetector;
     private long clockOffsetNanos;
     private long incarnation;
+    private long startCount;
+    /** The tasks and messages that wait for {@link #pauseProcess} to end, or null. */
+    private List<Runnable> pausedTasks;
+
+    private final Map<Long, List<Runnable>> savedTasksByIncarnation = new HashMap<>();
     private int messageTargetId;
     private int messageShard;
     private int messageType;
@@ -82,8 +89,55 @@ final class TestNode implements Outbox, PeerStatus, Clock {
         };
     }
 
+    /**
+     * Saves the running process with its roles, and crashes it before its next sync. Returns the action that replaces
+     * the node's state with the saved one.
+     */
+    Runnable saveAndCrashProcess() {
+        RaftHost savedHost = host;
+        FakeStorage savedStorage = storage;
+        FakeStorage.Disk savedDisk = disk;
+        CommitWitness savedWitness = witness;
+        RollbackDetector savedDetector = rollbackDetector;
+        var savedStateMachines = Map.copyOf(stateMachines);
+        long savedIncarnation = incarnation;
+        long savedNanos = getNanos();
+        savedTasksByIncarnation.put(savedIncarnation, new ArrayList<>());
+        host = null;
+        stateMachines.clear();
+        disk = savedDisk.copy();
+        disk.identity = savedDisk.identity;
+        witness = CommitWitness.decodeRecords(cluster.shardCount, savedWitness.encodeRecords());
+        return () -> {
+            crash();
+            host = savedHost;
+            storage = savedStorage;
+            disk = savedDisk;
+            witness = savedWitness;
+            rollbackDetector = savedDetector;
+            stateMachines.putAll(savedStateMachines);
+            incarnation = savedIncarnation;
+            clockOffsetNanos = savedNanos - cluster.nowNanos;
+            savedTasksByIncarnation.remove(savedIncarnation).forEach(this::runIteration);
+        };
+    }
+
+    /** Returns the action that resumes the process. With {@code stopsClock}, the whole machine is suspended. */
+    Runnable pauseProcess(boolean stopsClock) {
+        long pauseNanos = getNanos();
+        var tasks = new ArrayList<Runnable>();
+        pausedTasks = tasks;
+        return () -> {
+            if (stopsClock) {
+                clockOffsetNanos = pauseNanos - cluster.nowNanos;
+            }
+            pausedTasks = null;
+            tasks.forEach(this::runIteration);
+        };
+    }
+
     private void startHost() {
-        incarnation++;
+        incarnation = ++startCount;
         storage = new FakeStorage(this, disk);
         var context = new LoopContext(
                 nodeId, 0, 1, this, cluster.random.split(), task -> scheduleTask(taskDelayNanos, task), _ -> {
@@ -132,6 +186,10 @@ final class TestNode implements Outbox, PeerStatus, Clock {
         if (host == null) {
             return;
         }
+        if (pausedTasks != null) {
+            pausedTasks.add(task);
+            return;
+        }
         try {
             task.run();
             host.flush();
@@ -148,7 +206,9 @@ final class TestNode implements Outbox, PeerStatus, Clock {
     private void scheduleTask(long delayNanos, Runnable task) {
         long schedulingIncarnation = incarnation;
         cluster.scheduleEvent(delayNanos, () -> {
-            if (incarnation == schedulingIncarnation) {
+            if (savedTasksByIncarnation.containsKey(schedulingIncarnation)) {
+                savedTasksByIncarnation.get(schedulingIncarnation).add(task);
+            } else if (incarnation == schedulingIncarnation) {
                 runIteration(task);
             }
         });

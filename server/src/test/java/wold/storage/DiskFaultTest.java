@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.runtime.DecodingException;
 import wold.runtime.DiskTrust;
 import wold.runtime.KeyRange;
@@ -77,6 +78,50 @@ class DiskFaultTest {
         try (StorageTestNode node = new StorageTestNode(root, settings, "cluster", 1, 102)) {
             assertThat(node.storage.getDiskTrust()).isEqualTo(DiskTrust.BY_IDENTITY);
         }
+    }
+
+    @Test
+    void trustsDiskWhoseMarkerIsOfAStartOnAnEmptyDirectory() throws IOException {
+        runNode(node -> node.commitRecords("first"));
+        Files.move(root.resolve("data"), root.resolve("copy"));
+        runNode(_ -> {});
+        restoreCopy("data");
+        assertTrustedStart(DiskTrust.TRUSTED);
+    }
+
+    @Test
+    void doesNotTrustACopyWhoseOriginalHasRunUnderAnotherIdentity() throws IOException {
+        runNode(node -> node.commitRecords("first"));
+        saveCopy("data");
+        Files.delete(root.resolve("marker"));
+        runNode(node -> node.commitRecords("second"));
+        restoreCopy("data");
+        assertTrustedStart(DiskTrust.BY_IDENTITY);
+    }
+
+    /** The offset selects the body or the header. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, -20})
+    void doesNotTrustADamagedLastFrameAfterAReboot(int offset) throws IOException {
+        runNode(node -> node.commitRecords("first", "damaged-frame"));
+        flipBit("damaged-frame", offset);
+        Files.delete(root.resolve("marker"));
+        assertTrustedStart(DiskTrust.ROLLED_BACK);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L12: after a power loss, a damaged last frame equals a torn one",
+            withExceptions = AssertionError.class)
+    void doesNotTrustADamagedLastFrameAfterAPowerLoss() throws IOException {
+        // The crash omits the writes after the sync, as a power loss after the acknowledgement can.
+        runNode(node -> {
+            node.crashPoint = "storage.frameSynced";
+            assertThatThrownBy(() -> node.commitRecords("damaged-frame")).isInstanceOf(StorageTestNode.Crash.class);
+        });
+        flipBit("damaged-frame", 0);
+        Files.delete(root.resolve("marker"));
+        assertTrustedStart(DiskTrust.ROLLED_BACK);
     }
 
     @Test
@@ -459,6 +504,13 @@ class DiskFaultTest {
         try (StorageTestNode node = new StorageTestNode(root, ++startCount)) {
             diskIdentity = node.getDiskIdentity();
             action.accept(node);
+        }
+    }
+
+    private void assertTrustedStart(DiskTrust expectedTrust) {
+        StorageSettings settings = StorageTestNode.SETTINGS.withTrustDisk(true);
+        try (StorageTestNode node = new StorageTestNode(root, settings, "cluster", 1, 100)) {
+            assertThat(node.storage.getDiskTrust()).isEqualTo(expectedTrust);
         }
     }
 

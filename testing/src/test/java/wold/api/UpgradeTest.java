@@ -19,12 +19,10 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.SdkBytes;
@@ -67,14 +65,12 @@ class UpgradeTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "H17: the witness files of the first upgrade outlive the rollback",
-            withExceptions = AssertionError.class)
-    void upgradesAgainAfterARollbackOfTheDataDirectories() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void upgradesAgainAfterARollbackOfTheDataDirectories(int dataFormat) throws Exception {
         try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             lock.lock();
-            extractArchive(1);
+            extractArchive(dataFormat);
             try (LocalCluster _ = LocalCluster.start(directory, LocalClusterOptions.DEFAULT)) {
                 // A witness is written twice a second.
                 Thread.sleep(2_000);
@@ -83,7 +79,7 @@ class UpgradeTest {
                     .directory(directory.toFile())
                     .start()
                     .waitFor();
-            extractArchive(1);
+            extractArchive(dataFormat);
             try (LocalCluster cluster = LocalCluster.open(directory);
                     AdminClient client = new AdminClient(cluster.getClusterFile())) {
                 cluster.getClusterFile().nodes().forEach(node -> cluster.launchNode(node.name(), false));

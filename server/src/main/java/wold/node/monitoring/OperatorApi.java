@@ -63,7 +63,8 @@ public final class OperatorApi {
                         callback));
         readOperations.put(
                 "DescribeReplicas",
-                (_, callback) -> renderJson(current -> ReplicaInventory.createFrom(current.status()), callback));
+                (_, callback) -> renderJson(
+                        current -> ReplicaInventory.createFrom(current.status(), node.getUptimeMillis()), callback));
         return new GatewayExtensions(
                 Map.of(
                         "/health", callback -> callback.accept(Response.createText(200, TEXT, "ok\n")),
@@ -73,7 +74,10 @@ public final class OperatorApi {
                         "FoundShards",
                         _ -> new FoundShardsOperation(node),
                         "ResetShards",
-                        _ -> new ResetShardsOperation(node),
+                        requester -> new ResetShardsOperation(node, requester.accessKey()),
+                        "ListCachedKeyIds",
+                        _ -> (_, callback) ->
+                                renderJson(_ -> node.getMap().accessKeys().keySet(), callback),
                         "RemoveNode",
                         requester -> (body, callback) -> removeNode(loop.getMembership(), requester, body, callback)),
                 readOperations,

@@ -2,15 +2,21 @@ package wold.node.monitoring;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
 import wold.gateway.GatewayExtensions;
 import wold.gateway.api.ApiError;
+import wold.gateway.api.Failures;
 import wold.gateway.http.Response;
 import wold.node.Node;
+import wold.node.ShardReset;
+import wold.placement.MapReset;
+import wold.placement.map.AccessKey;
 import wold.raft.ResetOrder;
 import wold.raft.ResetResult;
 
@@ -18,8 +24,8 @@ import wold.raft.ResetResult;
 public final class ResetShardsOperation implements GatewayExtensions.AdminOperation {
     private static final Logger LOG = LoggerFactory.getLogger(ResetShardsOperation.class);
 
-    /** The request body. */
-    public record Request(List<ResetOrder> orders) {
+    /** The request body. {@code mapReset} applies to an order of the metadata group. */
+    public record Request(List<ResetOrder> orders, @Nullable MapReset mapReset) {
         public Request {
             orders = List.copyOf(orders);
         }
@@ -29,19 +35,32 @@ public final class ResetShardsOperation implements GatewayExtensions.AdminOperat
     public record Reply(long pendingCount) {}
 
     private final Node node;
+    private final AccessKey requesterKey;
 
-    ResetShardsOperation(Node node) {
+    ResetShardsOperation(Node node, AccessKey requesterKey) {
+        this.requesterKey = requesterKey;
         this.node = node;
     }
 
     @Override
     public void execute(byte[] jsonBody, Consumer<Response> callback) {
         try {
-            List<ResetOrder> orders = parseOrders(jsonBody);
-            var _ = node.resetShards(orders).thenAccept(results -> callback.accept(createResponse(results)));
+            Request request = OperatorApi.MAPPER.readValue(jsonBody, Request.class);
+            if (request == null) {
+                throw new IllegalArgumentException("expected a JSON object");
+            }
+            var reset = new ShardReset(requesterKey, Objects.requireNonNullElse(request.mapReset(), MapReset.DEFAULT));
+            var _ = node.resetShards(request.orders(), reset)
+                    .thenApply(ResetShardsOperation::createResponse)
+                    .exceptionally(failure -> createValidationError(Objects.requireNonNull(failure.getCause())))
+                    .thenAccept(callback);
         } catch (JacksonException | IllegalArgumentException exception) {
-            callback.accept(ApiError.VALIDATION.toResponse("Invalid Orders: " + exception.getMessage()));
+            callback.accept(createValidationError(exception));
         }
+    }
+
+    private static Response createValidationError(Throwable cause) {
+        return ApiError.VALIDATION.toResponse("Invalid Orders: " + cause.getMessage());
     }
 
     private static Response createResponse(List<Map.Entry<Integer, ResetResult>> results) {
@@ -49,6 +68,9 @@ public final class ResetShardsOperation implements GatewayExtensions.AdminOperat
                 results.stream().collect(Collectors.groupingBy(Map.Entry::getValue, Collectors.counting()));
         LOG.warn("An operator accepted data loss for shardCount={}; results={}", results.size(), countsByResult);
         for (var entry : results) {
+            if (entry.getValue() == ResetResult.KEY_REVOKED) {
+                return Failures.UNKNOWN_KEY;
+            }
             if (entry.getValue().isRefusal()) {
                 ApiError error =
                         entry.getValue() == ResetResult.MEMBER_UNREACHABLE ? ApiError.UNAVAILABLE : ApiError.VALIDATION;
@@ -58,23 +80,5 @@ public final class ResetShardsOperation implements GatewayExtensions.AdminOperat
         }
         var reply = new Reply(countsByResult.getOrDefault(ResetResult.PENDING, 0L));
         return Response.createJson(200, OperatorApi.MAPPER.writeValueAsBytes(reply));
-    }
-
-    private List<ResetOrder> parseOrders(byte[] jsonBody) {
-        Request request = OperatorApi.MAPPER.readValue(jsonBody, Request.class);
-        if (request == null) {
-            throw new IllegalArgumentException("expected a JSON object");
-        }
-        for (ResetOrder order : request.orders()) {
-            checkNodeExists(order.sourceId());
-            order.voters().forEach(this::checkNodeExists);
-        }
-        return request.orders();
-    }
-
-    private void checkNodeExists(int nodeId) {
-        if (node.getMap().topology().getNode(nodeId) == null) {
-            throw new IllegalArgumentException("nodeId=" + nodeId + " is not in this node's cluster map");
-        }
     }
 }

@@ -22,10 +22,13 @@ import wold.node.tls.TlsReloader;
 import wold.routing.Member;
 import wold.routing.NodeEntry;
 import wold.routing.Topology;
+import wold.runtime.Disk;
 import wold.runtime.LoopContext;
 import wold.runtime.StorageException;
+import wold.runtime.Versions;
 import wold.storage.FileStorage;
 import wold.storage.environment.ClusterIdFile;
+import wold.storage.environment.OwnerFile;
 import wold.storage.file.Directories;
 import wold.transport.netty.InjectedConditions;
 import wold.transport.netty.PeerIdentity;
@@ -120,7 +123,9 @@ final class NodeFactory {
             // Any priority task ends the pause between two syncs.
             cycle.addOutputStage(storage.logExecutor(), () -> {});
             var witness = WitnessFile.openWitness(
-                    config.getWitnessFile(), config.identity().shardCount() + 1);
+                    config.getWitnessFile(),
+                    config.identity().shardCount() + 1,
+                    readDataFormat(config, storage.disk()));
             var node = new Node(config.identity(), settings, new NodeEnvironment(contexts, network, storage, witness));
             ClusterIdFile.writeClusterId(storage.disk(), config.cluster().clusterId());
             network.setMembershipCheck(
@@ -133,6 +138,24 @@ final class NodeFactory {
             throw new StartupException(
                     "cannot open data_directory=" + config.dataDirectory() + ": " + exception, exception);
         }
+    }
+
+    private static int readDataFormat(NodeConfig config, Disk disk) {
+        try {
+            OwnerFile.Content owner = OwnerFile.readContent(
+                    disk, formatFingerprint(config), config.identity().self().id());
+            return owner == null ? Versions.DATA_FORMAT : owner.dataFormat();
+        } catch (StorageException exception) {
+            if (exception.getKind() != StorageException.Kind.CORRUPT) {
+                throw exception;
+            }
+            // The storage formats a damaged directory again.
+            return Versions.DATA_FORMAT;
+        }
+    }
+
+    private static String formatFingerprint(NodeConfig config) {
+        return HexFormat.of().toHexDigits(config.identity().createFoundingMap().clusterId());
     }
 
     /** A node that the map does not list may be joining, or may be known to a newer map. */
@@ -149,9 +172,7 @@ final class NodeFactory {
 
     /** Includes the fingerprint of the creation settings, so that nodes whose cluster files differ refuse to connect. */
     private static String formatClusterId(NodeConfig config) {
-        return config.cluster().clusterId() + "/"
-                + HexFormat.of()
-                        .toHexDigits(config.identity().createFoundingMap().clusterId());
+        return config.cluster().clusterId() + "/" + formatFingerprint(config);
     }
 
     private static InjectedConditions createConditions(NodeConfig config) {

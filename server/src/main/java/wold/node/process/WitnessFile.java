@@ -30,17 +30,23 @@ final class WitnessFile {
 
     private boolean hasUnsyncedWrite;
 
-    WitnessFile(Path path, int groupCount) throws IOException {
+    /** Discards a file that a later format than the data directory's {@code dataFormat} wrote before a rollback. */
+    WitnessFile(Path path, int groupCount, int dataFormat) throws IOException {
         this.path = path;
         Directories.createDirectories(path.toAbsolutePath().resolveSibling(""));
-        FileChannel.open(path, CREATE, WRITE).close();
+        try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
+            if (CommitWitness.findDataFormat(Files.readAllBytes(path)) > dataFormat) {
+                LOG.warn("discarding the witness file {} after a rollback to dataFormat={}", path, dataFormat);
+                channel.truncate(0).force(true);
+            }
+        }
         witness = CommitWitness.decodeRecords(groupCount, Files.readAllBytes(path));
     }
 
     /** Reads or creates the file, and keeps it up to date until the process ends. */
-    static CommitWitness openWitness(Path path, int groupCount) {
+    static CommitWitness openWitness(Path path, int groupCount, int dataFormat) {
         try {
-            var file = new WitnessFile(path, groupCount);
+            var file = new WitnessFile(path, groupCount, dataFormat);
             Thread.ofPlatform().name("witness").daemon().start(file::writePeriodically);
             return file.witness;
         } catch (IOException exception) {

@@ -23,7 +23,6 @@ import wold.routing.Move;
 import wold.routing.NodeEntry;
 import wold.routing.NodeEntry.State;
 import wold.routing.Topology;
-import wold.runtime.Generations;
 
 /**
  * Repairs, rebalances and finishes deletions during one term of the metadata group's leader. It keeps no durable state,
@@ -71,7 +70,6 @@ public final class Controller {
                 .getHeartbeatIntervalNanos(context.getTopology().getNodes().size());
         siteSelector = new LeaderSiteSelector(context.settings().leaderSiteDelayNanos() + 2 * heartbeatNanos);
         nextRefreshNanos = context.getNanos() + REFRESH_INTERVAL_NANOS;
-        metadata.setMinVersion(getMinMapVersion());
         // The last writer may have stopped before it told any node of its map.
         updateTopology();
     }
@@ -98,8 +96,7 @@ public final class Controller {
         ClusterMap map = context.getMap();
         weightBalancer.advanceTime(map.topology(), context.getNanos());
         finishedMoves.retainAll(new HashSet<>(map.topology().getMoves()));
-        if (!updating
-                && (map.version() < getMinMapVersion() || !planTopology(map).equals(map.topology()))) {
+        if (!updating && !planTopology(map).equals(map.topology())) {
             updateTopology();
         }
         if (!dropping) {
@@ -108,10 +105,6 @@ public final class Controller {
                     .findFirst()
                     .ifPresent(this::resumeDeletion);
         }
-    }
-
-    private long getMinMapVersion() {
-        return Generations.getFirstTerm(Generations.getGeneration(term));
     }
 
     private void updateTopology() {

@@ -22,6 +22,7 @@ import wold.item.TableDefinition;
 import wold.runtime.DecodingException;
 import wold.runtime.Invariants;
 import wold.transaction.client.Database;
+import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Result;
 import wold.transaction.protocol.WriteId;
@@ -61,8 +62,6 @@ public final class MetadataClient {
     private boolean reading;
     private final List<Update> waitingUpdates = new ArrayList<>();
     private boolean updating;
-    /** The next update raises a lower version to this one, even if it changes nothing else. */
-    private long minVersion;
 
     public MetadataClient(ControlContext context, Database database, ExpressionCompiler compiler) {
         this.context = context;
@@ -76,12 +75,13 @@ public final class MetadataClient {
         startRead();
     }
 
-    /**
-     * Makes the next update store the cached map with {@code version}, unless it has reached that version. A reset of the
-     * metadata group may have lost versions that caches and older disks still hold, and this one supersedes them all.
-     */
-    public void setMinVersion(long version) {
-        minVersion = version;
+    /** Returns the write that replaces the stored map, whatever its version. */
+    public static ItemChange createReplacement(ClusterMap map) {
+        return new ItemChange(KEY, true, encodeItem(map.version(), ClusterMapCodec.encode(map)));
+    }
+
+    private static byte[] encodeItem(long version, byte[] encodedMap) {
+        return Items.encode(Map.of("id", ITEM_ID, "version", version, "map", encodedMap));
     }
 
     public void updateMap(MapChange change, Consumer<MapStatus> callback) {
@@ -165,19 +165,15 @@ public final class MetadataClient {
             changedMap = outcome.map();
             statuses.add(outcome.status());
         }
-        if (changedMap.equals(currentMap) && currentMap.version() >= minVersion) {
+        if (changedMap.equals(currentMap)) {
             finishBatch(batch, statuses);
             return;
         }
-        long version = Math.max(currentMap.version() + 1, minVersion);
+        long version = currentMap.version() + 1;
         byte[] encoded = ClusterMapCodec.encode(changedMap.withVersion(version));
-        WriteAction action = WriteAction.createPut(
-                        Items.encode(Map.of("id", ITEM_ID, "version", version, "map", encoded)))
+        WriteAction action = WriteAction.createPut(encodeItem(version, encoded))
                 .setNames(Items.encode(Map.of("#version", "version")));
-        if (version == minVersion) {
-            action.setCondition("attribute_not_exists(#version) OR #version < :version")
-                    .setValues(Items.encode(Map.of(":version", version)));
-        } else if (currentMap.version() == 0) {
+        if (currentMap.version() == 0) {
             action.setCondition("attribute_not_exists(#version)");
         } else {
             action.setCondition("#version = :version")

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
 import wold.raft.RaftMessage;
+import wold.raft.RollbackDetector;
 import wold.raft.log.RaftLog;
 import wold.runtime.ByteReader;
 import wold.runtime.Invariants;
@@ -30,6 +31,9 @@ public final class Follower {
     private long round;
     private long retainedIndex;
     private long contactNanos;
+    /** Unlike {@code contactNanos}, this is on a clock that runs while the process is paused. */
+    private long messageClockNanos;
+
     private long membershipQueryNanos;
     private @Nullable SnapshotReceiver snapshotReceiver;
 
@@ -71,10 +75,10 @@ public final class Follower {
 
     /** Decodes what {@link Progress#sendAppend} encodes. */
     public void handleAppend(int senderId, ByteReader body) {
-        if (!acceptLeader(senderId, body.readVarlong())) {
+        if (!acceptLeader(senderId, body.readVarlong())
+                || !group.diskFence.observeOwnEpoch(senderId, body.readVarlong())) {
             return;
         }
-        group.diskFence.observeOwnEpoch(body.readVarlong());
         int epoch = body.readVarint();
         round = Math.max(round, body.readVarlong());
         long commitIndex = body.readVarlong();
@@ -258,6 +262,7 @@ public final class Follower {
             group.sendMessage(senderId, new RaftMessage.TermNotice(group.getTerm()));
             return false;
         }
+        long clockNanos = loop.context.clock().getNanos();
         if (group.getLeaderId() != senderId) {
             if (group.getLeader() != null || (sourceId != NO_NODE && sourceId != senderId)) {
                 throw Invariants.createViolation(
@@ -269,7 +274,11 @@ public final class Follower {
             isLeaderUnverified = true;
             sourceId = senderId;
             group.transitionToFollower(senderId);
+        } else if (clockNanos - messageClockNanos > RollbackDetector.MIN_GAP_NANOS) {
+            loop.sendClockStamp(senderId, group.shard);
+            isLeaderUnverified = true;
         }
+        messageClockNanos = clockNanos;
         recordContact();
         isLeaderUnverified = isLeaderUnverified && loop.rollbackDetector.isAwaitingEcho(senderId);
         return !isLeaderUnverified;

@@ -22,6 +22,7 @@ import wold.storage.format.FrameHeader;
 import wold.storage.wal.FrameWriter;
 import wold.storage.wal.LogSegments;
 import wold.storage.wal.RecoveredLog;
+import wold.storage.wal.SyncedSequenceFile;
 import wold.storage.wal.WriteAheadLog;
 
 /** A store and a log that belong together, under an identity that the marker covers. */
@@ -34,6 +35,8 @@ public record RecoveredDisk(
         long installCount,
         DiskTrust trust) {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveredDisk.class);
+    /** The other bits of a disk identity are those of its lineage. */
+    private static final long RANDOM_IDENTITY_MASK = (1L << 40) - 1;
 
     /** Opens the disk. If it is empty or damaged, quarantines what it holds and formats it first. */
     public static RecoveredDisk open(StorageContext context, String clusterId, LoopContext loop) {
@@ -45,6 +48,7 @@ public record RecoveredDisk(
                     Format1Converter.convertStore(context);
                 }
                 if (owner.dataFormat() < Versions.DATA_FORMAT) {
+                    discardEarlierUpgrade(context);
                     // From here on, an earlier release refuses the directory.
                     OwnerFile.write(disk, clusterId, loop.nodeId(), owner.lineage());
                 }
@@ -62,10 +66,18 @@ public record RecoveredDisk(
         }
         disk.quarantineContents();
         long newLineage = createRandomId(loop.random());
-        formatDisk(context, newLineage, createRandomId(loop.random()));
+        formatDisk(context, newLineage, createIdentity(newLineage, loop.random()));
         context.faults().reachFaultPoint("storage.diskFormatted");
         OwnerFile.write(disk, clusterId, loop.nodeId(), newLineage);
         return recover(context, newLineage, loop.random(), true);
+    }
+
+    /** Positions that an earlier upgrade has recorded belong to a history that the operator has rolled back. */
+    private static void discardEarlierUpgrade(StorageContext context) {
+        context.environment().disk().deleteFile(SyncedSequenceFile.NAME);
+        if (context.environment().marker().getDiskIdentity() < 0) {
+            context.environment().marker().write(0, 0);
+        }
     }
 
     /** A device error may be transient, and the disk may hold the last copy of a commit. */
@@ -115,8 +127,13 @@ public record RecoveredDisk(
                     metadata.withMaxReplayBytes(context.settings().maxReplayBytes()));
             Map<Integer, Integer> liveGenerations = metadata.liveGenerations();
 
-            long diskIdentity = chooseIdentity(context, last, random);
-            DiskTrust trust = isFormatted ? DiskTrust.BY_IDENTITY : decideTrust(context, last, diskIdentity);
+            boolean isRolledBack = lacksSyncedFrames(context, last);
+            boolean isCurrent = !isRolledBack && isCurrent(context, last);
+            long diskIdentity = isCurrent ? last.diskIdentity() : createIdentity(lineage, random);
+            DiskTrust trust = isRolledBack ? DiskTrust.ROLLED_BACK : DiskTrust.BY_IDENTITY;
+            if (isCurrent && !isFormatted && context.settings().trustDisk()) {
+                trust = DiskTrust.TRUSTED;
+            }
             FrameWriter.Tail tail = new FrameWriter.Tail(
                     recoveredLog.chain().getLast().file(), recoveredLog.endOffset(), last.sequence());
             FrameWriter frameWriter = new FrameWriter(context, segments, tail, lineage, diskIdentity);
@@ -144,33 +161,38 @@ public record RecoveredDisk(
         }
     }
 
-    private static long chooseIdentity(StorageContext context, FrameHeader last, RandomGenerator random) {
+    private static boolean lacksSyncedFrames(StorageContext context, FrameHeader last) {
         Marker marker = context.environment().marker();
-        boolean isMarkerMissing = marker.getDiskIdentity() == 0;
-        boolean isCurrent = isMarkerMissing
-                ? context.settings().trustDisk()
-                : marker.getDiskIdentity() == last.diskIdentity() && marker.getPosition() <= last.sequence();
-        if (isCurrent) {
-            return last.diskIdentity();
+        // A marker with another identity may stem from a run on another directory, after which this disk is complete.
+        long syncedSequence = Math.max(
+                Math.abs(marker.getDiskIdentity()) == last.diskIdentity() ? marker.getPosition() : 0,
+                SyncedSequenceFile.readSequence(context.environment().disk()));
+        if (syncedSequence > last.sequence()) {
+            LOGGER.warn(
+                    "Replacing diskIdentity={} at sequence={}, because sequence={} was synced",
+                    last.diskIdentity(),
+                    last.sequence(),
+                    syncedSequence);
+        }
+        return syncedSequence > last.sequence();
+    }
+
+    private static boolean isCurrent(StorageContext context, FrameHeader last) {
+        long markerIdentity = Math.abs(context.environment().marker().getDiskIdentity());
+        boolean isOtherCopy = markerIdentity != 0 && ((markerIdentity ^ last.lineage()) & ~RANDOM_IDENTITY_MASK) == 0;
+        if (markerIdentity == last.diskIdentity() || (context.settings().trustDisk() && !isOtherCopy)) {
+            return true;
         }
         LOGGER.warn(
                 "Replacing diskIdentity={} at sequence={}, because the marker {}",
                 last.diskIdentity(),
                 last.sequence(),
-                isMarkerMissing
-                        ? "is missing"
-                        : "has diskIdentity=" + marker.getDiskIdentity() + " at sequence=" + marker.getPosition());
-        return createRandomId(random);
+                markerIdentity == 0 ? "is missing" : "has diskIdentity=" + markerIdentity);
+        return false;
     }
 
-    private static DiskTrust decideTrust(StorageContext context, FrameHeader last, long diskIdentity) {
-        if (diskIdentity == last.diskIdentity()) {
-            return context.settings().trustDisk() ? DiskTrust.TRUSTED : DiskTrust.BY_IDENTITY;
-        }
-        // A marker with another identity may stem from a run on an empty directory, after which this disk is complete.
-        return context.environment().marker().getDiskIdentity() == last.diskIdentity()
-                ? DiskTrust.ROLLED_BACK
-                : DiskTrust.BY_IDENTITY;
+    private static long createIdentity(long lineage, RandomGenerator random) {
+        return (lineage & ~RANDOM_IDENTITY_MASK) | random.nextLong(1, RANDOM_IDENTITY_MASK);
     }
 
     private static long createRandomId(RandomGenerator random) {

@@ -26,6 +26,8 @@ public final class Libc {
     private static final int PRIO_PROCESS = 0;
 
     private static final MethodHandle MALLOPT = linkFunction("mallopt", JAVA_INT, JAVA_INT, JAVA_INT);
+    private static final MethodHandle MLOCK =
+            linkFunction("mlock", JAVA_INT, ValueLayout.ADDRESS, ValueLayout.JAVA_LONG);
     private static final MethodHandle STRERROR = linkFunction("strerror", ValueLayout.ADDRESS, JAVA_INT);
 
     private Libc() {}
@@ -35,6 +37,11 @@ public final class Libc {
         MemorySegment text = ((MemorySegment) invokeFunction(STRERROR, errorNumber)).reinterpret(Integer.MAX_VALUE);
         byte[] bytes = text.getString(0, StandardCharsets.ISO_8859_1).getBytes(StandardCharsets.ISO_8859_1);
         return new String(bytes, Charset.forName(System.getProperty("native.encoding")));
+    }
+
+    /** Keeps the pages of {@code memory} mapped. Returns false if {@code RLIMIT_MEMLOCK} does not allow that. */
+    static boolean lockMemory(MemorySegment memory) {
+        return (int) invokeFunction(MLOCK, memory, memory.byteSize()) == 0;
     }
 
     /** Lowers the scheduling priority of the calling thread. On Linux the other threads keep theirs. */

@@ -49,6 +49,10 @@ public final class MappedMarker implements Marker {
         return new MappedMarker(arena.allocate(BYTES, Long.BYTES));
     }
 
+    boolean lockPage() {
+        return Libc.lockMemory(memory);
+    }
+
     @Override
     public long getDiskIdentity() {
         long diskIdentity = memory.getAtIndex(JAVA_LONG, 0);

@@ -53,6 +53,10 @@ public final class MarkerSeal {
             } else if (clearUnsealedMarker(marker, seal, computeSeal(file, bootIdFile))) {
                 LOG.warn("ignoring marker file={}, which was copied, modified or written before this boot", file);
             }
+            // A store to a page that was swapped out would change the ctime.
+            if (!marker.lockPage()) {
+                LOG.warn("cannot lock marker file={} in memory, so a start after swapping counts as a reboot", file);
+            }
             // The first store through each mapping may change the ctime, so both precede the new seal.
             marker.write(marker.getDiskIdentity(), marker.getPosition());
             seal.set(JAVA_BYTE, 0, (byte) 0);

@@ -83,7 +83,8 @@ public final class FrameWriter {
         faults.reachFaultPoint("storage.frameSynced");
         offset += frameBytes;
         lastSequence = header.sequence();
-        marker.write(diskIdentity, lastSequence);
+        marker.write(-diskIdentity, lastSequence);
+        segments.syncedSequenceFile.writeSequence(lastSequence);
         return header;
     }
 

@@ -18,6 +18,8 @@ public final class LogSegments {
     private static final int ZERO_FILL_BYTES = 1 << 20;
     private static final int SIZE_DOUBLING_COUNT = 6;
 
+    final SyncedSequenceFile syncedSequenceFile;
+
     private final Disk disk;
     private final StorageSettings settings;
     private final ByteBuffer zeros;
@@ -31,6 +33,7 @@ public final class LogSegments {
     /** Opens every segment as a spare. */
     public LogSegments(StorageContext context) {
         this.disk = context.environment().disk();
+        this.syncedSequenceFile = new SyncedSequenceFile(disk);
         this.settings = context.settings();
         this.zeros = context.environment()
                 .allocator()
@@ -103,5 +106,6 @@ public final class LogSegments {
     public synchronized void close() {
         chain.forEach(link -> link.file().close());
         spares.forEach(Disk.File::close);
+        syncedSequenceFile.closeFile();
     }
 }

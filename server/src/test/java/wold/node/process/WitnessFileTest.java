@@ -9,12 +9,13 @@ import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wold.runtime.CommitWitness;
+import wold.runtime.Versions;
 
 class WitnessFileTest {
     @Test
     void keepsRecordingAfterItsFileIsReplacedOrDeleted(@TempDir Path directory) throws IOException {
         Path path = directory.resolve("node.witness");
-        var file = new WitnessFile(path, 1);
+        var file = new WitnessFile(path, 1, Versions.DATA_FORMAT);
         file.writeChanges(true);
 
         Files.move(Files.copy(path, directory.resolve("staged")), path, StandardCopyOption.REPLACE_EXISTING);

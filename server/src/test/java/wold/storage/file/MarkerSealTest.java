@@ -1,11 +1,14 @@
 package wold.storage.file;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.invoke.MethodHandle;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +24,8 @@ class MarkerSealTest {
     private static final long DISK_IDENTITY = 7;
     /** Exceeds the resolution of file timestamps. */
     private static final int RUN_MILLIS = 20;
+
+    private static final int MADV_DONTNEED = 4;
 
     @TempDir
     Path directory;
@@ -68,6 +73,24 @@ class MarkerSealTest {
         Files.copy(markerFile, directory.resolve("copy"));
 
         assertThat(runNode()).isEqualTo(DISK_IDENTITY);
+        assertThat(runNode()).isEqualTo(DISK_IDENTITY);
+    }
+
+    @Test
+    void keepsTheMarkerIfTheKernelTriesToUnmapItsPage() throws Exception {
+        MethodHandle madvise = Libc.linkFunction("madvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+        try (Arena arena = Arena.ofConfined()) {
+            Marker marker = MarkerSeal.openSealedMarker(markerFile, arena, bootIdFile);
+            Thread.sleep(RUN_MILLIS);
+            // Like swapping, this removes the page table entries of an unlocked page and keeps its contents.
+            for (String mapping : Files.readAllLines(Path.of("/proc/self/maps"))) {
+                if (mapping.endsWith(markerFile.toString())) {
+                    long address = Long.parseLong(mapping, 0, mapping.indexOf('-'), 16);
+                    Libc.invokeFunction(madvise, address, 1L, MADV_DONTNEED);
+                }
+            }
+            marker.write(DISK_IDENTITY, 100);
+        }
         assertThat(runNode()).isEqualTo(DISK_IDENTITY);
     }
 

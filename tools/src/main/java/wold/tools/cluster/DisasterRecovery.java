@@ -6,15 +6,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import wold.node.ReplicaInventory;
 import wold.node.ResetPlan;
 import wold.node.monitoring.ResetShardsOperation;
+import wold.placement.MapReset;
 import wold.raft.ResetOrder;
+import wold.routing.Member;
 
 /** Restarts the shards of a local or deployed cluster that have lost most of their disks, through the API. */
 public final class DisasterRecovery {
@@ -44,19 +48,11 @@ public final class DisasterRecovery {
         }
         LockSupport.parkNanos(CONFIRMATION_DELAY.toNanos());
         Set<Integer> shards = first.orders().stream().map(ResetOrder::shard).collect(Collectors.toSet());
-        ResetPlan second = fetchPlan();
-        return new ResetPlan(
-                second.orders().stream()
-                        .filter(order -> shards.contains(order.shard()))
-                        .toList(),
-                second.emptyShards().stream().filter(shards::contains).toList(),
-                second.erasedReplicas().stream()
-                        .filter(replica -> shards.contains(replica.shard()))
-                        .toList(),
-                Set.of());
+        return fetchPlan().selectShards(shards);
     }
 
-    public String describePlan(ResetPlan plan) {
+    /** Throws if the plan would keep a key that does not exist. */
+    public String describePlan(ResetPlan plan, List<String> keptKeyIds) {
         var text = new StringBuilder(plan.orders().size() + " shards cannot prove that every commit survives.\n");
         Set<Integer> emptyShards = Set.copyOf(plan.emptyShards());
         plan.orders().stream()
@@ -75,30 +71,83 @@ public final class DisasterRecovery {
             text.append("  Restart EMPTY, because no data survives: %s\n"
                     .formatted(ClusterStatus.formatShards(plan.emptyShards())));
         }
+        findMetadataOrder(plan).ifPresent(order -> text.append(describeRevocations(order, keptKeyIds)));
         return text + """
                 A recovery has these consequences:
                   Commits that only the missing disks hold are lost, although clients were told that they had committed.
                   A transaction over several shards can remain partly applied, such as a debit without its event row.
-                  The token of a lost commit is forgotten, so a resend applies again; a surviving token can report lost writes as committed.
-                  Changes of tables, keys and nodes that no running node has seen are undone, so check `wold key list`.
+                  The token of a lost commit is forgotten, so the recovery waits until its ten minutes are over.
+                  A surviving token can report lost writes as committed.
+                  Changes of tables and new keys that no running node has seen are undone.
                   The missing disks are refused if they return. To lose nothing, bring them back instead.""";
     }
 
+    /**
+     * Returns once no client may resend a token that the data shards of {@code plan} have forgotten. Its writes may
+     * survive on other shards, and would apply twice.
+     */
+    public void waitForTokenExpiry(ResetPlan plan, Consumer<String> log) throws InterruptedException {
+        if (plan.tokenWaitMillis() > 0 && !listDataOrders(plan).isEmpty()) {
+            log.accept("Waiting %d s until clients no longer resend lost tokens. Nothing has been changed yet."
+                    .formatted(Math.ceilDiv(plan.tokenWaitMillis(), 1000)));
+            Thread.sleep(plan.tokenWaitMillis());
+        }
+    }
+
     /** Returns once every shard serves. After an interruption, create and execute a new plan. */
-    public void executePlan(ResetPlan plan) {
+    public void executePlan(ResetPlan plan, List<String> keptKeyIds) {
         plan.orders().stream().mapToInt(ResetOrder::generation).max().ifPresent(directory::recordUsedGeneration);
-        // No other replica is erased before the source has synced its new generation.
-        waitUntil(
-                RESET_TIMEOUT,
-                "the sources have not applied the orders",
-                () -> sendOrders(node -> plan.orders().stream()
-                        .filter(order -> order.sourceId() == node.id())
-                        .toList()));
-        waitUntil(RESET_TIMEOUT, "the voters have not applied the orders", () -> sendOrders(_ -> plan.orders()));
+        findMetadataOrder(plan)
+                .ifPresent(order -> resetShards(List.of(order), plan.mapReset().withKeptKeyIds(keptKeyIds)));
+        resetShards(listDataOrders(plan), MapReset.DEFAULT);
         waitUntil(
                 SERVING_TIMEOUT,
                 "the cluster does not serve every shard",
                 () -> ClusterStatus.fetchStatus(client).isServing());
+    }
+
+    private void resetShards(List<ResetOrder> orders, MapReset mapReset) {
+        // No other replica is erased before the source has synced its new generation.
+        waitUntil(
+                RESET_TIMEOUT,
+                "the sources have not applied the orders",
+                () -> sendOrders(
+                        mapReset,
+                        node -> orders.stream()
+                                .filter(order -> order.sourceId() == node.id())
+                                .toList()));
+        waitUntil(RESET_TIMEOUT, "the voters have not applied the orders", () -> sendOrders(mapReset, _ -> orders));
+    }
+
+    private String describeRevocations(ResetOrder metadataOrder, List<String> keptKeyIds) {
+        var keyIds = new TreeSet<>(List.of(client.getClusterFile().nodes().stream()
+                .filter(node -> node.id() == metadataOrder.sourceId())
+                .findFirst()
+                .flatMap(node -> callNode(node, "ListCachedKeyIds", Map.of(), String[].class))
+                .orElseThrow(() -> new CommandException(getNodeName(metadataOrder.sourceId()) + " does not answer"))));
+        for (String id : keptKeyIds) {
+            if (!keyIds.contains(id)) {
+                throw new CommandException("--keep-key " + id + " is not one of the surviving keys " + keyIds);
+            }
+        }
+        keptKeyIds.forEach(keyIds::remove);
+        keyIds.remove(client.getClusterFile().accessKeyId());
+        return keyIds.isEmpty()
+                ? ""
+                : "  REVOKE these keys, unless --keep-key names them, because their revocation may be lost: %s\n"
+                        .formatted(String.join(", ", keyIds));
+    }
+
+    private static Optional<ResetOrder> findMetadataOrder(ResetPlan plan) {
+        return plan.orders().stream()
+                .filter(order -> order.shard() == plan.metadataShard())
+                .findFirst();
+    }
+
+    private static List<ResetOrder> listDataOrders(ResetPlan plan) {
+        return plan.orders().stream()
+                .filter(order -> order.shard() != plan.metadataShard())
+                .toList();
     }
 
     private ResetPlan fetchPlan() {
@@ -109,11 +158,12 @@ public final class DisasterRecovery {
         if (inventories.isEmpty()) {
             throw new CommandException("no node answers");
         }
-        List<Integer> deployedIds = client.getClusterFile().nodes().stream()
+        List<Member> deployed = client.getClusterFile().nodes().stream()
                 .filter(node -> !node.gatewayOnly())
-                .map(ClusterFile.Node::id)
+                .map(ClusterDirectory::createMember)
                 .toList();
-        ResetPlan plan = ResetPlan.createPlan(inventories, deployedIds, directory.readUsedGeneration());
+        ResetPlan plan = ResetPlan.createPlan(
+                inventories, deployed, client.getClusterFile().removedNodes(), directory.readUsedGeneration());
         if (!plan.missingNodeIds().isEmpty()) {
             throw new CommandException("nodes "
                     + plan.missingNodeIds().stream().map(this::getNodeName).toList()
@@ -124,11 +174,15 @@ public final class DisasterRecovery {
     }
 
     /** Returns whether no order is pending. A node that is neither a source nor a voter need not answer. */
-    private boolean sendOrders(Function<ClusterFile.Node, List<ResetOrder>> selectOrders) {
+    private boolean sendOrders(MapReset mapReset, Function<ClusterFile.Node, List<ResetOrder>> selectOrders) {
         return !callEachNode(node -> {
                     List<ResetOrder> orders = selectOrders.apply(node);
                     return orders.isEmpty()
-                            || callNode(node, "ResetShards", Map.of("Orders", orders), ResetShardsOperation.Reply.class)
+                            || callNode(
+                                            node,
+                                            "ResetShards",
+                                            Map.of("Orders", orders, "MapReset", mapReset),
+                                            ResetShardsOperation.Reply.class)
                                     .map(reply -> reply.pendingCount() == 0)
                                     .orElseGet(() -> orders.stream()
                                             .noneMatch(order -> order.sourceId() == node.id()

@@ -2,6 +2,8 @@ package wold.tools.command;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -107,7 +109,22 @@ public final class ClusterCommand {
             @Option(
                             names = "--accept-data-loss",
                             description = "Without it, only print what may be lost, and exit with 1.")
-                    boolean acceptsDataLoss) {
+                    boolean acceptsDataLoss,
+            @Option(
+                            names = "--keep-key",
+                            paramLabel = "ACCESS_KEY_ID",
+                            description = "A key that was never revoked; repeatable. A recovery of the metadata group"
+                                    + " revokes all others, except that of cluster.json.")
+                    @Nullable
+                    List<String> keyIds,
+            @Option(
+                            names = "--skip-token-wait",
+                            description =
+                                    "Do not wait for lost tokens to expire. Safe only if the disks were lost over ten"
+                                            + " minutes ago, or no client resends.")
+                    boolean skipsTokenWait)
+            throws InterruptedException {
+        List<String> keptKeyIds = Objects.requireNonNullElse(keyIds, List.of());
         try (AdminClient client = new AdminClient(new ClusterDirectory(directory.path).readClusterFile())) {
             var recovery = new DisasterRecovery(new ClusterDirectory(directory.path), client);
             ResetPlan plan = recovery.createPlan();
@@ -115,12 +132,15 @@ public final class ClusterCommand {
                 System.out.println("No shard needs a recovery. Nothing was changed.");
                 return 0;
             }
-            System.out.println(recovery.describePlan(plan));
+            System.out.println(recovery.describePlan(plan, keptKeyIds));
             if (!acceptsDataLoss) {
                 System.out.println("Nothing was changed. To proceed, add --accept-data-loss.");
                 return 1;
             }
-            recovery.executePlan(plan);
+            if (!skipsTokenWait) {
+                recovery.waitForTokenExpiry(plan, System.out::println);
+            }
+            recovery.executePlan(plan, keptKeyIds);
             System.out.println("Recovered " + plan.orders().size() + " shards. Every shard serves.");
             return 0;
         }

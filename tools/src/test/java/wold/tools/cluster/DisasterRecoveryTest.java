@@ -1,12 +1,12 @@
 package wold.tools.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import wold.node.ResetPlan;
 import wold.node.config.NodeConfig;
@@ -121,8 +122,9 @@ class DisasterRecoveryTest {
         waitForOutage("a0 cannot prove that every commit survives");
         ResetPlan plan = recovery.createPlan();
         assertThat(plan.orders()).hasSize(SHARD_COUNT + 1);
-        assertThat(recovery.describePlan(plan)).contains("Restart from the data of c0");
-        assertThat(Main.createCommandLine().execute("cluster", "recover", "--dir=" + directory, "--accept-data-loss"))
+        assertThat(recovery.describePlan(plan, List.of())).contains("Restart from the data of c0");
+        assertThat(Main.createCommandLine()
+                        .execute("cluster", "recover", "--dir=" + directory, "--accept-data-loss", "--skip-token-wait"))
                 .isZero();
         cluster.waitUntilServing();
         createTable("invoices");
@@ -152,27 +154,78 @@ class DisasterRecoveryTest {
                     .hasMessageContaining("has been founded already");
             ResetPlan plan = recovery.createPlan();
             assertThat(plan.orders()).extracting(ResetOrder::generation).containsOnly(expectedGeneration);
-            recovery.executePlan(plan);
+            recovery.executePlan(plan, List.of());
         }
     }
 
     @Test
-    @ExpectedToFail(
-            value = "H38: the plan needs a removed node that the surviving map lists",
-            withExceptions = AssertionError.class)
-    void plansARecoveryFromASiteThatMissedARemoval() throws IOException {
-        cluster.addNode("b");
-        cluster.waitUntilServing();
-        commitTransactions("orders", "order");
+    void revokesEveryKeyThatTheOperatorDoesNotKeep() throws IOException {
+        String keptId = createAccessKey("WOLD0000000000000001");
+        String revokedId = createAccessKey("WOLD0000000000000002");
+        waitUntil(ClusterStatus::isSettled);
         cluster.stopNode("c0");
-        cluster.removeNode("b1");
-        Files.deleteIfExists(cluster.getMarkerFile("b1"));
+        client.callCluster("DeleteAccessKey", Map.of("AccessKeyId", revokedId));
         swapDisks("original", null, "a0", "b0");
         cluster.startNode("c0");
         waitForOutage("a0 cannot prove that every commit survives");
 
-        assertThatCode(new DisasterRecovery(new ClusterDirectory(directory), client)::createPlan)
-                .doesNotThrowAnyException();
+        assertThat(runRecovery("--skip-token-wait", "--keep-key=unknown")).isNotZero();
+        assertThat(runRecovery("--skip-token-wait", "--keep-key=" + keptId)).isZero();
+
+        assertThat(client.callCluster("ListAccessKeys", Map.of()).findValuesAsString("AccessKeyId"))
+                .containsExactlyInAnyOrder(keptId, cluster.getClusterFile().accessKeyId());
+    }
+
+    @Test
+    void changesNothingWhileLostTokensCanBeResent() throws Exception {
+        swapDisks("original", null, "a0", "b0");
+        waitForOutage("a0 cannot prove that every commit survives");
+
+        Thread command = Thread.ofPlatform().start(this::runRecovery);
+        boolean hasEnded = command.join(Duration.ofSeconds(8));
+        command.interrupt();
+        command.join();
+
+        assertThat(hasEnded).isFalse();
+        assertThat(new ClusterDirectory(directory).readUsedGeneration()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoversFromASiteThatMissedARemoval(boolean missesAddition) throws IOException {
+        String removedName = missesAddition ? "b0" : "b1";
+        if (!missesAddition) {
+            cluster.addNode("b");
+        }
+        commitTransactions("orders", "order");
+        waitUntil(status ->
+                status.isSettled() && status.listReports().stream().allMatch(report -> report.maxLagEntries() == 0));
+        cluster.stopNode("c0");
+        if (missesAddition) {
+            cluster.addNode("b");
+        }
+        cluster.removeNode(removedName);
+        Files.deleteIfExists(cluster.getMarkerFile(removedName));
+        swapDisks("original", null, "a0", missesAddition ? "b1" : "b0");
+        cluster.startNode("c0");
+        waitForOutage("a0 cannot prove that");
+
+        assertThat(runRecovery("--skip-token-wait")).isZero();
+        waitUntil(ClusterStatus::isSettled);
+        assertThat(countItems("orders")).isEqualTo(2 * COMMIT_COUNT);
+    }
+
+    private int runRecovery(String... options) {
+        return Main.createCommandLine()
+                .execute(Stream.concat(
+                                Stream.of("cluster", "recover", "--dir=" + directory, "--accept-data-loss"),
+                                Stream.of(options))
+                        .toArray(String[]::new));
+    }
+
+    private String createAccessKey(String id) {
+        client.callCluster("CreateAccessKey", Map.of("AccessKeyId", id, "DataRights", true, "AdminRights", true));
+        return id;
     }
 
     /** Kills the nodes, and starts them on the directory {@code sourceName}, or on none if that is null. */

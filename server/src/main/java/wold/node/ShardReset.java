@@ -1,0 +1,75 @@
+package wold.node;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import wold.placement.MapReset;
+import wold.placement.map.AccessKey;
+import wold.placement.map.ClusterMap;
+import wold.placement.map.MetadataClient;
+import wold.raft.RaftHost;
+import wold.raft.ResetOrder;
+import wold.raft.ResetResult;
+import wold.runtime.ByteWriter;
+import wold.runtime.Generations;
+import wold.transaction.protocol.Command;
+import wold.transaction.protocol.CommandCodec;
+import wold.transaction.protocol.ItemChange;
+import wold.transaction.protocol.SnapshotState;
+
+/** Authorizes {@link ResetOrder}s, and creates the entries with which each new generation starts. */
+public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
+    /** Each generation has its own snapshot epochs, so that a running backup cannot read another snapshot than its own. */
+    private static final int EPOCHS_PER_GENERATION = Integer.MAX_VALUE / (ResetOrder.MAX_GENERATION + 1);
+
+    /** Throws {@link IllegalArgumentException} unless every node of {@code orders} exists after the reset. */
+    void checkNodes(List<ResetOrder> orders, ClusterMap map) {
+        ClusterMap newMap = orders.stream().anyMatch(order -> isMetadataOrder(order, map))
+                ? mapReset.applyTo(map, requesterKey.id())
+                : map;
+        for (ResetOrder order : orders) {
+            for (int nodeId : Stream.concat(Stream.of(order.sourceId()), order.voters().stream())
+                    .toList()) {
+                if (newMap.topology().getNode(nodeId) == null) {
+                    throw new IllegalArgumentException("nodeId=" + nodeId + " is not in this node's cluster map");
+                }
+            }
+        }
+    }
+
+    ResetResult applyOrder(RaftHost raft, ResetOrder order, ClusterMap map) {
+        if (!map.accessKeys().containsValue(requesterKey)) {
+            return ResetResult.KEY_REVOKED;
+        }
+        if (!isMetadataOrder(order, map)) {
+            var snapshot = new SnapshotState(
+                    SnapshotState.INITIAL.token(),
+                    order.generation() * EPOCHS_PER_GENERATION,
+                    SnapshotState.Phase.RELEASED,
+                    0,
+                    0);
+            return raft.resetShard(
+                    order,
+                    Set.of(),
+                    List.of(
+                            encodeCommand(new Command.FenceMap(map.version())),
+                            encodeCommand(new Command.SetSnapshot(snapshot))));
+        }
+        // This version supersedes every lost one that a cache or an older disk still holds.
+        ClusterMap newMap =
+                mapReset.applyTo(map, requesterKey.id()).withVersion(Generations.getFirstTerm(order.generation()));
+        byte[] changes = ItemChange.encodeAll(List.of(MetadataClient.createReplacement(newMap)), new ByteWriter(0));
+        return raft.resetShard(
+                order, mapReset.findRemovedIds(map.topology()), List.of(encodeCommand(new Command.Write(changes))));
+    }
+
+    private static boolean isMetadataOrder(ResetOrder order, ClusterMap map) {
+        return order.shard() == map.topology().getShardCount();
+    }
+
+    private static byte[] encodeCommand(Command command) {
+        var writer = new ByteWriter(0);
+        CommandCodec.writeCommand(writer, command);
+        return writer.toByteArray();
+    }
+}

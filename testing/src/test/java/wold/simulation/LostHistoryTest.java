@@ -1,0 +1,195 @@
+package wold.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scenario.COORDINATOR_SHARD;
+import static wold.simulation.Scenario.REMOTE_SHARD;
+import static wold.simulation.Scenario.SITE_A;
+import static wold.simulation.Scenario.SITE_B;
+import static wold.simulation.Scenario.SITE_C;
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import wold.node.NodeLoop;
+import wold.node.ResetPlan;
+import wold.node.ShardReset;
+import wold.placement.MapReset;
+import wold.placement.PlacementHost;
+import wold.placement.map.AccessKey;
+import wold.placement.map.MapStatus;
+import wold.raft.ResetOrder;
+import wold.raft.ResetResult;
+import wold.simulation.SimulatedNetwork.MessageFilter;
+import wold.transaction.protocol.Result;
+import wold.transaction.snapshot.SnapshotResult;
+
+/** Site c misses some commits, the other sites lose disks, and an operator resets the affected shards. */
+class LostHistoryTest {
+    private static final AccessKey KEY = new AccessKey("revoked", "secret", true, true);
+    private static final long TOKEN_WINDOW_NANOS = 600 * SECOND;
+
+    private final Scenario scenario = new Scenario();
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final ResetDriver driver = new ResetDriver(cluster);
+    private final String lostKey = scenario.createKey(COORDINATOR_SHARD);
+    private final String survivingKey = scenario.createKey(REMOTE_SHARD);
+
+    @Test
+    void doesNotReviveAKeyWhoseRevocationIsLost() {
+        addKey();
+        loseHistory(this::revokeKey, 0, 1);
+        assertThat(getKeyIds(cluster.machines.getFirst())).contains(KEY.id());
+
+        driver.executePlan(driver.createPlan());
+
+        assertThat(cluster.machines)
+                .allSatisfy(machine -> assertThat(getKeyIds(machine)).containsExactly("simulation"));
+    }
+
+    @Test
+    void fencesTheMapOfARevokedKeyAgain() {
+        addKey();
+        long versionWithKey =
+                cluster.machines.getFirst().getProcess().getNode().getMap().version();
+        loseHistory(this::revokeKey, 0);
+
+        resetShards();
+
+        Result result = callLoop((loop, answer) -> loop.getDatabase()
+                .bindMapVersion(() -> versionWithKey)
+                .readItems(List.of(scenario.client.model.getEncodedKey(lostKey)), false, answer));
+        assertThat(result).isInstanceOf(Result.Refused.class);
+        assertThat(readItem(lostKey)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void refusesTheOrdersOfARevokedKeyThatTheSourceHasCached(int nodeIndex) {
+        addKey();
+        SimulatedMachine source = cluster.listSite(SITE_C).get(nodeIndex);
+        Runnable resumeGossip = cluster.network.addFilter(
+                (_, target, type, _) -> target.equals(source) && type >= PlacementHost.FIRST_MESSAGE_TYPE
+                        ? MessageFilter.DROP
+                        : MessageFilter.PASS);
+        loseHistory(this::revokeKey, nodeIndex);
+        List<ResetOrder> orders = List.of(driver.createPlan().orders().getLast());
+        assertThat(getKeyIds(source)).contains(KEY.id());
+        scenario.scheduler.scheduleTask(3 * SECOND, resumeGossip);
+
+        assertThat(driver.sendOrders(source, orders, new ShardReset(KEY, MapReset.DEFAULT)))
+                .containsExactly(ResetResult.KEY_REVOKED);
+    }
+
+    @Test
+    void doesNotReuseTheEpochOfALostSnapshot() {
+        var lostEpoch = new AtomicInteger();
+        loseHistory(() -> lostEpoch.set(createSnapshot()), 0, 1);
+        resetShards();
+
+        // This is the renewal of the lease by a backup that is still running.
+        int epoch = createSnapshot();
+        scenario.scheduler.runFor(SECOND);
+
+        assertThat(readPage(lostEpoch.get())).isEqualTo(SnapshotResult.Failure.CLOSED);
+        assertThat(readPage(epoch)).isInstanceOf(SnapshotResult.Page.class);
+    }
+
+    @Test
+    void doesNotApplyAForgottenTokenAgainWithinTenMinutes() {
+        var write = scenario.createTransaction(survivingKey);
+        loseHistory(() -> scenario.commitWrite(SITE_A, write), 0);
+        long endNanos = scenario.scheduler.getNanos() + TOKEN_WINDOW_NANOS;
+        byte[] expectedItem = readItem(survivingKey);
+
+        ResetPlan plan = driver.createPlan();
+        assertThat(scenario.sendOnce(SITE_A, write)).isNotInstanceOf(Result.Committed.class);
+        scenario.scheduler.runFor(plan.tokenWaitMillis() * MILLISECOND);
+        driver.executePlan(plan);
+        if (scenario.scheduler.getNanos() < endNanos) {
+            scenario.resolveWrite(SITE_A, write);
+        }
+
+        assertThat(readItem(survivingKey)).isNotNull().isEqualTo(expectedItem);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L12: an intact shard keeps its part of a transaction whose other part is lost",
+            withExceptions = AssertionError.class)
+    void keepsAllOrNoneOfATransaction() {
+        loseHistory(() -> scenario.commitWrite(SITE_A, scenario.createTransaction(lostKey, survivingKey)), 0);
+
+        resetShards();
+
+        assertThat(readItem(lostKey) == null).isEqualTo(readItem(survivingKey) == null);
+    }
+
+    /** Node 0 of a site holds shards 0 and 1, and node 1 holds shard 2 and the metadata group. */
+    private void loseHistory(Runnable lostActions, int... nodeIndexes) {
+        Runnable endIsolation = cluster.isolateSite(SITE_C);
+        lostActions.run();
+        scenario.scheduler.runFor(3 * SECOND);
+        for (int nodeIndex : nodeIndexes) {
+            for (int site : List.of(SITE_A, SITE_B)) {
+                var _ = cluster.listSite(site).get(nodeIndex).unmountDisk(true, MILLISECOND);
+            }
+        }
+        scenario.scheduler.runFor(SECOND);
+        endIsolation.run();
+        scenario.scheduler.runFor(5 * SECOND);
+    }
+
+    private void resetShards() {
+        driver.executePlan(driver.createPlan());
+        scenario.scheduler.runFor(10 * SECOND);
+    }
+
+    private void addKey() {
+        this.<MapStatus>callLoop((loop, answer) -> loop.getCatalog().addAccessKey(KEY, answer));
+        scenario.scheduler.runFor(SECOND);
+    }
+
+    private void revokeKey() {
+        MapStatus status = callLoop((loop, answer) -> loop.getCatalog()
+                .revokeAccessKey(KEY.id(), _ -> loop.getCatalog().fenceShards(answer)));
+        assertThat(status).isEqualTo(MapStatus.OK);
+    }
+
+    private static Set<String> getKeyIds(SimulatedMachine machine) {
+        return machine.getProcess().getNode().getMap().accessKeys().keySet();
+    }
+
+    private int createSnapshot() {
+        SnapshotResult result = callLoop((loop, answer) -> loop.getTransactions()
+                .getSnapshots()
+                .createSnapshot(RecordingClient.computeDigest("backup"), 60_000, answer));
+        return ((SnapshotResult.Created) result).epoch();
+    }
+
+    private SnapshotResult readPage(int epoch) {
+        return callLoop((loop, answer) -> loop.getTransactions()
+                .getSnapshots()
+                .readPage(epoch, scenario.client.model.createPartitionRange(lostKey), 1, answer));
+    }
+
+    private byte[] readItem(String key) {
+        Result result = callLoop((loop, answer) ->
+                loop.getDatabase().readItems(List.of(scenario.client.model.getEncodedKey(key)), false, answer));
+        return ((Result.Items) result).items().getFirst();
+    }
+
+    private <T> T callLoop(BiConsumer<NodeLoop, Consumer<T>> call) {
+        return cluster.awaitResult(
+                () -> "no answer in site a",
+                answer -> cluster.connectClient(
+                        0, Scenario.selectSite(SITE_A), loop -> call.accept(loop.getNodeLoop(), answer)));
+    }
+}
