@@ -14,7 +14,10 @@ a [detour](bug-h31-failed-link.md).
 failing without the fixes. Only its script covers the gateway itself. The three scripts pass. With the link to the leaders' site down, a
 node with replicas serves but is not ready.
 
-**Cost and limits.** A gateway that reaches another site is still ready while a shard has no leader at all.
+**Gateways and blocked disks.** A gateway that reached another site stayed ready while no shard had a leader. `LeaderProbe` now looks up 16 fixed
+tokens every 2 s, and `/ready` fails once a quarter of them has failed twice in a row. Failing it for any one shard was rejected: every gateway would
+leave the load balancer, and the outage of one shard would stop all. `cluster status` reports each such shard. A node is also not ready while a disk operation
+has blocked for over 5 s. Both tests of `ReadinessTest` were seen failing without their condition. The cost is eight lookups a second for each gateway.
 
 The model tester of this fix found that the source of a move failed `/ready` between deleting its replica and the next map. Such a shard
 no longer counts as missing (`PartialOutageTest`).

@@ -3,6 +3,7 @@ package wold.node;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,8 @@ public record NodeStatus(
         List<Peer> peers,
         List<Loop> loops,
         StorageStatistics storage) {
+    /** Longer than a slow sync under load takes, which can occur on all nodes at once. */
+    private static final long MAX_DISK_STALL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** {@code roundTripNanos} is 0 if it is not known. */
     public record Peer(int nodeId, boolean isSuspected, long roundTripNanos) {}
@@ -39,6 +42,7 @@ public record NodeStatus(
     /** {@code joinRefusal} says why the cluster does not accept this node. */
     public record Loop(
             boolean canReachMajority,
+            boolean lacksLeaders,
             boolean hasClusterTime,
             @Nullable String joinRefusal,
             LoopStorage.Pressure pressure,
@@ -54,14 +58,25 @@ public record NodeStatus(
         return entry != null && entry.member().equals(self) ? entry.state() : null;
     }
 
-    /** Returns whether the node is a member, reaches another site, has cluster time and no settled replica that waits or is missing. */
+    /** Returns whether the node is a member, reaches another site and its leaders, has cluster time, a working disk and no settled replica that waits or is missing. */
     public boolean isReady() {
         NodeEntry.State state = getState();
         return state != null
                 && state != NodeEntry.State.REMOVED
                 && loops.stream().allMatch(loop -> loop.canReachMajority() && loop.hasClusterTime())
+                && !lacksLeaders()
+                && !isDiskBlocked()
                 && listMissingShards().isEmpty()
                 && getWaitingReplicas().stream().noneMatch(replica -> isSettled(replica.shard()));
+    }
+
+    /** Returns whether a node without replicas finds no leader for many shards. */
+    public boolean lacksLeaders() {
+        return loops.stream().anyMatch(Loop::lacksLeaders);
+    }
+
+    public boolean isDiskBlocked() {
+        return storage.stallNanos() > MAX_DISK_STALL_NANOS;
     }
 
     /** Returns the shards whose move to this node is complete, but which have no replica here, as on an empty disk. */

@@ -161,7 +161,8 @@ public final class NodeStorage implements AutoCloseable {
                 loops.stream().mapToLong(loop -> loop.getRows().memoryReadCount).sum(),
                 loops.stream().mapToLong(loop -> loop.getRows().diskReadCount).sum(),
                 pool.getUsedBytes(),
-                context.monitor().getFreeBytes());
+                context.monitor().getFreeBytes(),
+                stallDetector.getStallNanos());
     }
 
     /** Called after the loops have stopped. Writes nothing, so the next start is the same as after a crash. */

@@ -16,4 +16,5 @@ public record StorageStatistics(
         long memoryReadCount,
         long diskReadCount,
         long writeBufferBytes,
-        long freeDiskBytes) {}
+        long freeDiskBytes,
+        long stallNanos) {}

@@ -71,7 +71,7 @@ final class Detours {
             if (nowNanos - detour.lastQueryNanos > IDLE_TIMEOUT_NANOS) {
                 detourByNodeId.remove(detour.destinationId);
             } else if (detour.relayId != NO_NODE) {
-                if (forwarder.isPathSuspected(detour.destinationId)) {
+                if (forwarder.needsDetour(detour.destinationId)) {
                     forwarder.sendDetourPing(detour.destinationId, detour.relayId);
                     forwarder.checkRegularPath(detour.destinationId);
                 }
@@ -83,7 +83,7 @@ final class Detours {
             return;
         }
         boolean isRecent = nowNanos - nextSearch.lastQueryNanos < VALIDITY_NANOS;
-        if (isRecent || forwarder.isPathSuspected(nextSearch.destinationId)) {
+        if (isRecent || forwarder.needsDetour(nextSearch.destinationId)) {
             nextSearch.nextPingNanos = nowNanos;
             forwarder.searchRelay(nextSearch.destinationId, nextSearch.attemptCount++);
         } else {

@@ -72,6 +72,12 @@ final class FailureDetector implements PeerStatus {
         return monitor != null && monitor.suspectedByLastHop;
     }
 
+    /** Does not start to monitor the node. */
+    boolean isAlreadySuspected(int nodeId) {
+        PeerMonitor monitor = monitorByNodeId.get(nodeId);
+        return monitor != null && monitor.suspected;
+    }
+
     void recordLastHopSuspicion(int nodeId) {
         addMonitor(nodeId).recordLastHopSuspicion(context.clock().getNanos());
     }

@@ -78,6 +78,11 @@ public final class Forwarder implements Outbox {
         return detector.isSuspected(hopId) || (hopId != nodeId && detector.isSuspectedByLastHop(nodeId));
     }
 
+    /** Returns whether the regular path to {@code nodeId} is suspected, or its direct link is monitored and suspected. */
+    boolean needsDetour(int nodeId) {
+        return isPathSuspected(nodeId) || detector.isAlreadySuspected(nodeId);
+    }
+
     /** Pings the destination through the unsuspected relay that {@code attemptIndex} selects. */
     void searchRelay(int destinationId, int attemptIndex) {
         int[] relayIds = routes.listDetourRelays(destinationId);
@@ -158,11 +163,11 @@ public final class Forwarder implements Outbox {
         links.endMessage();
     }
 
-    private ByteWriter beginDetour(int relayId, int address, int destinationId, int type) {
+    ByteWriter beginDetour(int relayId, int address, int destinationId, int type) {
         return beginEnvelope(relayId, address, destinationId, context.nodeId(), destinationId, 1, type);
     }
 
-    private int requestRelay(int nodeId) {
+    int requestRelay(int nodeId) {
         return detours.requestRelay(nodeId, context.clock().getNanos());
     }
 

@@ -21,6 +21,7 @@ class StalledReadTest {
             node.disk.onRead = () -> {
                 if (!hasStalled.getAndSet(true)) {
                     node.runUntil(() -> storage.getStallNanos() > SECONDS.toNanos(3));
+                    assertThat(node.storage.getStatistics().stallNanos()).isEqualTo(storage.getStallNanos());
                     assertThat(storage.canAcceptEntries()).isTrue();
                     node.getStore(0)
                             .put(new byte[] {2}, new byte[(int) StorageTestNode.SETTINGS.getWriteBufferBytes()]);

@@ -6,10 +6,10 @@ import static wold.simulation.Scenario.NEIGHBOR_SHARD;
 import static wold.simulation.Scenario.REMOTE_SHARD;
 import static wold.simulation.Scheduler.SECOND;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.routing.NodeEntry;
 import wold.transaction.protocol.Result;
 
@@ -43,17 +43,28 @@ class LinkFailureTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "H31: replication and control messages take no detour",
-            withExceptions = AssertionError.class)
     void movesReplicasWhileLinkBetweenSourceAndTargetIsDown() {
         assertReplicasMove(true);
+    }
+
+    @Test
+    void movesReplicasWhileLinkBetweenLeaderAndTargetInAnotherSiteIsDown() {
+        var link = List.of(
+                scenario.getLeader(COORDINATOR_SHARD),
+                scenario.cluster.listSite(Scenario.SITE_C).getLast());
+        scenario.cluster.network.partitions.add(
+                (sender, receiver) -> !sender.equals(receiver) && link.contains(sender) && link.contains(receiver));
+        assertNodeIsRemoved(scenario.cluster.listSite(Scenario.SITE_C).getFirst());
     }
 
     private void assertReplicasMove(boolean isLinkDown) {
         SimulatedMachine source = scenario.getLeader(COORDINATOR_SHARD);
         scenario.cluster.network.partitions.add((sender, receiver) ->
                 isLinkDown && !sender.equals(receiver) && sender.site == source.site && receiver.site == source.site);
+        assertNodeIsRemoved(source);
+    }
+
+    private void assertNodeIsRemoved(SimulatedMachine source) {
         new SimulatedOperator(scenario.cluster, scenario.simulation.inspector).removeNode(source);
         scenario.scheduler.runFor(120 * SECOND);
 

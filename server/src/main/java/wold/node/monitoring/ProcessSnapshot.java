@@ -58,6 +58,12 @@ public record ProcessSnapshot(
         if (!status.loops().stream().allMatch(NodeStatus.Loop::canReachMajority)) {
             return "cut off from the other sites";
         }
+        if (status.isDiskBlocked()) {
+            return "a disk operation is blocked";
+        }
+        if (status.lacksLeaders()) {
+            return "no leader answers for a quarter of the shards or more";
+        }
         List<Integer> missingShards = status.listMissingShards();
         if (!missingShards.isEmpty()) {
             return "the data directory lacks " + missingShards.size() + " assigned replicas, such as shard "

@@ -3,7 +3,7 @@ package wold.node.process;
 import java.lang.Thread.UncaughtExceptionHandler;
 import java.util.List;
 
-/** Detects a loop that no longer iterates. It would keep its shards indefinitely, because loop 0 still answers pings. */
+/** Detects a loop or a link thread that no longer iterates. It would keep its shards indefinitely, because loop 0 still answers pings. */
 final class LoopWatchdog {
     private static final int MAX_STALL_SECONDS = 10;
 

@@ -138,10 +138,9 @@ final class Lane {
         }
         PeerConnection connection = PeerConnection.attachDialed(this, channel, nodeId);
         connectionByNodeId.put(nodeId, connection);
-        network.resolver.execute(() -> {
-            InetSocketAddress resolved = address.resolveAddress();
-            eventLoop.execute(() -> connectChannel(channel, connection, resolved));
-        });
+        network.resolver
+                .resolveAddress(address)
+                .thenAcceptAsync(resolved -> connectChannel(channel, connection, resolved), eventLoop);
         return connection;
     }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,36 +32,7 @@ class DescriptorLimitTest {
     /** Opening the directory marks it with a data format that the previous release refuses. */
     @Test
     void checksTheLimitBeforeOpeningTheDataDirectory(@TempDir Path directory) throws IOException {
-        String member = "id = %1$d, name = \"n%1$d\", site = \"s%1$d\", "
-                + "peer_address = \"127.0.0.1:1890%1$d\", endpoint = \"http://127.0.0.1:1891%1$d\"";
-        Files.writeString(directory.resolve("cluster.toml"), """
-                cluster_id = "descriptor-limit"
-                region = "us-east-1"
-                access_key_id = "KEY"
-                secret_access_key = "secret"
-                founders = [{ %s }, { %s }, { %s }]
-                """.formatted(
-                        member.formatted(1), member.formatted(2), member.formatted(3)));
-        Path nodeFile = Files.writeString(
-                directory.resolve("node.toml"), """
-                cluster_file = "cluster.toml"
-                data_directory = "data"
-                marker_directory = "/dev/shm"
-                loops = 1
-                memory_mib = 512
-                warm_up = false
-                """ + member.formatted(1).replace(", ", "\n"));
-        Process process = new ProcessBuilder(
-                        "prlimit",
-                        "--nofile=1024",
-                        System.getProperty("java.home") + "/bin/java",
-                        "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        DescriptorLimitTest.class.getName(),
-                        nodeFile.toString())
-                .redirectErrorStream(true)
-                .start();
+        Process process = NodeProcesses.startProcess(directory, DescriptorLimitTest.class, "prlimit", "--nofile=1024");
         try {
             assertThat(process.inputReader().lines()).anyMatch(line -> line.contains("open-file limit=1024"));
             assertThat(directory.resolve("data")).doesNotExist();

@@ -1,0 +1,62 @@
+package wold.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import wold.node.NodeStatus;
+import wold.storage.StorageStatistics;
+
+class ReadinessTest {
+    private final Scheduler scheduler = new Scheduler(1, null);
+    private final Simulation simulation = new Simulation(scheduler, SimulationSettings.createLarge(2, 1, 4));
+
+    @Test
+    void gatewayIsNotReadyWhileShardsHaveNoLeader() {
+        SimulatedMachine gateway = startCluster(true);
+        List<SimulatedMachine> voters = simulation.cluster.listMachines(
+                machine -> machine.site != gateway.site && !machine.member.gatewayOnly());
+
+        Scenario.killMachine(voters.getFirst());
+        scheduler.runFor(15 * SECOND);
+        assertThat(collectStatus(gateway).isReady()).isTrue();
+
+        Scenario.killMachine(voters.getLast());
+        scheduler.runFor(15 * SECOND);
+        assertThat(collectStatus(gateway).loops()).allMatch(NodeStatus.Loop::canReachMajority);
+        assertThat(collectStatus(gateway).isReady()).isFalse();
+
+        voters.forEach(SimulatedMachine::startProcess);
+        scheduler.runFor(15 * SECOND);
+        assertThat(collectStatus(gateway).isReady()).isTrue();
+    }
+
+    @Test
+    void nodeIsNotReadyWhileADiskOperationBlocks() {
+        NodeStatus status = collectStatus(startCluster(false));
+        var storage = new StorageStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 6 * SECOND);
+
+        assertThat(new NodeStatus(
+                                status.self(), status.map(), status.replicas(), status.peers(), status.loops(), storage)
+                        .isReady())
+                .isFalse();
+    }
+
+    /** Returns a ready node. */
+    private SimulatedMachine startCluster(boolean gatewayOnly) {
+        simulation.startCluster();
+        scheduler.runFor(10 * SECOND);
+        SimulatedMachine machine = simulation
+                .cluster
+                .listMachines(candidate -> candidate.member.gatewayOnly() == gatewayOnly)
+                .getFirst();
+        assertThat(collectStatus(machine).isReady()).isTrue();
+        return machine;
+    }
+
+    private NodeStatus collectStatus(SimulatedMachine machine) {
+        return simulation.cluster.awaitResult(
+                () -> "no status of " + machine.member, machine.getProcess().getNode()::collectStatus);
+    }
+}
