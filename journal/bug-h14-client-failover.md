@@ -19,3 +19,6 @@
 
 The model tester of this fix found that calls with a 250 ms deadline all went to a paused site once every site had timed out. A first request
 now takes the node whose failure is oldest (`EndpointsTest`).
+
+**A later review** found that a call which had skipped an avoided site tried the second site twice. It now continues after the site that failed
+(`WoldClientTest.leavesTheSecondSiteAfterOneFailureWhileTheFirstIsAvoided`).

@@ -14,3 +14,6 @@ The report also names eight string sets of 408,000 bytes. They are still refused
 exceed 4 MB of stored items.
 
 **Cost.** An expression with a bare `void`, which only 0.2.0 accepted, needs a name placeholder.
+
+**Two leads of the same kind were confirmed.** List indexes from 2^31 to DynamoDB's limit of 4,294,967,294 were refused (`UpdateTest`, `ConditionTest`),
+and a long value in a validation message could end in half a surrogate pair (`ValidationOrderTest`). Both are fixed, with unchanged encodings.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import software.amazon.awssdk.services.dynamodb.DynamoDbClient;
 
 /** Chooses the node for each request: in rotation within the nearest site, avoiding nodes that failed recently. */
@@ -18,9 +19,11 @@ final class Endpoints implements AutoCloseable {
     /** The SDK client of one node. */
     static final class Endpoint {
         final DynamoDbClient client;
+        final int siteIndex;
         private volatile long avoidUntilNanos = System.nanoTime();
 
-        private Endpoint(DynamoDbClient client) {
+        private Endpoint(DynamoDbClient client, int siteIndex) {
+            this.siteIndex = siteIndex;
             this.client = client;
         }
 
@@ -30,20 +33,22 @@ final class Endpoints implements AutoCloseable {
     }
 
     Endpoints(List<List<URI>> urisBySite, Function<URI, DynamoDbClient> clientFactory) {
-        sites = urisBySite.stream()
-                .map(uris -> uris.stream().map(clientFactory).map(Endpoint::new).toList())
+        sites = IntStream.range(0, urisBySite.size())
+                .mapToObj(siteIndex -> urisBySite.get(siteIndex).stream()
+                        .map(uri -> new Endpoint(clientFactory.apply(uri), siteIndex))
+                        .toList())
                 .toList();
     }
 
     /**
-     * @param failoverCount the call's earlier requests without a reply. Each moves it to the next site, because one
-     *     timeout for every node of a silent site would exhaust the deadline.
+     * @param firstSiteIndex 0, or one more than the site of the call's last request without a reply. One timeout for
+     *     every node of a silent site would exhaust the deadline.
      */
-    Endpoint selectEndpoint(int failoverCount) {
+    Endpoint selectEndpoint(int firstSiteIndex) {
         int offset = rotation.getAndIncrement() & 0xffffff;
         long nowNanos = System.nanoTime();
         for (int siteStep = 0; siteStep < sites.size(); siteStep++) {
-            List<Endpoint> site = sites.get((failoverCount + siteStep) % sites.size());
+            List<Endpoint> site = sites.get((firstSiteIndex + siteStep) % sites.size());
             for (int step = 0; step < site.size(); step++) {
                 Endpoint endpoint = site.get((offset + step) % site.size());
                 if (nowNanos - endpoint.avoidUntilNanos >= 0) {
@@ -51,14 +56,14 @@ final class Endpoints implements AutoCloseable {
                 }
             }
         }
-        if (failoverCount == 0) {
+        if (firstSiteIndex == 0) {
             // A call may have time for only one request.
             return sites.stream()
                     .flatMap(List::stream)
                     .min(Comparator.comparingLong(endpoint -> endpoint.avoidUntilNanos - nowNanos))
                     .orElseThrow();
         }
-        List<Endpoint> site = sites.get(failoverCount % sites.size());
+        List<Endpoint> site = sites.get(firstSiteIndex % sites.size());
         return site.get(offset % site.size());
     }
 

@@ -28,7 +28,7 @@ final class RetryLoop {
     private final RetryPolicy policy;
     private final long startNanos = System.nanoTime();
     private int retryCount;
-    private int failoverCount;
+    private int firstSiteIndex;
 
     /** The deadline left no time for a retry after {@code error}. */
     static final class DeadlineException extends Exception {
@@ -56,7 +56,7 @@ final class RetryLoop {
     @CanIgnoreReturnValue
     <T> T sendRequest(BiFunction<DynamoDbClient, AwsRequestOverrideConfiguration, T> request) throws DeadlineException {
         while (true) {
-            Endpoints.Endpoint endpoint = endpoints.selectEndpoint(failoverCount);
+            Endpoints.Endpoint endpoint = endpoints.selectEndpoint(firstSiteIndex);
             long timeoutMillis =
                     Math.max(1, Math.min(policy.deadlineMillis() - getElapsedMillis(), requestTimeoutMillis));
             try {
@@ -77,7 +77,7 @@ final class RetryLoop {
             throws DeadlineException {
         Failure failure = classifyError(error);
         if (failure == Failure.UNAVAILABLE) {
-            failoverCount++;
+            firstSiteIndex = endpoint.siteIndex + 1;
             boolean isTimeout = error instanceof ApiCallTimeoutException;
             // A timeout that earlier requests of this call shortened says nothing about the node.
             if (!isTimeout || timeoutMillis >= Math.min(requestTimeoutMillis, policy.deadlineMillis() / 2)) {

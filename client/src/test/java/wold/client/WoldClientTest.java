@@ -179,6 +179,23 @@ class WoldClientTest {
     }
 
     @Test
+    void leavesTheSecondSiteAfterOneFailureWhileTheFirstIsAvoided() {
+        List<List<URI>> sites = List.of(
+                List.of(URI.create("fake://a0")),
+                List.of(URI.create("fake://b0"), URI.create("fake://b1")),
+                List.of(URI.create("fake://c0")));
+        var settings = new WoldClient.Settings(sites, "payments", new RetryPolicy(1000, 60_000, true));
+        var client = new WoldClient(settings, store::connectClient);
+        store.silentHosts.add("a0");
+        client.writeTransaction("order-1", DEBIT);
+        Collections.addAll(store.silentHosts, "b0", "b1");
+        store.contactedHosts.clear();
+
+        assertThat(client.writeTransaction("order-2", DEBIT)).isEqualTo(COMMITTED);
+        assertThat(store.contactedHosts).hasSize(2).endsWith("c0");
+    }
+
+    @Test
     void failsOverFromNodesWithSkewedClocks() {
         store.signatureErrorByHost.put("a0", "Signature expired: 20270106T093000Z is more than 300 seconds from");
         store.signatureErrorByHost.put("b0", "Signature not yet current: 20270106T093000Z is more than 300 seconds");

@@ -22,7 +22,7 @@ final class CodeGenerator {
                     code.writeVarint(
                             switch (step) {
                                 case SyntaxNode.Member(Value name) -> 2L * getNameIndex(name);
-                                case SyntaxNode.Element(int index) -> 2L * index + 1;
+                                case SyntaxNode.Element(long index) -> 2 * index + 1;
                             });
                 }
             }
@@ -65,7 +65,7 @@ final class CodeGenerator {
         return code.toByteArray();
     }
 
-    private void writeChild(int index, PathTree child) {
+    private void writeChild(long index, PathTree child) {
         code.writeVarint(index);
         writeUpdate(child);
     }

@@ -12,6 +12,7 @@ import static wold.expression.Opcode.NOT;
 import static wold.expression.Opcode.OR;
 import static wold.expression.Opcode.SIZE;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -28,6 +29,7 @@ import wold.item.Value;
  */
 final class Parser {
     private static final int MAX_OPERATORS = 300;
+    private static final BigInteger MAX_LIST_INDEX = BigInteger.valueOf(4_294_967_294L);
     private static final Set<Opcode> COMPARATORS = EnumSet.range(Opcode.EQUAL, Opcode.GREATER_OR_EQUAL);
     private static final Set<Opcode> ARITHMETIC_OPERATORS = EnumSet.of(Opcode.PLUS, Opcode.MINUS);
     private static final Set<Opcode> UPDATE_CLAUSES = EnumSet.range(Opcode.SET, Opcode.DELETE);
@@ -254,16 +256,16 @@ final class Parser {
         return Value.ofString(word);
     }
 
-    private int parseListIndex() {
+    private long parseListIndex() {
         if (lexer.isAtEnd() || !lexer.getToken().chars().allMatch(digit -> digit >= '0' && digit <= '9')) {
             throw lexer.createSyntaxError();
         }
         String digits = lexer.advanceToken();
-        try {
-            return Integer.parseInt(digits);
-        } catch (NumberFormatException _) {
+        var index = new BigInteger(digits);
+        if (index.compareTo(MAX_LIST_INDEX) > 0) {
             throw kind.createError("List index is not within the allowable range; index: [" + digits + "]");
         }
+        return index.longValue();
     }
 
     private Call requireCondition(SyntaxNode node) {

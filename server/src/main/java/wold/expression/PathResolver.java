@@ -58,17 +58,17 @@ final class PathResolver {
         return ABSENT;
     }
 
-    int findElement(int listOffset, int index) {
+    int findElement(int listOffset, long index) {
         if (Encoding.getType(item, listOffset) != ValueType.L) {
             return ABSENT;
         }
         int end = Encoding.getEnd(item, listOffset);
         if (!shouldScan(end - listOffset)) {
             int[] offsets = getEntryOffsets(listOffset);
-            return index < offsets.length ? offsets[index] : ABSENT;
+            return index < offsets.length ? offsets[(int) index] : ABSENT;
         }
         int position = Encoding.getPayloadOffset(item, listOffset);
-        for (int skipped = 0; skipped < index && position < end; skipped++) {
+        for (long skipped = 0; skipped < index && position < end; skipped++) {
             meter.addSteps(1);
             position = Encoding.getEnd(item, position);
         }

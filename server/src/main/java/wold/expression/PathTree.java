@@ -19,7 +19,7 @@ import wold.item.ValueType;
  */
 final class PathTree {
     private final NavigableMap<Value, PathTree> members = new TreeMap<>(Value::comparePayload);
-    private final NavigableMap<Integer, PathTree> elements = new TreeMap<>();
+    private final NavigableMap<Long, PathTree> elements = new TreeMap<>();
 
     /** The first path through this node. */
     private @Nullable Path firstPath;
@@ -36,7 +36,7 @@ final class PathTree {
                 if (opcode == Opcode.UPDATE_MEMBERS) {
                     tree.members.put(reader.readName(), readTargets(reader));
                 } else {
-                    tree.elements.put(reader.readInteger(), readTargets(reader));
+                    tree.elements.put(reader.readIndex(), readTargets(reader));
                 }
             }
             return tree;
@@ -52,7 +52,7 @@ final class PathTree {
         return members;
     }
 
-    NavigableMap<Integer, PathTree> getElements() {
+    NavigableMap<Long, PathTree> getElements() {
         return elements;
     }
 
@@ -78,7 +78,7 @@ final class PathTree {
             }
             node = switch (step) {
                 case SyntaxNode.Member(Value name) -> node.members.computeIfAbsent(name, _ -> new PathTree());
-                case SyntaxNode.Element(int index) -> node.elements.computeIfAbsent(index, _ -> new PathTree());
+                case SyntaxNode.Element(long index) -> node.elements.computeIfAbsent(index, _ -> new PathTree());
             };
         }
         if (node.firstPath != null) {
@@ -115,7 +115,7 @@ final class PathTree {
             }
         }
         int childIndex = 0;
-        for (Map.Entry<Integer, PathTree> element : elements.entrySet()) {
+        for (Map.Entry<Long, PathTree> element : elements.entrySet()) {
             for (; child != null && childIndex < element.getKey(); childIndex++) {
                 child = container.getNextChild(child);
             }

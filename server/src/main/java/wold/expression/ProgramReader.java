@@ -62,9 +62,13 @@ final class ProgramReader {
         return code.readEnum(Opcode.CONSTANTS);
     }
 
-    /** Reads a count or a list index. */
+    /** Reads a count. */
     int readInteger() {
         return code.readVarint();
+    }
+
+    long readIndex() {
+        return code.readVarlong();
     }
 
     Value readName() {
@@ -82,10 +86,10 @@ final class ProgramReader {
         int offset = itemExists ? 0 : PathResolver.ABSENT;
         for (int remaining = code.readVarint(); remaining > 0; remaining--) {
             long step = code.readVarlong();
-            int index = (int) (step >>> 1);
+            long index = step >>> 1;
             if (offset != PathResolver.ABSENT) {
                 offset = (step & 1) == 0
-                        ? resolver.findMember(offset, program, constantOffsets[index])
+                        ? resolver.findMember(offset, program, constantOffsets[(int) index])
                         : resolver.findElement(offset, index);
             }
         }

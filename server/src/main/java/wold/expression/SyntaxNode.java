@@ -22,7 +22,7 @@ sealed interface SyntaxNode {
             return steps.stream()
                     .map(step -> switch (step) {
                         case Member(Value name) -> name.getString();
-                        case Element(int index) -> "[" + index + "]";
+                        case Element(long index) -> "[" + index + "]";
                     })
                     .collect(Collectors.joining(", ", "[", "]"));
         }
@@ -32,5 +32,5 @@ sealed interface SyntaxNode {
 
     record Member(Value name) implements Step {}
 
-    record Element(int index) implements Step {}
+    record Element(long index) implements Step {}
 }

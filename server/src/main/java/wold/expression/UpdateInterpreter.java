@@ -54,7 +54,7 @@ final class UpdateInterpreter {
             reader.skipOperand();
         } else if (opcode == Opcode.UPDATE_MEMBERS || opcode == Opcode.UPDATE_ELEMENTS) {
             for (int remaining = reader.readInteger(); remaining > 0; remaining--) {
-                reader.readInteger();
+                reader.readIndex();
                 if (!skipRemovals()) {
                     return false;
                 }
@@ -123,7 +123,7 @@ final class UpdateInterpreter {
         int elementIndex = 0;
         writer.beginContainer(ValueType.L);
         for (int remaining = reader.readInteger(); remaining > 0; remaining--) {
-            int targetIndex = reader.readInteger();
+            long targetIndex = reader.readIndex();
             int unchangedOffset = position;
             for (; elementIndex < targetIndex && position < list.getEnd(); elementIndex++) {
                 position = Encoding.getEnd(array, position);

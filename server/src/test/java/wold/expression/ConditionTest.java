@@ -41,6 +41,7 @@ class ConditionTest {
                 "attribute_not_exists(n.x)",
                 "attribute_not_exists(m[0])",
                 "attribute_not_exists(l[2147483647])",
+                "attribute_not_exists(l[4294967294])",
                 "attribute_type(n, :N)",
                 "attribute_type(:1, :N)",
                 "begins_with(s, :a)",

@@ -38,6 +38,7 @@ class ExpressionCompilerTest {
             n < :1 < :3               | Syntax error
             _n = :1                   | Syntax error
             l[-1] = :1                | Syntax error
+            l[4294967295] = :1        | List index is not within the allowable range
             l[99999999999] = :1       | List index is not within the allowable range
             m.Status = :1             | reserved keyword: Status
             ((n = :1))                | redundant parentheses

@@ -40,6 +40,9 @@ class UpdateTest {
                         Map.of("l", Arrays.asList(7, null, 0, 1, "a", 7, null))),
                 arguments(
                         "SET l[9] = :5, l[7] = :3, l[1] = :a REMOVE l[0], l[8]", Map.of("l", List.of("a", "a", 3, 5))),
+                arguments(
+                        "SET l[4294967294] = :5, l[2147483648] = :3 REMOVE l[3000000000]",
+                        Map.of("l", List.of(0, 1, "a", 3, 5))),
                 arguments("REMOVE l[2], l[0], l[1], n, absent", Map.of("l", List.of(), "n", REMOVED)),
                 arguments(
                         "SET m.y[0].a = list_append(:list, :list) REMOVE m.y[0].z ADD m.x :4",

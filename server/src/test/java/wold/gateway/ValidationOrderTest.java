@@ -22,6 +22,12 @@ class ValidationOrderTest {
                 .isEqualTo(200);
     }
 
+    @Test
+    void truncatesQuotedValueBetweenCodePoints() {
+        String name = "x" + Character.toString(0x1F600).repeat(300);
+        assertThat(getMessage("Scan", "{'TableName':'" + name + "'}")).contains(name.substring(0, 511) + "...");
+    }
+
     /** The repeats would make the loop learn a pattern from a request that it took for valid. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """

@@ -103,7 +103,10 @@ public final class Violations {
     private static String formatViolation(String path, @Nullable String value, String constraint) {
         String quoted = value == null
                 ? "null"
-                : "'" + (value.length() > MAX_QUOTED_CHARS ? value.substring(0, MAX_QUOTED_CHARS) + "..." : value)
+                : "'"
+                        + (value.length() > MAX_QUOTED_CHARS
+                                ? value.substring(0, value.offsetByCodePoints(MAX_QUOTED_CHARS + 1, -1)) + "..."
+                                : value)
                         + "'";
         return "Value " + quoted + " at '" + path + "' failed to satisfy constraint: Member must " + constraint;
     }

@@ -31,6 +31,27 @@ class LoopThreadTest {
         }
     }
 
+    @Test
+    void leavesTasksToTheNextIterationAfterALongOne() throws Exception {
+        var loop = new LoopThread("loop-0", new LoopTiming(PERIOD_NANOS, 0, 0, 0, 0, 0), () -> PERIOD_NANOS);
+        var firstIteration = CompletableFuture.supplyAsync(
+                () -> {
+                    for (long endNanos = System.nanoTime() + MILLISECONDS.toNanos(250);
+                            System.nanoTime() < endNanos; ) {
+                        Thread.onSpinWait();
+                    }
+                    return loop.getIterationCount();
+                },
+                loop);
+        var secondIteration = CompletableFuture.supplyAsync(loop::getIterationCount, loop);
+        loop.start(new AwaitingWork());
+        try {
+            assertThat(secondIteration.get(10, SECONDS)).isGreaterThan(firstIteration.get());
+        } finally {
+            loop.stop();
+        }
+    }
+
     private static void runTask(LoopThread loop) throws Exception {
         CompletableFuture.runAsync(() -> {}, loop).get(10, SECONDS);
     }
