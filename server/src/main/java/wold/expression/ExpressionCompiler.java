@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WriteAction.Kind;
 import wold.item.Items;
+import wold.item.KeyLayout;
 import wold.item.KeySchema;
 import wold.item.ValidationException;
 import wold.item.Value;
@@ -29,10 +30,10 @@ public final class ExpressionCompiler {
 
     /**
      * Returns the input of {@link WriteEvaluator}. Actions with equal parameters have equal programs.
-     * {@code schema} serves only to reject an update of a key attribute.
+     * {@code schema} serves to reject an update of a key attribute, and to recognize the metadata table.
      */
     public byte[] compileWrite(@Nullable KeySchema schema, WriteAction action) {
-        checkAction(action);
+        checkAction(schema, action);
         Template template = getTemplate(createSource(action), action.names, action.values);
         Value[] values = template.bindValues(action.values);
         Value keyAttribute = schema == null ? null : findKeyAttribute(schema, template);
@@ -106,8 +107,10 @@ public final class ExpressionCompiler {
         return getTemplate(source, read.names(), read.values());
     }
 
-    private static void checkAction(WriteAction action) {
-        if (action.kind == Kind.PUT && Items.exceedsSizeLimit(action.attributes)) {
+    private static void checkAction(@Nullable KeySchema schema, WriteAction action) {
+        // The placement of many shards can make the cluster map larger than any user's item.
+        boolean isMetadata = schema != null && schema.getTable().id() == KeyLayout.METADATA_TABLE_ID;
+        if (action.kind == Kind.PUT && !isMetadata && Items.exceedsSizeLimit(action.attributes)) {
             throw new ValidationException(Items.ITEM_TOO_LARGE);
         }
         if (action.kind == Kind.CONDITION_CHECK && action.condition == null) {

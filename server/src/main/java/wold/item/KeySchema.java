@@ -3,6 +3,7 @@ package wold.item;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -122,6 +123,21 @@ public final class KeySchema {
             byte[] bytes = new byte[MAX_SORT_KEY_BYTES];
             Arrays.fill(bytes, (byte) 0xFF);
             writer.writeBinary(bytes, 0, bytes.length);
+        }
+        return writer.endContainer().toByteArray();
+    }
+
+    /** Returns a map of key attributes, each of which is {@code number} or its decimal digits. */
+    public byte[] createNumericKey(int number) {
+        ItemWriter writer = new ItemWriter(128).beginContainer(ValueType.M);
+        for (Attribute attribute : sortKey == null ? List.of(partitionKey) : List.of(partitionKey, sortKey)) {
+            writer.writeValue(attribute.name());
+            if (attribute.type() == ValueType.N) {
+                writer.writeNumber(Integer.toString(number));
+            } else {
+                byte[] digits = Integer.toString(number).getBytes(StandardCharsets.US_ASCII);
+                writer.writeScalar(attribute.type(), digits, 0, digits.length);
+            }
         }
         return writer.endContainer().toByteArray();
     }

@@ -13,7 +13,7 @@ import wold.routing.Topology;
 
 /** The rules for adding and removing nodes, as functions of the map. */
 final class MembershipChanges {
-    /** No node is added beyond this map size, so that moves always fit the 400 KiB item. */
+    /** No node is added beyond this map size, because each change writes the whole map. */
     private static final int MAX_MAP_BYTES = 336 << 10;
 
     private MembershipChanges() {}

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import wold.expression.ReadPlan;
 import wold.gateway.json.Json;
@@ -15,6 +16,7 @@ import wold.item.KeySchemaException;
 import wold.item.ValidationException;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
+import wold.transaction.client.RangeShards;
 import wold.transaction.protocol.Result;
 
 /** Query and Scan: one page of a key range, filtered and projected here. */
@@ -24,10 +26,16 @@ final class RangeRequest {
     private static final Set<Parameter> SCAN_PARAMETERS =
             listParameters(Parameter.SEGMENT, Parameter.TOTAL_SEGMENTS, Parameter.SCAN_FILTER);
 
+    /** A page reads each of its shards twice within the request's timeout. */
+    private static final int MAX_PAGE_SHARD_COUNT = 4096;
+
     private final Call call;
     private final Parameters parameters;
     private final KeySchema schema;
     private final ReadPlan plan;
+
+    /** The key attributes at which the page ends because of {@link #MAX_PAGE_SHARD_COUNT}. They need not be an item's. */
+    private byte @Nullable [] pageEndAttributes;
 
     private RangeRequest(Call call, Parameters parameters) {
         this.call = call;
@@ -110,8 +118,27 @@ final class RangeRequest {
         if (Arrays.compareUnsigned(range.start(), range.end()) >= 0) {
             return () -> handleResult(range, new Result.Page(List.of(), true));
         }
+        KeyRange pageRange = limitShardCount(range);
         return () -> call.getDatabase()
-                .readRange(range, !parameters.scanForward, parameters.limit, result -> handleResult(range, result));
+                .readRange(pageRange, !parameters.scanForward, parameters.limit, result -> handleResult(range, result));
+    }
+
+    private KeyRange limitShardCount(KeyRange range) {
+        var shards = new RangeShards(range, call.getDatabase().getShardCount());
+        int lastShard = shards.getFirstShard() + MAX_PAGE_SHARD_COUNT - 1;
+        if (!shards.continuesAfter(lastShard)) {
+            return range;
+        }
+        // At least one in 32 keys hashes to the second half of these shards.
+        for (int number = 0; ; number++) {
+            byte[] attributes = schema.createNumericKey(number);
+            byte[] key = schema.encodeKey(attributes);
+            int shard = KeyLayout.getShard(key, shards.shardCount());
+            if (shard <= lastShard && shard > lastShard - MAX_PAGE_SHARD_COUNT / 2) {
+                pageEndAttributes = attributes;
+                return new KeyRange(range.start(), KeyRange.getSuccessor(key));
+            }
+        }
     }
 
     private KeyRange narrowRange(KeyRange range, byte[] startAttributes) {
@@ -179,6 +206,8 @@ final class RangeRequest {
                     "LastEvaluatedKey",
                     createLastEvaluatedKey(
                             rows.get(scannedCount - 1), page.endsPartition() && scannedCount == rows.size()));
+        } else if (pageEndAttributes != null) {
+            Json.writeItemMember(json, "LastEvaluatedKey", pageEndAttributes);
         }
         if (parameters.capacityDetail.isRequested()) {
             int scannedBytes = rows.stream()

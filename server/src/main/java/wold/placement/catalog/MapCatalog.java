@@ -20,7 +20,7 @@ import wold.transaction.client.Database;
 
 /** The catalog as changes of the cluster map. */
 public final class MapCatalog implements Catalog {
-    /** No table or key is added beyond this map size, so that nodes and moves always fit the 400 KiB item. */
+    /** No table or key is added beyond this map size, so that nodes can still be added. */
     private static final int MAX_MAP_BYTES = 256 << 10;
 
     /** Exceeds the lag of a running node's arrival stamps: their interval, and the delay of cluster time between sites. */

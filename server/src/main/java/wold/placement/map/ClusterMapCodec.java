@@ -30,6 +30,8 @@ public final class ClusterMapCodec {
     /** Format 1 has no weights, one leader site and no shed shards. Format 2 has no {@link InheritedTables}. */
     private static final int FORMAT_VERSION = 3;
 
+    private static final int REPLICAS_SECTION_INDEX = 3;
+
     // The flags of a table.
     private static final int DELETING_FLAG = 1;
     private static final int PIPELINED_FLAG = 2;
@@ -73,6 +75,12 @@ public final class ClusterMapCodec {
                 encodeReplicas(topology),
                 encodeMovesAndLeaders(topology),
                 encodeCatalog(map)));
+    }
+
+    /** Returns the encoded size of all sections but that of the replicas. */
+    static int measureWithoutReplicas(ClusterMap map) {
+        byte[] encoded = encode(map);
+        return encoded.length - MapSections.splitMap(encoded).sections().get(REPLICAS_SECTION_INDEX).length;
     }
 
     public static ClusterMap decode(byte[] encoded) {

@@ -11,9 +11,9 @@ public interface MapChange {
             return new Outcome(map, MapStatus.OK);
         }
 
-        /** Accepts {@code grownMap} unless its encoding exceeds {@code maxBytes}. */
+        /** Accepts {@code grownMap} unless its encoding exceeds {@code maxBytes} without the placement, which moves enlarge. */
         public static Outcome acceptIfSmallerThan(int maxBytes, ClusterMap map, ClusterMap grownMap) {
-            return ClusterMapCodec.encode(grownMap).length > maxBytes
+            return ClusterMapCodec.measureWithoutReplicas(grownMap) > maxBytes
                     ? new Outcome(map, MapStatus.LIMIT_EXCEEDED)
                     : accept(grownMap);
         }

@@ -76,6 +76,10 @@ public interface Database {
     /** Reads up to {@code maxRows}, and about 1 MB, of one table. Answers Page. Descending only within one shard. */
     void readRange(KeyRange range, boolean descending, int maxRows, Consumer<Result> callback);
 
+    default int getShardCount() {
+        return 1;
+    }
+
     /** Answers Committed, Cancelled, Revoked, InProgress or Absent. */
     void describeTransaction(Digest token, Consumer<Result> callback);
 

@@ -118,6 +118,11 @@ public final class RoutedDatabase implements Database {
     }
 
     @Override
+    public int getShardCount() {
+        return services.router.getShardCount();
+    }
+
+    @Override
     public void readRange(KeyRange range, boolean descending, int maxRows, Consumer<Result> callback) {
         var shards = new RangeShards(range, services.router.getShardCount());
         boolean isOneShard = !shards.continuesAfter(shards.getFirstShard());
