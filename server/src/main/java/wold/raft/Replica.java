@@ -36,6 +36,11 @@ public interface Replica {
     /** Returns whether this leader can commit only through a follower whose disk is full. New writes would use up its reserve. */
     boolean lacksQuorumSpace();
 
+    /** Returns whether such a follower has used half of its reserve. */
+    default boolean isQuorumReserveLow() {
+        return false;
+    }
+
     /** A hint that this replica is about to append, so that the cache misses of several replicas can overlap. */
     void queueAppendPrefetch();
 

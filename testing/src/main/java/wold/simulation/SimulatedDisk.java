@@ -13,6 +13,9 @@ import wold.runtime.StorageException;
 final class SimulatedDisk implements Disk {
     static final String INJECTED_FAULT_MESSAGE = "injected disk fault";
 
+    /** Seven eighths of a simulated node's reserve. */
+    private static final long LOW_FREE_BYTES = 896 << 10;
+
     /** How much space is left. */
     enum Space {
         AMPLE,
@@ -73,7 +76,11 @@ final class SimulatedDisk implements Disk {
 
     @Override
     public long getFreeBytes() {
-        return space == Space.AMPLE ? Long.MAX_VALUE / 2 : 0;
+        return switch (space) {
+            case AMPLE -> Long.MAX_VALUE / 2;
+            case LOW -> LOW_FREE_BYTES;
+            case EXHAUSTED -> 0;
+        };
     }
 
     @Override

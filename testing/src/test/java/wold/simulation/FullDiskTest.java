@@ -11,7 +11,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.history.Mutation;
 import wold.history.WriteRequest;
 import wold.load.Refusal;
@@ -67,7 +66,6 @@ class FullDiskTest {
     }
 
     @Test
-    @ExpectedToFail(value = "H23: a full cluster also refuses deletions", withExceptions = AssertionError.class)
     void deletesItemWhileEveryDiskIsFull() {
         var write = scenario.createTransaction(key);
         scenario.commitWrite(SITE_B, write);
@@ -82,6 +80,16 @@ class FullDiskTest {
     }
 
     @Test
+    void refusesDeletionWithoutHalfOfTheReserve() {
+        scenario.cluster.listMachines(_ -> true).forEach(machine -> machine.disk.space = SimulatedDisk.Space.EXHAUSTED);
+        scenario.scheduler.runFor(SECOND);
+
+        var deletion = new WriteRequest(1, "deletion", List.of(Mutation.createDelete(key, 0)));
+        assertThat(scenario.sendOnce(SITE_B, scenario.client.compileWrite(deletion, true)))
+                .isEqualTo(new Result.Refused(Refusal.DISK_FULL));
+    }
+
+    @Test
     void refusesWritesAndServesReadsWhileEveryDiskIsFull() {
         var write = scenario.createTransaction(key);
         scenario.commitWrite(SITE_B, write);
@@ -93,9 +101,6 @@ class FullDiskTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "H23: only the token's shard checks its quorum's space",
-            withExceptions = AssertionError.class)
     void refusesTransactionWhileTwoReplicasOfAParticipantAreFull() {
         for (int site : List.of(SITE_B, Scenario.SITE_C)) {
             scenario.cluster.listSite(site).getLast().disk.space = SimulatedDisk.Space.LOW;
@@ -107,5 +112,8 @@ class FullDiskTest {
                         scenario.sendOnce(SITE_B, scenario.createPlainWrite(remoteKey)),
                         scenario.sendOnce(SITE_B, scenario.createTransaction(remoteKey))))
                 .noneMatch(result -> result instanceof Result.Written || result instanceof Result.Committed);
+        assertThat(scenario.sendOnce(SITE_B, scenario.createTransaction(key, remoteKey)))
+                .isEqualTo(new Result.Refused(Refusal.DISK_FULL));
+        assertThat(scenario.sendOnce(SITE_B, scenario.createTransaction(key))).isInstanceOf(Result.Committed.class);
     }
 }

@@ -182,6 +182,13 @@ public final class Coordinator {
                     decider.handleSizeReport(attempt, report);
                 }
             }
+            case Message.SpaceRefusal refusal -> {
+                services.admission.recordFullShard(refusal.participantShard());
+                if (attempt != null && attempt.mayTimeOut()) {
+                    attempt.isThrottled = true;
+                    decider.handleTimeout(attempt);
+                }
+            }
             case Message.QueryAnswer answer -> {
                 if (attempt != null
                         && attempt.getPhase() == Attempt.Phase.RECOVERING

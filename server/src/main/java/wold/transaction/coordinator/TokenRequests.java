@@ -1,5 +1,6 @@
 package wold.transaction.coordinator;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.item.KeyLayout;
@@ -123,7 +124,7 @@ public final class TokenRequests {
     /** Appends a new record even if the ledger has {@code result}, because the old record may be about to expire. */
     private void recordCancellation(
             ShardLeader leader, Caller caller, Digest token, Digest payload, Result result, ResendContext context) {
-        Result refusal = services.admission.findRefusal(caller, leader.lacksQuorumSpace());
+        Result refusal = services.admission.findRefusal(caller, leader.lacksSpace(List.of()));
         if (refusal != null) {
             leader.sendReply(caller, refusal);
             return;
@@ -179,7 +180,9 @@ public final class TokenRequests {
             leader.requestRetry(caller, false);
             return;
         }
-        Result refusal = services.admission.findRefusal(caller, leader.lacksQuorumSpace());
+        Result refusal = services.admission.findRefusal(
+                caller,
+                leader.lacksSpace(submit.operations()) || services.admission.hasFullParticipant(submit.operations()));
         if (refusal != null) {
             leader.sendReply(caller, refusal);
             return;

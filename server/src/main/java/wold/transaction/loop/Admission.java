@@ -1,19 +1,30 @@
 package wold.transaction.loop;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import wold.expression.WritePrograms;
+import wold.item.KeyLayout;
 import wold.load.AdmissionQueue;
 import wold.load.Refusal;
+import wold.raft.Replica;
 import wold.runtime.ByteBudget;
 import wold.runtime.LoopStorage;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Message;
+import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Result;
 
 /** Passes the measurements of one loop's leaders to the {@link wold.load.AdmissionPolicy}, and their new writes to the queue. */
 public final class Admission {
+    /** For how long the report of a participant without disk space refuses new transactions. */
+    private static final int FULL_SHARD_MILLIS = 2000;
+
     private final LoopServices services;
     private final LoopStorage storage;
     private final AdmissionQueue queue;
+    private final Map<Integer, Long> fullUntilMillisByShard = new HashMap<>();
     private int postponedCount;
     private long refusedCount;
     private long reportedConflictCount;
@@ -50,15 +61,42 @@ public final class Admission {
     }
 
     /** Returns the refusal of a write that is stale, or for which the disk or the ledger has no space; otherwise null. */
-    public @Nullable Result findRefusal(Caller caller, boolean lacksQuorumSpace) {
+    public @Nullable Result findRefusal(Caller caller, boolean lacksSpace) {
         if (services.isStale(caller)) {
             return new Result.Refused(Result.Cause.STALE);
         }
         Refusal refusal = services.policy.checkStorage(
-                lacksQuorumSpace ? LoopStorage.Pressure.DISK_FULL : storage.getPressure(),
+                lacksSpace ? LoopStorage.Pressure.DISK_FULL : LoopStorage.Pressure.NONE,
                 services.ledgerPages.getNodeUsedBytes(),
                 services.settings.maxLedgerBytes());
         return refusal == null ? null : createResult(refusal);
+    }
+
+    /** Deletions may use half of the reserve of the leader and its quorum, and nothing else may use any. */
+    public boolean lacksSpace(Replica replica, List<Operation> operations) {
+        return (storage.getPressure() == LoopStorage.Pressure.DISK_FULL || replica.lacksQuorumSpace())
+                && (storage.getReservePercent() < LoopStorage.LOW_RESERVE_PERCENT
+                        || replica.isQuorumReserveLow()
+                        || operations.isEmpty()
+                        || operations.stream().anyMatch(operation -> WritePrograms.hasAttributes(operation.program())));
+    }
+
+    public void recordFullShard(int shard) {
+        fullUntilMillisByShard.put(shard, services.timers.getNowMillis() + FULL_SHARD_MILLIS);
+    }
+
+    /** Returns whether an operation stores an item in a shard that has recently refused a vote for lack of space. */
+    public boolean hasFullParticipant(List<Operation> operations) {
+        for (int index = 0; index < operations.size() && !fullUntilMillisByShard.isEmpty(); index++) {
+            Operation operation = operations.get(index);
+            Long fullUntilMillis = fullUntilMillisByShard.computeIfPresent(
+                    KeyLayout.getShard(operation.key(), services.router.getShardCount()),
+                    (_, untilMillis) -> untilMillis > services.timers.getNowMillis() ? untilMillis : null);
+            if (fullUntilMillis != null && WritePrograms.hasAttributes(operation.program())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public @Nullable Refusal checkWriteMemory(long byteCount) {

@@ -105,7 +105,7 @@ public final class PlainWriter {
             }
             payload = id.addNonce(payload);
         }
-        if (!canAppend(leader, caller)) {
+        if (!canAppend(leader, caller, write)) {
             return;
         }
         if (leader.shard != services.router.getShardCount() && !admitWrite(leader, caller, write)) {
@@ -153,7 +153,7 @@ public final class PlainWriter {
 
     /** A call has one first attempt. The claim records which one a retry overtook, so that any other is a new call. */
     private void claimRetry(ShardLeader leader, Caller caller, Request.Write write, Digest claimKey, Digest payload) {
-        if (canAppend(leader, caller)) {
+        if (canAppend(leader, caller, write)) {
             tokens.appendResult(
                     leader,
                     claimKey,
@@ -174,12 +174,12 @@ public final class PlainWriter {
     }
 
     /** Returns false after answering {@code caller}. */
-    private boolean canAppend(ShardLeader leader, Caller caller) {
+    private boolean canAppend(ShardLeader leader, Caller caller, Request.Write write) {
         if (!leader.isAcceptingWork()) {
             leader.requestRetry(caller, false);
             return false;
         }
-        Result refusal = findRefusal(leader, caller);
+        Result refusal = findRefusal(leader, caller, write);
         if (refusal != null) {
             leader.sendReply(caller, refusal);
         }
@@ -187,12 +187,12 @@ public final class PlainWriter {
         return refusal == null && !leader.refuseOldMap(caller);
     }
 
-    private @Nullable Result findRefusal(ShardLeader leader, Caller caller) {
+    private @Nullable Result findRefusal(ShardLeader leader, Caller caller, Request.Write write) {
         // An operator must be able to add nodes to an overloaded or full cluster.
         if (leader.shard == services.router.getShardCount() && !services.isStale(caller)) {
             return null;
         }
-        return services.admission.findRefusal(caller, leader.lacksQuorumSpace());
+        return services.admission.findRefusal(caller, leader.lacksSpace(List.of(write.operation())));
     }
 
     /** Returns false if the write was queued or refused. */

@@ -118,6 +118,10 @@ final class Voter {
         }
         Message.Delegation delegation = prepare.delegation();
         if (delegation == null) {
+            // An attempt with a notice or a delegation cannot be abandoned, so its votes may use the reserve.
+            if (!prepare.replacesVote() && leader.lacksSpace(prepare.operations())) {
+                return new Message.SpaceRefusal(prepare.attempt(), leader.shard);
+            }
             return hasHotItem ? hotItems.createAnswerWithoutVote(leader, prepare) : null;
         }
         if (leader.retainsVotesAfter(delegation.requestPosition())

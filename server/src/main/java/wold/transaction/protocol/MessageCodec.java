@@ -38,6 +38,7 @@ public final class MessageCodec {
         WATERMARK_REPORT,
         DEFERRAL,
         SIZE_REPORT,
+        SPACE_REFUSAL,
         DELEGATION_REQUEST,
         CONDITIONAL_COMMIT,
         OUTCOME_QUERY,
@@ -122,6 +123,9 @@ public final class MessageCodec {
                 writePosition(writer, request.tailPosition());
                 writer.writeVarint(request.weight());
             }
+            case Message.SpaceRefusal refusal ->
+                beginMessage(nodeId, address, Type.SPACE_REFUSAL, refusal.attempt())
+                        .writeVarint(refusal.participantShard());
             case Message.SizeReport report ->
                 beginMessage(nodeId, address, Type.SIZE_REPORT, report.attempt())
                         .writeVarint(report.participantShard())
@@ -249,6 +253,7 @@ public final class MessageCodec {
             case PREPARE -> readPrepare(reader);
             case DELEGATION_REQUEST ->
                 new Message.DelegationRequest(readPosition(reader), readPosition(reader), reader.readVarint());
+            case SPACE_REFUSAL -> new Message.SpaceRefusal(readPosition(reader), reader.readVarint());
             case SIZE_REPORT -> new Message.SizeReport(readPosition(reader), reader.readVarint(), reader.readVarint());
             case DEFERRAL -> new Message.Deferral(readPosition(reader), reader.readVarint(), reader.readVarint());
             case CONDITIONAL_COMMIT ->

@@ -13,6 +13,7 @@ import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.CommandCodec;
 import wold.transaction.protocol.Message;
+import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Result;
@@ -79,8 +80,8 @@ public abstract class LeaderLog {
         return replica.isAcceptingWork();
     }
 
-    public boolean lacksQuorumSpace() {
-        return replica.lacksQuorumSpace();
+    public boolean lacksSpace(List<Operation> operations) {
+        return services.admission.lacksSpace(replica, operations);
     }
 
     /** Returns the shard's clock. It stood still between the previous leader's last entry and this term. */

@@ -104,6 +104,7 @@ class CodecTest {
                     9_000,
                     new Message.Delegation(VOTE, 3)),
             new Message.DelegationRequest(ATTEMPT, VOTE, 17),
+            new Message.SpaceRefusal(ATTEMPT, 3),
             new Message.SizeReport(ATTEMPT, 3, 9_000),
             new Message.Deferral(ATTEMPT, 5, 1_001),
             new Message.ConditionalCommit(ATTEMPT, VOTE, 3),
