@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.placement.map.ClusterMap;
 import wold.raft.ReplicaStatus;
@@ -99,6 +100,14 @@ final class ClusterInspector {
         return cluster.listMachines(machine -> !machine.isRunning() || machine.disk.isDamaged())
                         .isEmpty()
                 && findUnsettledShard(false).isEmpty();
+    }
+
+    /** Returns whether every running replica has recorded a position in its machine's witness. */
+    boolean isEveryShardWitnessed() {
+        return IntStream.rangeClosed(0, cluster.settings.shardCount())
+                .allMatch(shard -> listReplicas(shard).stream()
+                        .allMatch(replica ->
+                                replica.getMachine().witness.getPosition(shard).term() > 0));
     }
 
     /** Describes a shard that does not serve with all its members, or with {@code applied}, whose members lag. */

@@ -27,6 +27,9 @@ final class FaultDriver {
     private static final int STORM_LEADER_COUNT = 6;
     private static final long MAX_CLOCK_JUMP_MILLIS = 3_600_000;
 
+    /** Linux slews a clock by up to a tenth, which is 1 ms in this time. */
+    private static final long SLEW_STEP_NANOS = 10 * MILLISECOND;
+
     private record DiskCopy(SimulatedDisk.Image image, Runnable restoreMarker) {}
 
     private final SimulatedCluster cluster;
@@ -122,6 +125,7 @@ final class FaultDriver {
                         .filter(this::mayLoseMarker)
                         .forEach(target -> target.cutPower(drawDowntime(durationNanos)));
             case PAUSE -> drawGroup(machine).forEach(target -> pauseProcess(target, durationNanos));
+            case REPEATED_PAUSE -> pauseRepeatedly(machine, durationNanos);
             case SUSPEND ->
                 drawGroup(machine).stream()
                         .filter(this::mayLoseMarker)
@@ -139,15 +143,18 @@ final class FaultDriver {
                 scheduleRepair(2 * durationNanos, networkFaults.dropAppends());
                 killSuccessiveLeaders(machine, STORM_LEADER_COUNT);
             }
+            case QUORUM_SWITCH -> switchQuorum(machine.site, durationNanos);
             case SLOW_DISK -> drawGroup(machine).forEach(target -> slowDownDisk(target, durationNanos));
             case FULL_DISK -> drawGroup(machine).forEach(target -> fillDisk(target, durationNanos));
             case FAILED_SYNC -> machine.disk.failNextSync = mayLoseMarker(machine);
             case OLD_DISK -> copyOrRestoreDisk(machine, durationNanos);
             case EMPTY_DISK -> damageDisk(machine, durationNanos, this::eraseDisk);
             case CORRUPT_DISK -> damageDisk(machine, durationNanos, target -> target.disk.corruptContents());
-            case UNMOUNTED_DISKS -> unmountDisks(machine, durationNanos);
+            case UNMOUNTED_DISKS -> unmountDisks(machine, durationNanos, false);
+            case UNMOUNTED_DISKS_WITHOUT_WITNESSES -> unmountDisks(machine, durationNanos, true);
             case CLOCK_JUMP ->
                 machine.wallOffsetMillis += scheduler.random.nextLong(-MAX_CLOCK_JUMP_MILLIS, MAX_CLOCK_JUMP_MILLIS);
+            case CLOCK_SLEW -> slewWallClock(machine, scheduler.random.nextBoolean() ? 1 : -1);
             case ADD_NODE -> operator.addNode(machine.site);
             case REMOVE_NODE -> operator.removeNode(machine);
             case REPLACE_NODE -> operator.replaceNode(scheduler.drawElement(cluster.listSite(damagedSite)));
@@ -224,6 +231,49 @@ final class FaultDriver {
         }
     }
 
+    /** A pause that makes the requests in the sockets stale, a slow resume, and a second pause before all are read. */
+    private void pauseRepeatedly(SimulatedMachine machine, long durationNanos) {
+        SimulatedProcess process = machine.getProcess();
+        if (process == null || process.getRemainingPauseNanos() > 0) {
+            return;
+        }
+        long pauseNanos = durationNanos
+                + (cluster.settings.hasShortTokenWindow()
+                        ? cluster.settings.getTokenWindowNanos() * 3 / 2
+                        : cluster.settings.transaction().getMaxRequestAgeMillis() * MILLISECOND);
+        process.pauseFor(pauseNanos);
+        machine.maxIterationNanos = scheduler.drawLogUniform(20 * MILLISECOND, 800 * MILLISECOND);
+        scheduler.scheduleTask(pauseNanos + scheduler.random.nextLong(durationNanos), () -> {
+            if (active) {
+                pauseProcess(machine, durationNanos);
+            }
+            machine.maxIterationNanos = 0;
+        });
+    }
+
+    /** One site alone acknowledges the leaders of {@code leaderSite}, on slow disks. It then restarts, and reaches only the third. */
+    private void switchQuorum(int leaderSite, long durationNanos) {
+        int siteOffset = scheduler.random.nextInt(1, Topology.SITE_COUNT);
+        List<SimulatedMachine> followers = cluster.listSite((leaderSite + siteOffset) % Topology.SITE_COUNT);
+        Runnable reconnectThirdSite = cluster.isolateSite((leaderSite + 2 * siteOffset) % Topology.SITE_COUNT);
+        long delayNanos = scheduler.drawLogUniform(50 * MILLISECOND, 500 * MILLISECOND);
+        followers.forEach(follower -> slowDownDisk(follower, delayNanos / 2));
+        scheduleRepair(delayNanos, () -> {
+            reconnectThirdSite.run();
+            if (active) {
+                followers.forEach(follower -> follower.killProcess(MIN_DURATION_NANOS));
+                scheduleRepair(durationNanos, cluster.isolateSite(leaderSite));
+            }
+        });
+    }
+
+    private void slewWallClock(SimulatedMachine machine, int stepMillis) {
+        if (active) {
+            machine.wallOffsetMillis += stepMillis;
+            scheduler.scheduleTask(SLEW_STEP_NANOS, () -> slewWallClock(machine, stepMillis));
+        }
+    }
+
     private void starveProcessor(SimulatedMachine machine, long durationNanos) {
         machine.maxIterationNanos = scheduler.drawLogUniform(20 * MILLISECOND, 800 * MILLISECOND);
         scheduleRepair(2 * durationNanos, () -> machine.maxIterationNanos = 0);
@@ -240,15 +290,17 @@ final class FaultDriver {
     }
 
     /** Restarts two or three sites on empty disks, and later on their own disks again. */
-    private void unmountDisks(SimulatedMachine machine, long durationNanos) {
+    private void unmountDisks(SimulatedMachine machine, long durationNanos, boolean erasesWitnesses) {
         if (plan.losesMachines() || hasUnmountedDisks || !inspector.isEveryReplicaCurrent()) {
             return;
         }
         boolean includesEverySite = scheduler.random.nextBoolean();
         hasUnmountedDisks = true;
         scheduler.recordEvent("disk.unmount", includesEverySite ? "all sites" : "two sites");
-        if (scheduler.random.nextBoolean()) {
+        if (erasesWitnesses) {
             cluster.machines.forEach(other -> other.witness = new CommitWitness(cluster.settings.shardCount() + 1));
+        } else if (!plan.changesMembers() && inspector.isEveryShardWitnessed()) {
+            scheduleRepair(durationNanos, operator.repeatFoundingOrder());
         }
         List<Runnable> mounts = cluster.listMachines(other -> includesEverySite || other.site != machine.site).stream()
                 .map(other -> other.unmountDisk(scheduler.random.nextBoolean(), drawDowntime(durationNanos) / 4))

@@ -21,14 +21,10 @@ final class MemorySnapshotFault {
 
     private MemorySnapshotFault() {}
 
-    /** Returns when the fault has ended. Injects none if the cluster is still recovering from earlier faults. */
-    static void injectFault(SimulatedCluster cluster, ClusterInspector inspector) {
+    /** Returns when the fault has ended. Injects none if a node restarts first. */
+    static void injectFault(SimulatedCluster cluster) {
         Scheduler scheduler = cluster.scheduler;
-        scheduler.runFor(SECOND);
         List<SimulatedLoop> loops = cluster.listLoops();
-        if (!inspector.isEveryReplicaCurrent()) {
-            return;
-        }
         scheduler.runFor(STAMP_EXCHANGE_NANOS);
         if (!loops.equals(cluster.listLoops())) {
             return;

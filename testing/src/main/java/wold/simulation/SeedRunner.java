@@ -1,11 +1,13 @@
 package wold.simulation;
 
+import static wold.simulation.Scheduler.SECOND;
 import static wold.simulation.SimulatedCluster.LIVENESS_TIMEOUT_NANOS;
 
 import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.history.Condition;
 import wold.history.Mutation;
@@ -70,6 +72,8 @@ final class SeedRunner {
         var operator = new SimulatedOperator(cluster, simulation.inspector);
         var faults = new FaultDriver(cluster, plan, simulation.inspector, operator);
         var snapshots = new SnapshotWorkload(cluster, simulation.client, tables.getFirst());
+        List<HttpWorkload> httpWorkloads = HttpWorkload.drawWorkloads(cluster);
+        httpWorkloads.forEach(HttpWorkload::startClients);
         simulation.workloadStartNanos = scheduler.getNanos();
         workload.startClients();
         snapshots.startClients();
@@ -80,11 +84,10 @@ final class SeedRunner {
         scheduler.printTrace(() -> "== liveness phase");
         faults.stopFaults();
         simulation.firstFaultNanos = faults.getFirstFaultNanos();
-        if (!plan.losesMachines() && !plan.changesMembers() && scheduler.drawChance(0.15)) {
-            MemorySnapshotFault.injectFault(cluster, simulation.inspector);
-        } else if (!plan.losesMachines() && !plan.changesMembers() && scheduler.drawChance(0.15)) {
-            SpareMachineFault.injectFault(cluster, simulation.inspector);
+        if (!plan.losesMachines() && !plan.changesMembers()) {
+            injectFinalFault();
         }
+        httpWorkloads.forEach(HttpWorkload::stopClients);
         workload.stopClients();
         conflictModes.stopChanges();
         snapshots.stopClients();
@@ -97,7 +100,12 @@ final class SeedRunner {
         workload.replayTokens();
         scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, workload::isIdle, () -> "a replayed token has no outcome");
         snapshots.takeFinalSnapshot();
+        scheduler.runUntil(
+                LIVENESS_TIMEOUT_NANOS,
+                () -> httpWorkloads.stream().allMatch(HttpWorkload::isIdle),
+                () -> "an HTTP call has no outcome");
         simulation.auditCluster();
+        httpWorkloads.forEach(HttpWorkload::auditTable);
         if (cluster.settings.hasShortTokenWindow() && scheduler.drawChance(0.2)) {
             scheduler.runUntil(
                     LIVENESS_TIMEOUT_NANOS,
@@ -106,6 +114,32 @@ final class SeedRunner {
             scheduler.recordEvent("ledger.emptied", "");
         }
         cluster.listLoops().stream().map(loop -> loop.process).distinct().forEach(cluster::addStatistics);
+    }
+
+    /** Draws at most one of the faults that the protocol tolerates only in an otherwise healthy cluster. */
+    private void injectFinalFault() {
+        if (scheduler.drawChance(0.15)) {
+            injectIfHealthy(MemorySnapshotFault::injectFault);
+        } else if (scheduler.drawChance(0.15)) {
+            injectIfHealthy(SpareMachineFault::injectFault);
+        } else if (scheduler.drawChance(0.15)) {
+            injectIfHealthy(DuplicateNodeFault::injectFault);
+        } else if (scheduler.drawChance(0.15)) {
+            injectIfHealthy(_ -> MoveDiskLossFault.injectFault(cluster, simulation.inspector));
+        } else if (scheduler.drawChance(0.1)) {
+            injectIfHealthy(ForeignDiskFault::injectFault);
+        }
+    }
+
+    private void injectIfHealthy(Consumer<SimulatedCluster> fault) {
+        scheduler.runFor(SECOND
+                + cluster.listLoops().stream()
+                        .mapToLong(loop -> loop.process.getRemainingPauseNanos())
+                        .max()
+                        .orElse(0));
+        if (simulation.inspector.isEveryReplicaCurrent()) {
+            fault.accept(cluster);
+        }
     }
 
     /** Commits a write of all keys through each remaining site, so no shard is stuck and no item stays marked. */

@@ -31,7 +31,7 @@ final class SimulatedCluster {
     static final Predicate<SimulatedMachine> ANY_MACHINE = _ -> true;
 
     private static final long RETRY_NANOS = 20 * MILLISECOND;
-    private static final AccessKey ACCESS_KEY = new AccessKey("simulation", "simulation", true, true);
+    static final AccessKey ACCESS_KEY = new AccessKey("simulation", "simulation", true, true);
 
     /** A partition that cuts one site off in both directions. */
     private record Isolation(int site, long startNanos) implements BiPredicate<SimulatedMachine, SimulatedMachine> {
@@ -49,6 +49,9 @@ final class SimulatedCluster {
 
     /** Whether a background task is blocked on the stack. One at a time keeps the others from outlasting it. */
     boolean isPreempting;
+
+    /** The {@code cluster_id} of the configuration. */
+    String clusterId = "simulation";
 
     private final List<Member> founders;
 
@@ -180,13 +183,22 @@ final class SimulatedCluster {
         });
     }
 
+    /** Runs the simulation until the table exists. */
+    TableDefinition awaitTable(TableDefinition definition) {
+        return awaitResult(
+                () -> "table=" + definition.name() + " was not created", callback -> createTable(definition, callback));
+    }
+
     void createTable(String name, Consumer<TableDefinition> callback) {
-        callCatalog(
-                (catalog, answer) -> catalog.createTable(ItemModel.createDefinition(name), answer),
-                (catalog, status) -> {
-                    TableDefinition table = catalog.getTable(name);
-                    callback.accept(Objects.requireNonNull(table, () -> "no table=" + name + " after " + status));
-                });
+        createTable(ItemModel.createDefinition(name), callback);
+    }
+
+    private void createTable(TableDefinition definition, Consumer<TableDefinition> callback) {
+        String name = definition.name();
+        callCatalog((catalog, answer) -> catalog.createTable(definition, answer), (catalog, status) -> {
+            TableDefinition table = catalog.getTable(name);
+            callback.accept(Objects.requireNonNull(table, () -> "no table=" + name + " after " + status));
+        });
     }
 
     void setConflictMode(TableDefinition table, ConflictMode mode, Runnable callback) {

@@ -22,6 +22,7 @@ final class SimulatedLoop implements Executor, ResourceMeter {
     private final int loopIndex;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private @Nullable SharedLinks links;
+    private @Nullable SimulatedGateway gateway;
     private boolean iterationScheduled;
     private long tickDueNanos;
     private long chargedNanos;
@@ -42,6 +43,14 @@ final class SimulatedLoop implements Executor, ResourceMeter {
 
     Database getDatabase() {
         return getNodeLoop().getDatabase();
+    }
+
+    /** Creates the gateway at the first call, since most runs call the database directly. */
+    SimulatedGateway getGateway() {
+        if (gateway == null) {
+            gateway = new SimulatedGateway(this);
+        }
+        return gateway;
     }
 
     boolean ownsShard(int shard) {
@@ -131,6 +140,9 @@ final class SimulatedLoop implements Executor, ResourceMeter {
     }
 
     private void finishIteration() {
+        if (gateway != null) {
+            gateway.serveSockets();
+        }
         getNodeLoop().flush();
         if (links != null) {
             links.flushFrames();
@@ -159,6 +171,9 @@ final class SimulatedLoop implements Executor, ResourceMeter {
         }
         runTasks(Math.min(startedTaskCount, tasks.size()));
         getNodeLoop().tick(scheduler.getNanos() - tickDueNanos);
+        if (gateway != null) {
+            gateway.tick();
+        }
         finishIteration();
         long maxIterationNanos = process.machine.maxIterationNanos;
         startedTaskCount = maxIterationNanos == 0 ? Integer.MAX_VALUE : tasks.size();

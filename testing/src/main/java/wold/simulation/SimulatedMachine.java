@@ -28,6 +28,12 @@ final class SimulatedMachine {
     long maxDiskLatencyNanos = NORMAL_DISK_NANOS;
     long wallOffsetMillis;
 
+    /** The latest time that a process has read from the wall clock. */
+    long maxWallMillis;
+
+    /** While true, a process may refuse to start. */
+    boolean hasForeignDisk;
+
     /** While positive, the CPU is starved: each iteration of a loop takes up to this long. */
     long maxIterationNanos;
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.Network;
@@ -61,6 +62,10 @@ final class SimulatedNetwork {
     /** When a frame was last duplicated, or -1. */
     long lastDuplicationNanos = -1;
 
+    /** A second machine with the id of a listed one. Each frame for that id goes to one of the two that its sender reaches. */
+    @Nullable
+    SimulatedMachine duplicateMachine;
+
     private final Scheduler scheduler;
     private final List<SimulatedMachine> machines;
     private final SimulationSettings settings;
@@ -80,7 +85,7 @@ final class SimulatedNetwork {
             @Override
             public void sendFrame(int lane, int nodeId, byte[] array, int length) {
                 if (process.isAlive() && knownPeers.get(nodeId)) {
-                    filterFrame(process, machines.get(nodeId - 1), Arrays.copyOf(array, length));
+                    filterFrame(process, selectReceiver(process.machine, nodeId), Arrays.copyOf(array, length));
                 }
             }
 
@@ -104,6 +109,16 @@ final class SimulatedNetwork {
                 reportConnectionFailure(machine, peer);
             }
         }
+    }
+
+    private SimulatedMachine selectReceiver(SimulatedMachine sender, int nodeId) {
+        SimulatedMachine listed = machines.get(nodeId - 1);
+        return duplicateMachine != null
+                        && duplicateMachine.getId() == nodeId
+                        && !isPartitioned(sender, duplicateMachine)
+                        && (isPartitioned(sender, listed) || scheduler.random.nextBoolean())
+                ? duplicateMachine
+                : listed;
     }
 
     private void filterFrame(SimulatedProcess process, SimulatedMachine receiver, byte[] frame) {

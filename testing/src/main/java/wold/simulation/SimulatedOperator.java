@@ -5,6 +5,7 @@ import static wold.simulation.SimulatedCluster.ANY_MACHINE;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import wold.placement.map.MapStatus;
 import wold.routing.NodeEntry;
 
@@ -56,6 +57,22 @@ final class SimulatedOperator {
             machine.destroyMachine();
             addNode(machine.site);
             removeNode(machine);
+        }
+    }
+
+    /** Sends {@code cluster found} to every node by mistake, and returns the action that stops it. */
+    Runnable repeatFoundingOrder() {
+        var isStopped = new AtomicBoolean();
+        sendFoundingOrder(isStopped);
+        return () -> isStopped.set(true);
+    }
+
+    private void sendFoundingOrder(AtomicBoolean isStopped) {
+        if (!isStopped.get()) {
+            cluster.listLoops().stream().map(loop -> loop.process).distinct().forEach(process -> {
+                var _ = process.getNode().foundShards(true);
+            });
+            scheduler.scheduleTask(POLL_NANOS, () -> sendFoundingOrder(isStopped));
         }
     }
 

@@ -19,6 +19,7 @@ import wold.node.NodeSettings;
 import wold.runtime.Clock;
 import wold.runtime.LoopContext;
 import wold.runtime.StorageException;
+import wold.storage.environment.ClusterIdFile;
 import wold.storage.environment.StorageEnvironment;
 
 /** One run of a production {@link Node}, from its start to its crash, with scheduler events in place of threads. */
@@ -30,7 +31,7 @@ final class SimulatedProcess {
         }
     }
 
-    private static final long WALL_EPOCH_MILLIS = 1_800_000_000_000L;
+    static final long WALL_EPOCH_MILLIS = 1_800_000_000_000L;
     private static final long RESTART_AFTER_DISK_ERROR_NANOS = 200 * MILLISECOND;
     private static final long MAX_PREEMPTION_NANOS = 20 * MILLISECOND;
 
@@ -88,7 +89,10 @@ final class SimulatedProcess {
         scheduler.printTrace(() -> machine + " loopCount=" + loopCount + " " + settings.storage() + settings.raft());
         runTask(() -> {
             machine.sealMarker();
-            node = new Node(cluster.createIdentity(machine), settings, environment);
+            ClusterIdFile.checkClusterId(machine.disk, cluster.clusterId);
+            var openedNode = new Node(cluster.createIdentity(machine), settings, environment);
+            ClusterIdFile.writeClusterId(machine.disk, cluster.clusterId);
+            node = openedNode;
             loops.forEach(SimulatedLoop::attachLinkOwner);
             machine.disk.isFormatted = true;
             loops.forEach(SimulatedLoop::startLoop);
@@ -176,6 +180,11 @@ final class SimulatedProcess {
         } catch (SimulationFailure failure) {
             throw failure;
         } catch (RuntimeException | AssertionError failure) {
+            if (machine.hasForeignDisk && node == null && failure instanceof IllegalStateException) {
+                scheduler.recordEvent("node.refusedDisk", machine + " " + failure);
+                machine.killProcess(SimulatedMachine.UNTIL_STARTED);
+                return;
+            }
             if (!isInjected(failure)) {
                 throw new SimulationFailure("node=" + machine + " stopped: " + failure, failure);
             }
@@ -247,9 +256,11 @@ final class SimulatedProcess {
 
             @Override
             public long getWallMillis() {
-                return WALL_EPOCH_MILLIS
+                long wallMillis = WALL_EPOCH_MILLIS
                         + machine.wallOffsetMillis
                         + (long) (getUnsuspendedNanos() * rate) / MILLISECOND;
+                machine.maxWallMillis = Math.max(machine.maxWallMillis, wallMillis);
+                return wallMillis;
             }
         };
     }

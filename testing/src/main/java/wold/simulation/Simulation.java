@@ -83,8 +83,7 @@ final class Simulation {
 
     /** Creates a table that the audit covers. */
     TableDefinition createTable(String name) {
-        tables.add(cluster.awaitResult(
-                () -> "table=" + name + " was not created", callback -> cluster.createTable(name, callback)));
+        tables.add(cluster.awaitTable(ItemModel.createDefinition(name)));
         return tables.getLast();
     }
 

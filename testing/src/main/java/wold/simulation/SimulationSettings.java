@@ -161,7 +161,7 @@ record SimulationSettings(
                         shardCount == 6 ? 2 : 1,
                         scheduler.random.nextInt(1, 4),
                         placement.expiryRowsPerSecond(),
-                        placement.expiryPassIntervalNanos()));
+                        scheduler.drawLogUniform(50 * MILLISECOND, SECOND)));
     }
 
     /** The short token window allows for the delay of one hop only. */

@@ -12,13 +12,9 @@ import wold.routing.Topology;
 final class SpareMachineFault {
     private SpareMachineFault() {}
 
-    /** Returns when the fault has ended. Injects none if the cluster is still recovering from earlier faults. */
-    static void injectFault(SimulatedCluster cluster, ClusterInspector inspector) {
+    /** Returns when the fault has ended. */
+    static void injectFault(SimulatedCluster cluster) {
         Scheduler scheduler = cluster.scheduler;
-        scheduler.runFor(SECOND);
-        if (!inspector.isEveryReplicaCurrent()) {
-            return;
-        }
         SimulatedMachine machine = scheduler.drawElement(cluster.listMachines(ANY_MACHINE));
         int siteOffset = scheduler.random.nextInt(1, Topology.SITE_COUNT);
         scheduler.recordEvent("fault.SPARE_MACHINE", machine);

@@ -8,6 +8,7 @@ import static wold.simulation.Scenario.SITE_C;
 import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,6 +81,32 @@ class SuspensionTest {
         Write next = scenario.createTransaction(key);
         assertThat(scenario.sendOnce(SITE_C, next)).isEqualTo(new Result.Committed());
         scenario.assertApplied(key, write, next);
+    }
+
+    /** The gateway stamps the request itself. It is in the socket before the suspension, or TCP retransmits it afterwards. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, SUSPENSION_NANOS + SECOND})
+    void refusesHttpRequestThatWasSentBeforeTheResume(long arrivalDelayNanos) {
+        var client = new SimulatedHttpClient(scenario.cluster);
+        scenario.cluster.awaitTable(ItemModel.createDefinition("counters"));
+        SimulatedLoop loop =
+                scenario.cluster.listSite(SITE_C).getFirst().getProcess().loops.getFirst();
+        SimulatedSocket socket = loop.getGateway().openSocket();
+        scheduler.runFor(SECOND);
+        var call = client.createCall(
+                "TransactWriteItems",
+                "{'ClientRequestToken':'token','TransactItems':[{'Update':{'TableName':'counters','Key':{"
+                        + SimulatedHttpClient.formatKey("item")
+                        + "},'UpdateExpression':'ADD n :one','ExpressionAttributeValues':{':one':{'N':'1'}}}}]}");
+        var replies = new ArrayList<SimulatedHttpClient.Reply>();
+        suspendSite(SITE_C);
+        socket.sendRequest(client.encodeRequest(loop, call, 1), arrivalDelayNanos, replies::add);
+        client.awaitSuccess(call.operation(), call.body());
+        scheduler.runFor(SUSPENSION_NANOS + 10 * SECOND);
+
+        assertThat(replies).singleElement().matches(reply -> reply.status() == 503 || reply.status() == 0);
+        assertThat(client.scanTable("counters").get("item").at("/n/N").asString())
+                .isEqualTo("1");
     }
 
     /** The first transmission is lost, so the gateway resends the request when it resumes. */

@@ -1,0 +1,25 @@
+package wold.simulation;
+
+import java.util.List;
+
+/** Clients that use a table of their own through the gateway, and check it without the history. */
+interface HttpWorkload {
+    /** Creates the table, which runs the simulation, and starts the clients. */
+    void startClients();
+
+    void stopClients();
+
+    /** Requires that no fault is active, and that no request waits in a socket. */
+    void auditTable();
+
+    boolean isIdle();
+
+    static List<HttpWorkload> drawWorkloads(SimulatedCluster cluster) {
+        // Only with a short token window can a request wait until its ledger entry has expired.
+        double probability = cluster.settings.hasShortTokenWindow() ? 0.7 : 0.2;
+        return List.of(new CounterWorkload(cluster), new ExpiryWorkload(cluster), new TableCycleWorkload(cluster))
+                .stream()
+                .filter(_ -> cluster.scheduler.drawChance(probability))
+                .toList();
+    }
+}

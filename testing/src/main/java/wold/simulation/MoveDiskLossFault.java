@@ -1,0 +1,65 @@
+package wold.simulation;
+
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import wold.raft.ReplicaStatus;
+import wold.routing.Topology;
+
+/**
+ * Isolates a site whose logs end in the joint configuration of a move within it. The other sites finish the move and
+ * commit, restart on empty disks while the first site returns, and later get their disks back.
+ */
+final class MoveDiskLossFault {
+    private static final long MAX_MOVE_NANOS = 10 * SECOND;
+
+    private MoveDiskLossFault() {}
+
+    /** Returns when the fault has ended. Injects none if no move is due. */
+    static void injectFault(SimulatedCluster cluster, ClusterInspector inspector) {
+        Scheduler scheduler = cluster.scheduler;
+        int site = scheduler.random.nextInt(Topology.SITE_COUNT);
+        var repairs = new ArrayList<Runnable>();
+        cluster.faultPoints.armFault(
+                (machine, name, _) -> name.equals("raft.afterConfigurationAppend")
+                        && machine.site != site
+                        && isLeavingJointConfiguration(cluster, inspector, site),
+                _ -> repairs.add(cluster.isolateSite(site)));
+        cluster.addMachine(site).startProcess();
+        long deadlineNanos = scheduler.getNanos() + MAX_MOVE_NANOS;
+        while (repairs.isEmpty() && scheduler.getNanos() < deadlineNanos) {
+            scheduler.runFor(10 * MILLISECOND);
+        }
+        cluster.faultPoints.disarmFault();
+        if (repairs.isEmpty()) {
+            return;
+        }
+        scheduler.recordEvent("fault.DISK_LOSS_IN_MOVE", site);
+        scheduler.runFor(scheduler.random.nextLong(2 * SECOND));
+        List<Runnable> mounts = cluster.listMachines(machine -> machine.site != site).stream()
+                .map(machine -> machine.unmountDisk(scheduler.random.nextBoolean(), 100 * MILLISECOND))
+                .toList();
+        repairs.forEach(Runnable::run);
+        scheduler.runFor(scheduler.random.nextLong(SECOND, 3 * SECOND));
+        mounts.forEach(Runnable::run);
+    }
+
+    /** Returns whether a leader has a simple configuration, while a replica in {@code site} has the joint one. */
+    private static boolean isLeavingJointConfiguration(SimulatedCluster cluster, ClusterInspector inspector, int site) {
+        for (int shard = 0; shard <= cluster.settings.shardCount(); shard++) {
+            List<ClusterInspector.Replica> replicas = inspector.listReplicas(shard);
+            if (replicas.stream().anyMatch(replica -> replica.status().isServing() && !isJoint(replica.status()))
+                    && replicas.stream()
+                            .anyMatch(replica -> replica.getMachine().site == site && isJoint(replica.status()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isJoint(ReplicaStatus status) {
+        return !status.configuration().exchangedVoters().isEmpty();
+    }
+}

@@ -1,0 +1,184 @@
+package wold.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+import wold.gateway.signature.RequestSigner;
+import wold.gateway.signature.SignatureHeaders;
+
+/** Sends signed requests as an AWS SDK does, also to nodes that are paused or suspended. */
+final class SimulatedHttpClient {
+    private static final String HOST = "simulation";
+    private static final long MAX_RETRANSMISSION_DELAY_NANOS = SECOND;
+
+    /** One call of an SDK. Its JSON {@code body} has single quotes in place of double quotes. */
+    record Call(String operation, String body, String invocationId) {}
+
+    record Reply(int status, JsonNode body) {
+        /** The connection ended without a response. */
+        static final Reply NONE = new Reply(0, MissingNode.getInstance());
+
+        boolean isSuccess() {
+            return status == 200;
+        }
+
+        boolean hasErrorType(String type) {
+            return body.path("__type").asString("").endsWith("#" + type);
+        }
+
+        /** Returns whether the node states that this transmission had no effect. A clock jump invalidates a signature. */
+        boolean isRefusal() {
+            return status == 503 || hasErrorType("ThrottlingException") || hasErrorType("InvalidSignatureException");
+        }
+
+        boolean isRetryable() {
+            return status == 0 || status == 500 || isRefusal() || hasErrorType("TransactionInProgressException");
+        }
+    }
+
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final RequestSigner signer = new RequestSigner(
+            SimulatedCluster.ACCESS_KEY.id(), SimulatedCluster.ACCESS_KEY.secret(), SimulatedGateway.REGION);
+    private int callCount;
+
+    SimulatedHttpClient(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.scheduler = cluster.scheduler;
+    }
+
+    Call createCall(String operation, String body) {
+        return new Call(operation, body, "call-" + ++callCount);
+    }
+
+    /** Returns the key attributes of an item of a table from {@link ItemModel#createDefinition}. */
+    static String formatKey(String name) {
+        return "'pk':{'S':'" + name + "'},'sk':{'S':'0'}";
+    }
+
+    /** Returns a random loop of a running process, preferably of a paused one. */
+    Optional<SimulatedLoop> drawLoop() {
+        List<SimulatedLoop> loops = cluster.listLoops();
+        List<SimulatedLoop> pausedLoops = loops.stream()
+                .filter(loop -> loop.process.getRemainingPauseNanos() > 0)
+                .toList();
+        return loops.isEmpty()
+                ? Optional.empty()
+                : Optional.of(scheduler.drawElement(
+                        !pausedLoops.isEmpty() && scheduler.drawChance(0.2) ? pausedLoops : loops));
+    }
+
+    /** Signs with the wall clock of {@code loop}, as an SDK does once it has corrected its skew. */
+    byte[] encodeRequest(SimulatedLoop loop, Call call, int attemptNumber) {
+        String target = SignatureHeaders.TARGET_PREFIX + call.operation();
+        String body = call.body().replace('\'', '"');
+        byte[] content = body.getBytes(UTF_8);
+        long wallMillis = loop.getNodeLoop().getContext().clock().getWallMillis();
+        RequestSigner.Signature signature = signer.sign(HOST, target, content, 0, content.length, wallMillis);
+        return String.join(
+                        "\r\n",
+                        "POST / HTTP/1.1",
+                        "host: " + HOST,
+                        "content-type: " + SignatureHeaders.JSON_CONTENT_TYPE,
+                        "content-length: " + content.length,
+                        "x-amz-date: " + signature.timestamp(),
+                        "x-amz-target: " + target,
+                        "authorization: " + signature.authorization(),
+                        "amz-sdk-invocation-id: " + call.invocationId(),
+                        "amz-sdk-request: attempt=" + attemptNumber,
+                        "",
+                        body)
+                .getBytes(UTF_8);
+    }
+
+    /**
+     * Calls back exactly once, however late. A suspended machine accepts no connection, and receives the bytes for an
+     * established one when TCP retransmits them.
+     */
+    void sendRequest(SimulatedLoop loop, Call call, byte[] request, Consumer<Reply> callback) {
+        scheduler.printTrace(() -> "client " + loop + " sends " + call);
+        Consumer<Reply> recordReply = reply -> {
+            scheduler.recordEvent("http." + call.operation() + "." + reply.status(), loop + " " + call + " " + reply);
+            callback.accept(reply);
+        };
+        SimulatedGateway gateway = loop.getGateway();
+        Optional<SimulatedSocket> idleSocket = gateway.findIdleSocket();
+        long suspensionNanos = loop.process.getRemainingSuspensionNanos();
+        if (suspensionNanos == 0) {
+            idleSocket.orElseGet(gateway::openSocket).sendRequest(request, 0, recordReply);
+        } else if (idleSocket.isPresent()) {
+            long delayNanos = suspensionNanos + scheduler.random.nextLong(MAX_RETRANSMISSION_DELAY_NANOS);
+            idleSocket.get().sendRequest(request, delayNanos, recordReply);
+        } else {
+            scheduler.scheduleTask(0, () -> recordReply.accept(Reply.NONE));
+        }
+    }
+
+    /** Returns a callback that passes its reply on, or {@link Reply#NONE} after the client's timeout. */
+    Consumer<Reply> addTimeout(Consumer<Reply> callback) {
+        var isFinished = new AtomicBoolean();
+        Consumer<Reply> finishOnce = reply -> {
+            if (!isFinished.getAndSet(true)) {
+                callback.accept(reply);
+            }
+        };
+        scheduler.scheduleTask(
+                scheduler.drawLogUniform(300 * MILLISECOND, 5 * SECOND), () -> finishOnce.accept(Reply.NONE));
+        return finishOnce;
+    }
+
+    void scheduleRetry(Runnable retry) {
+        scheduler.scheduleTask(scheduler.drawLogUniform(20 * MILLISECOND, 500 * MILLISECOND), retry);
+    }
+
+    /** Sends attempts to random loops until one gets a reply that is not retryable. */
+    void repeatCall(String operation, String body, Consumer<Reply> callback) {
+        sendAttempt(createCall(operation, body), 1, callback);
+    }
+
+    /** Runs the simulation until the call has succeeded, and returns its response. */
+    JsonNode awaitSuccess(String operation, String body) {
+        Reply reply = cluster.awaitResult(
+                () -> "no response to " + operation + " " + body, callback -> repeatCall(operation, body, callback));
+        checkSuccess(reply, operation + " " + body);
+        return reply.body();
+    }
+
+    static void checkSuccess(Reply reply, Object subject) {
+        if (!reply.isSuccess()) {
+            throw new SimulationFailure(subject + " got " + reply);
+        }
+    }
+
+    /** Runs the simulation until all pages are read, and returns the items by partition key. */
+    Map<String, JsonNode> scanTable(String tableName) {
+        var itemsByName = new TreeMap<String, JsonNode>();
+        String startMember = "";
+        do {
+            JsonNode page = awaitSuccess("Scan", "{'TableName':'" + tableName + "'" + startMember + "}");
+            page.path("Items").forEach(item -> itemsByName.put(item.at("/pk/S").asString(), item));
+            startMember = page.has("LastEvaluatedKey") ? ",'ExclusiveStartKey':" + page.get("LastEvaluatedKey") : "";
+        } while (!startMember.isEmpty());
+        return itemsByName;
+    }
+
+    private void sendAttempt(Call call, int attemptNumber, Consumer<Reply> callback) {
+        Consumer<Reply> handleReply = addTimeout(reply -> {
+            if (reply.isRetryable()) {
+                scheduleRetry(() -> sendAttempt(call, attemptNumber + 1, callback));
+            } else {
+                callback.accept(reply);
+            }
+        });
+        drawLoop().ifPresent(loop -> sendRequest(loop, call, encodeRequest(loop, call, attemptNumber), handleReply));
+    }
+}
