@@ -66,6 +66,9 @@ public final class RaftLoop {
     /** Advances at ticks only, and omits pauses of the loop, so that a pause alone causes no timeout. */
     public long nowNanos;
 
+    /** When a leader last appended an urgent entry, or confirmed its term for a read. */
+    public long lastRequestNanos;
+
     RaftHost.LeaderListener leaderListener = (_, _) -> {};
     public ByteWriter entryWriter = new ByteWriter(INITIAL_ENTRY_BYTES);
     long laggingUntilNanos;

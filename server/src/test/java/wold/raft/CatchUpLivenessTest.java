@@ -66,6 +66,18 @@ class CatchUpLivenessTest {
     }
 
     @Test
+    void stopsPacingOnceTheLoopHasBeenIdleForTenSeconds() {
+        TestCluster cluster = startClusterWithSmallWindow();
+        cluster.getNode(3).crash();
+        cluster.runUnderLoad(4_000);
+        cluster.runFor(7_000);
+        cluster.getNode(3).start();
+        cluster.runFor(2_900);
+        assertThat(cluster.hasConverged()).isFalse();
+        cluster.runUntil(1_000, cluster::hasConverged);
+    }
+
+    @Test
     void erasesAReplicaThatADelayedAppendCreatesAfterItsRemoval() {
         TestCluster cluster = TestCluster.startCluster(3, 6, 1, RaftSettings.DEFAULT);
         var appends = new ArrayList<TestCluster.Envelope>();
@@ -98,6 +110,23 @@ class CatchUpLivenessTest {
 
     /** Returns the time in which a restarted follower catches up, with or without the other follower. */
     private static long measureCatchUpMillis(boolean needsSnapshot, boolean stopsOtherFollower) {
+        TestCluster cluster = startClusterWithSmallWindow();
+        cluster.getNode(1).storage.scratchFile.freeDiskBytes = needsSnapshot ? 0 : Long.MAX_VALUE;
+        cluster.getNode(3).crash();
+        cluster.runUnderLoad(4_000);
+        long lastIndex = cluster.getNode(1).getStatus(0).lastIndex();
+        if (stopsOtherFollower) {
+            cluster.getNode(2).crash();
+        }
+        cluster.runFor(500);
+        long startNanos = cluster.nowNanos;
+        cluster.getNode(3).start();
+        cluster.runUntil(60_000, () -> cluster.getNode(3).getStatus(0).lastIndex() >= lastIndex);
+        assertThat(cluster.countSnapshots()).isEqualTo(needsSnapshot ? 1 : 0);
+        return NANOSECONDS.toMillis(cluster.nowNanos - startNanos);
+    }
+
+    private static TestCluster startClusterWithSmallWindow() {
         RaftSettings small = TestCluster.SMALL_SETTINGS;
         var settings = new RaftSettings(
                 small.lazyDelayNanos(),
@@ -114,19 +143,7 @@ class CatchUpLivenessTest {
                 small.maxSnapshotCount());
         TestCluster cluster = TestCluster.startCluster(3, 3, 1, settings);
         cluster.roundTripMillis = 10;
-        cluster.getNode(1).storage.scratchFile.freeDiskBytes = needsSnapshot ? 0 : Long.MAX_VALUE;
-        cluster.getNode(3).crash();
-        cluster.runUnderLoad(4_000);
-        long lastIndex = cluster.getNode(1).getStatus(0).lastIndex();
-        if (stopsOtherFollower) {
-            cluster.getNode(2).crash();
-        }
-        cluster.runFor(500);
-        long startNanos = cluster.nowNanos;
-        cluster.getNode(3).start();
-        cluster.runUntil(60_000, () -> cluster.getNode(3).getStatus(0).lastIndex() >= lastIndex);
-        assertThat(cluster.countSnapshots()).isEqualTo(needsSnapshot ? 1 : 0);
-        return NANOSECONDS.toMillis(cluster.nowNanos - startNanos);
+        return cluster;
     }
 
     private static void appendEveryMillisecond(TestCluster cluster, int durationMillis) {

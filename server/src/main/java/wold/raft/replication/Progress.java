@@ -12,6 +12,8 @@ public final class Progress {
     /** A backlog below this fraction of {@code maxAppendBytes}, as after a failover, bypasses flow control. */
     private static final int SMALL_BACKLOG_DIVISOR = 32;
 
+    private static final long MAX_IDLE_PACING_NANOS = 10_000_000_000L;
+
     private enum Mode {
         /** Entries are sent as soon as they are written to the WAL. */
         STREAMING,
@@ -112,9 +114,10 @@ public final class Progress {
                         >= Math.max(leader.firstIndex, group.getConfiguration().index());
     }
 
-    /** Returns whether the shard commits nothing until this member or another voter has caught up. */
-    boolean isDelayingCommits() {
-        return isVoter() && leader.lacksCaughtUpQuorum();
+    /** Pacing protects requests. It does not apply if they wait for this catch-up, or if the loop has long had none. */
+    boolean isPaced() {
+        return !(isVoter() && leader.lacksCaughtUpQuorum())
+                && loop.nowNanos - loop.lastRequestNanos < MAX_IDLE_PACING_NANOS;
     }
 
     public boolean canLead() {
@@ -323,7 +326,7 @@ public final class Progress {
         long previousIndex = sentIndex;
         sendEntries(source);
         long byteCount = source.getByteCount(previousIndex, sentIndex);
-        if (isDelayingCommits() || (isVoter() && previousIndex >= group.getCommitIndex())) {
+        if (!isPaced() || (isVoter() && previousIndex >= group.getCommitIndex())) {
             // Commits wait for these entries, so they are the live traffic that the pacing protects.
             peer.acquireUnpacedWindow(byteCount);
         } else {

@@ -46,7 +46,7 @@ final class SnapshotSender {
 
     void readNextChunk() {
         int chunkBytes = loop.settings.snapshotChunkBytes();
-        boolean isPaced = !member.isDelayingCommits();
+        boolean isPaced = member.isPaced();
         if (!isReading
                 && !hasReadEnd
                 && unacknowledgedChunks.size() < loop.settings.snapshotWindowChunks()
