@@ -1,8 +1,6 @@
 package wold.simulation;
 
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +15,6 @@ final class FaultPoints {
     private record ArmedFault(Trigger trigger, Consumer<SimulatedMachine> fault) {}
 
     private final Scheduler scheduler;
-    private final List<Long> leaderTransferNanos = new ArrayList<>();
     private final Map<String, long[]> hitCountByName = new HashMap<>();
     private @Nullable ArmedFault armedFault;
 
@@ -40,19 +37,12 @@ final class FaultPoints {
 
     void reachPoint(SimulatedMachine machine, String faultPoint) {
         long hitCount = ++hitCountByName.computeIfAbsent(faultPoint, _ -> new long[1])[0];
-        if (faultPoint.equals("raft.beforeLeaderTransfer")) {
-            leaderTransferNanos.add(scheduler.getNanos());
-        }
         ArmedFault armed = armedFault;
         if (armed != null && armed.trigger().isTriggered(machine, faultPoint, hitCount)) {
             armedFault = null;
             scheduler.recordEvent("point.injected." + faultPoint, machine);
             armed.fault().accept(machine);
         }
-    }
-
-    boolean hasLeaderTransferBetween(long startNanos, long endNanos) {
-        return leaderTransferNanos.stream().anyMatch(nanos -> nanos >= startNanos && nanos < endNanos);
     }
 
     void reportCoverage() {

@@ -74,7 +74,6 @@ final class SeedRunner {
         var snapshots = new SnapshotWorkload(cluster, simulation.client, tables.getFirst());
         List<HttpWorkload> httpWorkloads = HttpWorkload.drawWorkloads(cluster);
         httpWorkloads.forEach(HttpWorkload::startClients);
-        simulation.workloadStartNanos = scheduler.getNanos();
         workload.startClients();
         snapshots.startClients();
         faults.scheduleNextFault();

@@ -23,7 +23,10 @@ final class SimulatedSocket extends EmbeddedChannel implements DuplexChannel {
     private final SimulatedLoop loop;
     private final EmbeddedChannel decoder =
             new EmbeddedChannel(new HttpResponseDecoder(), new HttpObjectAggregator(MAX_RESPONSE_BYTES));
+
+    @SuppressWarnings("UnnecessaryLambda") // It is removed from a set by its identity.
     private final Runnable reportReset = () -> finishRequest(Reply.NONE);
+
     private @Nullable Consumer<Reply> callback;
     private byte[] unreadBytes = {};
     private boolean isOutputShutdown;

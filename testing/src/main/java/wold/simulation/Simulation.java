@@ -27,8 +27,6 @@ final class Simulation {
     private static final long FOUNDING_POLL_NANOS = 20 * Scheduler.MILLISECOND;
     /** A reply from the client's site precedes the end of the marks by less than a round trip. */
     private static final long MARK_RETENTION_NANOS = 200 * Scheduler.MILLISECOND;
-    /** A leader that transfers its shard drops a Commit, which is repeated after the election's two round trips. */
-    private static final long TRANSFER_RETENTION_NANOS = 2 * MARK_RETENTION_NANOS;
 
     final Scheduler scheduler;
     final SimulatedCluster cluster;
@@ -36,8 +34,6 @@ final class Simulation {
     final RecordingClient client;
     /** Conflicts before this time must have an overlapping writer. */
     long firstFaultNanos;
-
-    long workloadStartNanos;
 
     /** The tables that are pipelined at any time of the run. */
     final List<TableDefinition> pipelinedTables = new ArrayList<>();
@@ -121,9 +117,7 @@ final class Simulation {
     private long getMarkRetentionNanos(String key) {
         int tableId = KeyLayout.getTableId(client.model.getEncodedKey(key));
         boolean isPipelined = pipelinedTables.stream().anyMatch(table -> table.id() == tableId);
-        boolean hasTransfer = cluster.faultPoints.hasLeaderTransferBetween(workloadStartNanos, firstFaultNanos);
         return MARK_RETENTION_NANOS
-                + (hasTransfer ? TRANSFER_RETENTION_NANOS : 0)
                 + (isPipelined ? ContentionTracker.MAX_RESERVATION_MILLIS * Scheduler.MILLISECOND : 0);
     }
 
