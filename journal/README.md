@@ -149,6 +149,8 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L37](bug-l37-backup-cancels-blind-writes.md): A running backup cancelled valid transactions.
 - [L38](bug-l38-replaced-witness.md): A replaced witness file stopped recording.
 - [L39](bug-l39-transient-device-error.md): A transient device error discarded intact data.
+- [L42](bug-l42-forked-invocation-ids.md): Forked workers of the C++ SDK lose confirmed plain writes.
+- [L43](bug-l43-in-progress-after-outcome.md): A finished token was reported as in progress.
 
 ### Security
 
@@ -211,6 +213,9 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H40](bug-h40-leaders-do-not-return.md): Leaders do not return while messages are reordered.
 - [H41](bug-h41-log-offsets-overflow.md): The offsets of a replayed log overflowed at 2 GiB.
 - [H42](bug-h42-late-open-file-check.md): A refused start had already upgraded the data directory.
+- [H45](bug-h45-large-outcome-copies.md): Copies of one large outcome exhausted the heap.
+- [H46](bug-h46-full-ledger-under-failovers.md): A full ledger did not drain under failovers.
+- [H47](bug-h47-late-lease-renewal.md): A backup renewed its lease only after DescribeSnapshot.
 
 ### Tests
 

@@ -10,6 +10,9 @@
 
 **Limit.** A table that 0.1.0 itself deleted, or whose cluster map 0.2.0 has rewritten, is not kept. A resend for it is refused as a
 mismatch within its ten minutes, and applies nothing. The entry has only a digest, so without the table's id and key names it looks like that of other actions.
+In one execution the deleted table 5 was `orders`, and in another `refunds`, with the same action. The stored bytes are equal, and a request for `orders` must get
+the outcome in the first and a mismatch in the second. Likewise nothing stored says which attributes of a failed `Put` were its key.
+`TokenSchemaTest.replaysCommitOfTheFirstReleaseWhoseTableLeftNoDefinition` is expected to fail.
 
 **Test.** `TokenSchemaTest.replaysCommitThatOnlyAnEarlierReleaseAccepts` and `selectsUpdatedAttributesFromOutcomeWithTheWholeItem`,
 `ItemApiTest.replaysPlainWriteThatOnlyAnEarlierReleaseAccepts`, and `UpgradeTest`, which deletes a table of the real 0.1.0 data. Each failed without its part of the fix. Both scripts pass.

@@ -12,6 +12,7 @@
 - **Tests.** `MapFenceTest.refusesAChangeThatHasWaitedForOverFourSeconds` and `deletesNoNewerTableOfTheSameName` fail with either
   check removed. The script passes.
 - **Cost.** `UpdateTable` and `UpdateTimeToLive` take one more round trip. A change is retried for 4 s instead of 5.
-- **Open.** The model tester of this fix paused a node for 3 s before it had read the table. The request then saw the new table, and deleted it.
-  A fix needs the table's creation in cluster time, to compare with the arrival stamp. It is untried.
-  `DelayedTableRequestTest.keepsNewerTableAfterThreeSecondPause` is expected to fail.
+- **A shorter pause.** The model tester of this fix paused a node for 3 s before it had read the table. The request then saw the new table, and deleted it.
+  A table now stores the cluster time at which it was created or published, and a change with an earlier stamp gets 503. A connection's stamp lags by
+  up to 250 ms, so `CreateTable` and `PublishTables` answer 400 ms after that time, which is this fix's cost. Four cases of `DelayedTableRequestTest` fail
+  without the check, and `check-clients/short_pause_deletes_new_table` passes. A request that the network delivers after the creation is a new request.

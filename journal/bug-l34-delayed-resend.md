@@ -1,20 +1,31 @@
 # L34: a resend within ten minutes applied twice if the node read it late
 
-**Found by** the model tester for the core (`core/delayed_resend_applies_twice`). **Partly fixed.**
+**Found by** the model tester for the core (`core/delayed_resend_applies_twice`). **Fixed, except where a resend is identical to a reuse.**
 
 | trigger | cause | state |
 | --- | --- | --- |
 | The resend waits in a socket under backpressure | It was stamped when it was read | Fixed by the [connection stamps](bug-l15-stale-stamps.md) |
 | Its body follows its headers by 19 s | The retention margin of 15 s was below the transfer timeout of 20 s | Fixed: outcomes are kept for 635 s |
-| The network delays it | Its signature is valid for 300 s | Open if it arrives over 635 s after the outcome |
+| The network delays it | Its signature is valid for 300 s | Fixed: an expired record answers a request that left in time |
 
-**Tests.** `ArrivalStampTest.refusesRequestThatWaitedInSocket`, and `DelayedResendTest`, whose first case failed with 615 s. Its second
-case is expected to fail.
+**The rule.** A record stores its request's `X-Amz-Date`, and stays for a second 635 s. It then answers a request that is dated under 635 s after
+the first, or whose connection shows a delay (`DelayEstimator`). Any other request reuses the token, as before. No node's wall clock is compared.
+Records of earlier releases have no date, and answer every client for both periods.
 
-**Script.** None of 24 writes applies twice. Its packet loss passes only because it lasts 22 s.
+**Rejected on paper.**
 
-**The open case.** Only `X-Amz-Date` shows a delay before arrival. Refusing a signature older than the margin would refuse clients whose
-clocks lag within the documented five minutes. A retention of 915 s would fix it for synchronized clocks. That was not attempted, for lack
-of time: it needs 44% more ledger memory, new sizing, and longer waits in every test that relies on an expiry after 11 or 12 minutes.
+- A longer retention alone replays a token that is really reused. Refusing old signatures refuses clients whose clocks lag.
+- A compact record cannot replay the outcome, and an SDK answers a refusal with a newly dated request, which would apply.
+- Refusing every date near that of a discarded record needs no wall clock at all, but one clock jump would stop all writes for its length.
+- A connection's highest clock offset misjudges every lagging client that shares a proxy's connection.
 
-**Cost.** The ledger needs 3.3% more memory at the same rate.
+**What no node can decide.** Host A sends a token at 0 s with the date 0. In one execution host B, whose clock is 100 s ahead, resends it at 599 s,
+and a proxy holds that for 100 s. In the other, A reuses the token at 699 s through that proxy. The node gets the same bytes at the same time, and
+must replay the first and apply the second. Likewise, once a record is discarded, its resend is identical to a new token from a client whose clock
+lags as much as the node's. A restore's wait stays at 11 minutes; covering delays there would double every recovery's downtime.
+
+**Tests.** `ArrivalStampTest`, `DelayEstimatorTest`, `TokenLedgerTest` and `DelayedResendTest`, whose cases with a delay in the network fail without the rule.
+`appliesOnceIfAProxyDelaysTheResendOfAnotherHost` is expected to fail.
+
+**Cost.** A token takes 64 bytes for 1,270 s, instead of 56 bytes for 615 s in 0.2.0: 2.4 times the memory. Returned items occupy their disk budget twice as
+long, and a full ledger throttles twice as long.

@@ -1,6 +1,6 @@
 # L35: the retry of a client without invocation ids applies a plain write twice
 
-**Found by** the model tester for clients (`clients/cli_v2_resend_applies_twice`). **Open.** The script was not rerun, as nothing changed.
+**Found by** the model tester for clients (`clients/cli_v2_resend_applies_twice`). **Open.** The script still shows it.
 
 **Symptom.** After a lost response, one `update-item` of AWS CLI 2.9.19, or of Ruby's aws-sdk-core 3.168.1, debits twice.
 
@@ -9,6 +9,10 @@
 **Why no node can deduplicate it.** In one execution a response is lost after the node has sent it, and the client retries a second later.
 In another it arrives, and the user repeats the command a second later. The node receives the same requests, but must debit once in the
 first and twice in the second.
+
+**What the clients send.** The CLI's retry has the same eight headers in the same order, with a new date and signature. Ruby's retry moves those two
+headers to the end. That marks it as a retry, but not of which call: the node also sees it if a second, equal call lost its first request. Two calls
+within one second have one signature too, so even an exact copy cannot be dropped (`ReplayClusterTest.appliesEqualCallsWithoutInvocationIdOnceEach`).
 
 **Rejected design.** Refusing plain writes without an id would break every such write of these clients, which both releases accept.
 

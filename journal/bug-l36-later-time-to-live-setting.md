@@ -7,8 +7,9 @@
 **Cause.** The catalog is not in the snapshot, and the merge took the settings that worker 0 read at its start.
 
 **Fix.** They come from a worker that read them both before and after the snapshot's creation. If the time to live differs between
-the two, the backup fails. A setting that changes and changes back between the two reads is not noticed.
+the two, the backup fails. It also fails if the table's `SettingsVersion` differs, which counts the changes of all settings, so it notices one that changes back.
 
 **Test.** `BackupValidityTest.omitsATimeToLiveThatWasEnabledBetweenTwoWorkers` and `failsIfATimeToLiveMayBeNewerThanTheSnapshot`.
+`failsIfASettingChangesAndChangesBackAroundTheSnapshot` fails without the version.
 
 **Cost.** That rare failure of a backup.

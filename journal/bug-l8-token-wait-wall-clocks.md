@@ -9,15 +9,32 @@
 **Fix.** The tables get their names 11 minutes after the command's start, by its monotonic clock. Loading runs during that time. A
 DynamoDB export, whose tokens Wold never confirmed, still skips the wait by a wall clock, but only when it is a day old.
 
-**Not changed.** The script's second case resends a token from after the snapshot to the source cluster, after `DeleteTable` and
-`--skip-token-wait`, and objects to the answer that it committed. It did commit, and a token must keep its outcome when its table
-is deleted, so any other answer would break that promise. The script therefore still prints `BUG` for that case alone.
-
 **Test.** `BackupValidityTest.waitsForTokensWhateverTheSourcesWallClockSaid`, which fails with the old tool.
 
 **Cost.** Without `--skip-token-wait`, each run that keeps a name takes at least 11 minutes, even for an old backup.
 
-**Still open.** The model tester of this fix showed that a plain write's retry applies twice in the source cluster after `DeleteTable` and
-`--skip-token-wait`, which the manual called safe (`check-backup/restore_doubles_plain_write`). The write's id is a digest of the stored key,
-which includes the table's id. No fix was attempted; the manual and the option's help no longer call the case safe.
-`ReplayClusterTest.appliesAPlainWriteOnceAcrossARestoreWithoutTheTokenWait` is expected to fail.
+## In the source cluster
+
+After `DeleteTable` and `--skip-token-wait`, a plain write's retry applied twice, because its id digests the table's id
+(`check-backup/restore_doubles_plain_write`, by the model tester of the first fix). A token from after the snapshot was reported as committed without its writes.
+
+**Fix.** A backup stores each table's `LineageId`. A table that is restored in its cluster under its name gets a `RestorePoint`, and identifies plain writes
+by the original table's id. Each ledger record stores the last snapshot that lacks its write, and the last restore of its tables. A reverted write
+runs again under a derived ledger key, so its first record still answers if a later backup is restored next. A partly reverted transaction gets 500.
+
+**Rejected on paper.** Refusing `--skip-token-wait` there would delay the most common recovery by 11 minutes.
+
+**Tests.** Three cases of `RestoredTableResendTest` fail without the restore point, and `ReplayClusterTest` runs the commands. Both scripts pass.
+
+**Cost.** The record shares one word with the date of [L34](bug-l34-delayed-resend.md).
+
+## Exports
+
+One table of a backup can be restored as an export, and then skipped the wait by its wall-clock time. An export that Wold wrote now always waits
+(the second case of the test above, which failed). So no wall clock decides for a token that Wold confirmed.
+
+## Still open
+
+- An export from AWS skips the wait once it is a day old. Waiting would delay every migration, which both releases start at once.
+- `DescribeTransaction` names no tables, so it reports a reverted commit (`RestoredTableResendTest.describesARevertedTransactionAsNotCommitted` is expected to fail).
+  So does a resend through a node that still has the deleted table, or after a second restore from a backup of the restored table. None applies twice.

@@ -19,7 +19,7 @@ public enum Refusal {
     DISK_FULL(Effect.UNAVAILABLE, "a node's disk is full"),
     OUTCOME_STORAGE(
             Effect.THROTTLE,
-            "the items that writes returned in the last ten minutes fill their disk budget. Retry later, or without ALL_OLD and ALL_NEW"),
+            "the items that writes returned in the last 21 minutes fill their disk budget. Retry later, or without ALL_OLD and ALL_NEW"),
 
     READ_MEMORY(Effect.THROTTLE_WITH_HINT, "the cluster is overloaded: a leader's memory for reads is full"),
     SCAN_TIMEOUT(Effect.THROTTLE_WITH_HINT, "the cluster is overloaded: writes invalidated each read of the page"),

@@ -6,6 +6,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import wold.transaction.snapshot.SnapshotResult;
 
@@ -65,6 +66,17 @@ class RestoredTableResendTest {
         assertThat(sendTransaction("token", action).toString()).contains("InternalServerError", "restored");
         assertThat(readWriteCount("accounts")).isZero();
         assertThat(readWriteCount("merchants")).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(value = "L8: a ledger record does not name its tables", withExceptions = AssertionError.class)
+    void describesARevertedTransactionAsNotCommitted() {
+        Backup backup = createBackup();
+        sendTransaction("token", formatCheck("attribute_not_exists(n)"));
+        restoreBackup(backup);
+        assertThat(api.sendSuccessfulRequest("DescribeTransaction", "{'ClientRequestToken':'token'}")
+                        .toString())
+                .doesNotContain("COMMITTED");
     }
 
     @Test

@@ -3,10 +3,13 @@ package wold.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scheduler.SECOND;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +47,58 @@ class RevocationRenewalTest {
         assertRenewed(new Result.Revoked());
     }
 
+    @Test
+    void throttlesConcurrentRenewalsOfALargeOutcome() {
+        putItem(Map.of("pk", "item", "sk", "0", "t", "x".repeat(390_000)));
+        sendPayment();
+        simulation.scheduler.runFor(2 * SECOND);
+        assertBurstIsThrottled(0, (database, answer) -> database.cancelTransaction(TOKEN, answer));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"coordinator.afterBeginAppended", "coordinator.afterDecisionAppended"})
+    void throttlesCopiesOfAnAttemptsLargeOutcome(String faultPoint) {
+        putItem(Map.of("pk", "item", "sk", "0", "t", "x".repeat(390_000)));
+        simulation.scheduler.runFor(SECOND);
+        simulation.cluster.faultPoints.armFault((_, name, _) -> name.equals(faultPoint), _ -> {});
+        simulation.cluster.connectClient(
+                SECOND,
+                getLeaderSite(),
+                loop -> loop.getDatabase().writeTransaction(TOKEN, TOKEN, compileAction(createPayment()), _ -> {}));
+        simulation.scheduler.runUntil(
+                5 * SECOND, () -> !simulation.cluster.faultPoints.isArmed(), () -> "no node reached " + faultPoint);
+        assertBurstIsThrottled(0, (database, answer) -> database.describeTransaction(TOKEN, answer));
+    }
+
+    @Test
+    void throttlesCopiesOfAnUncommittedRenewal() {
+        putItem(Map.of("pk", "item", "sk", "0", "t", "x".repeat(390_000)));
+        sendPayment();
+        simulation.cluster.connectClient(
+                2 * SECOND, getLeaderSite(), loop -> loop.getDatabase().cancelTransaction(TOKEN, _ -> {}));
+        assertBurstIsThrottled(
+                2 * SECOND + 15 * Scheduler.MILLISECOND,
+                (database, answer) -> database.describeTransaction(TOKEN, answer));
+    }
+
+    /** Makes 100 calls within 20 ms, whose results would have 39 MB. */
+    private void assertBurstIsThrottled(long delayNanos, BiConsumer<Database, Consumer<Result>> call) {
+        List<Class<?>> resultTypes = new ArrayList<>();
+        for (int index = 0; index < 100; index++) {
+            simulation.cluster.connectClient(
+                    delayNanos + index * 200_000L,
+                    getLeaderSite(),
+                    loop -> call.accept(loop.getDatabase(), result -> resultTypes.add(result.getClass())));
+        }
+        simulation.scheduler.runUntil(10 * SECOND, () -> resultTypes.size() == 100, () -> "a call has no answer");
+        assertThat(resultTypes).containsOnly(Result.Cancelled.class, Result.Refused.class);
+        assertThat(Collections.frequency(resultTypes, Result.Cancelled.class)).isLessThan(40);
+    }
+
+    private Predicate<SimulatedMachine> getLeaderSite() {
+        return Scenario.selectSite(simulation.inspector.findLeader(0).site);
+    }
+
     private void assertRenewed(Result expected) {
         simulation.scheduler.runFor(590 * SECOND);
         assertThat(cancelPayment())
@@ -66,20 +121,26 @@ class RevocationRenewalTest {
     }
 
     private Result sendPayment() {
-        return sendTransaction(
-                TOKEN,
-                WriteAction.createConditionCheck(Items.encode(Map.of("pk", "item", "sk", "0")))
-                        .setCondition("attribute_not_exists(t)")
-                        .setReturnOldOnConditionFailure(true));
+        return sendTransaction(TOKEN, createPayment());
+    }
+
+    private static WriteAction createPayment() {
+        return WriteAction.createConditionCheck(Items.encode(Map.of("pk", "item", "sk", "0")))
+                .setCondition("attribute_not_exists(t)")
+                .setReturnOldOnConditionFailure(true);
     }
 
     private Result cancelPayment() {
         return callDatabase((database, answer) -> database.cancelTransaction(TOKEN, answer));
     }
 
+    private List<Operation> compileAction(WriteAction action) {
+        return List.of(new Operation(action.encodeKey(schema), new ExpressionCompiler().compileWrite(schema, action)));
+    }
+
     private Result sendTransaction(Digest token, WriteAction action) {
-        var operation = new Operation(action.encodeKey(schema), new ExpressionCompiler().compileWrite(schema, action));
-        return callDatabase((database, answer) -> database.writeTransaction(token, token, List.of(operation), answer));
+        return callDatabase(
+                (database, answer) -> database.writeTransaction(token, token, compileAction(action), answer));
     }
 
     private Result callDatabase(BiConsumer<Database, Consumer<Result>> call) {

@@ -151,16 +151,7 @@ class SnapshotTest {
                     ? SimulatedNetwork.MessageFilter.DROP
                     : SimulatedNetwork.MessageFilter.PASS;
         });
-        scenario.cluster.faultPoints.armFault((_, name, _) -> name.equals("snapshot.afterCutAppended"), _ -> {});
-        scenario.cluster.connectClient(
-                0,
-                Scenario.selectSite(SITE_B),
-                loop -> startCall(
-                        loop, (snapshots, answer) -> snapshots.createSnapshot(TOKEN, LEASE_MILLIS, answer), _ -> {}));
-        scenario.waitUntil("a shard cuts its log", () -> !scenario.cluster.faultPoints.isArmed());
-        scenario.scheduler.runFor(20 * MILLISECOND);
-
-        scenario.commitWrite(SITE_A, scenario.createPlainWrite(cutKey));
+        startSnapshotAndCommitExcludedWrite();
         assertThat(results).isEmpty();
         assertThat(scenario.readItems(SITE_A, readsBothShards ? List.of(cutKey, uncutKey) : List.of(uncutKey), false))
                 .isInstanceOf(Result.Items.class);
@@ -171,6 +162,55 @@ class SnapshotTest {
         assertThat(createSnapshot(TOKEN)).isEqualTo(new SnapshotResult.Created(1));
         assertThat(readSnapshotWriteIds(cutKey)).containsExactly(first.request().id());
         assertThat(readSnapshotWriteIds(uncutKey)).isSubsetOf(readWriteIds);
+    }
+
+    @Test
+    void showsAnIncludedTransactionWithAnUnreportedVoteToAPageAfterTheCut() {
+        SimulatedMachine uncutLeader = scenario.getLeader(UNCUT_SHARD);
+        var lastShardRequestCount = new AtomicInteger();
+        var replicationNanos = new AtomicLong();
+        Write overlapping = scenario.createTransaction(uncutKey);
+        scenario.cluster.network.addFilter((sender, _, type, address) -> {
+            long nowNanos = scenario.scheduler.getNanos();
+            if (type == SnapshotHost.FIRST_MESSAGE_TYPE
+                    && sender.site == SITE_B
+                    && address == 0
+                    && lastShardRequestCount.incrementAndGet() == 2) {
+                replicationNanos.set(nowNanos + 550 * MILLISECOND);
+                scenario.startWrite(SITE_A, overlapping, _ -> {});
+                return 60 * MILLISECOND;
+            }
+            return Scenario.isRaftMessage(type) && sender.equals(uncutLeader) && address == UNCUT_SHARD
+                    ? Math.max(0, replicationNanos.get() - nowNanos)
+                    : SimulatedNetwork.MessageFilter.PASS;
+        });
+        startSnapshotAndCommitExcludedWrite();
+        scenario.cluster.<Result>awaitResult(
+                () -> "the page has no answer",
+                answer -> scenario.cluster.connectClient(
+                        0,
+                        Scenario.selectSite(SITE_A),
+                        loop -> scenario.client.readRange(
+                                loop, scenario.client.model.createPartitionRange(uncutKey), false, 10, answer)));
+        List<Long> readWriteIds = scenario.client.getLastSeen(uncutKey).writeIds();
+
+        assertThat(createSnapshot(TOKEN)).isEqualTo(new SnapshotResult.Created(1));
+        assertThat(readSnapshotWriteIds(cutKey)).containsExactly(first.request().id());
+        assertThat(readSnapshotWriteIds(uncutKey))
+                .contains(overlapping.request().id())
+                .isEqualTo(readWriteIds);
+    }
+
+    private void startSnapshotAndCommitExcludedWrite() {
+        scenario.cluster.faultPoints.armFault((_, name, _) -> name.equals("snapshot.afterCutAppended"), _ -> {});
+        scenario.cluster.connectClient(
+                0,
+                Scenario.selectSite(SITE_B),
+                loop -> startCall(
+                        loop, (snapshots, answer) -> snapshots.createSnapshot(TOKEN, LEASE_MILLIS, answer), _ -> {}));
+        scenario.waitUntil("a shard cuts its log", () -> !scenario.cluster.faultPoints.isArmed());
+        scenario.scheduler.runFor(20 * MILLISECOND);
+        scenario.commitWrite(SITE_A, scenario.createPlainWrite(cutKey));
     }
 
     private List<Long> readSnapshotWriteIds(String key) {

@@ -245,7 +245,11 @@ final class AttemptDecider {
     }
 
     private void replyToCallers(Attempt attempt, Result result) {
-        attempt.answerCallers(caller -> attempt.leader.sendReply(caller, attempt.addRetrySlot(result)));
+        // The attempt's own charge covers one reply.
+        Caller firstCaller = attempt.firstCaller;
+        Result reply = attempt.addRetrySlot(result);
+        attempt.answerCallers(caller -> attempt.leader.sendReply(
+                caller, caller.equals(firstCaller) ? reply : services.admission.admitReplay(reply)));
     }
 
     void requestRetries(Attempt attempt) {

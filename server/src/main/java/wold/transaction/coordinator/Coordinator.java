@@ -137,7 +137,7 @@ public final class Coordinator {
     /** Answers a resent token with the attempt's outcome, or with "in progress" if that takes too long. */
     void addCaller(Attempt attempt, Caller caller) {
         if (attempt.hasFinalOutcome() && attempt.outcome instanceof Outcome.Final(Result result)) {
-            attempt.leader.sendReply(caller, result);
+            attempt.leader.sendReply(caller, services.admission.admitReplay(result));
             return;
         }
         if (attempt.otherCallers.isEmpty()) {

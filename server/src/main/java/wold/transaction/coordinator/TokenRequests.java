@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.item.KeyLayout;
 import wold.ledger.LedgerEntry;
+import wold.ledger.TokenLedger;
 import wold.load.AdmissionQueue;
 import wold.load.Refusal;
 import wold.transaction.loop.LoopServices;
@@ -105,8 +106,7 @@ public final class TokenRequests {
     /** A commit is never spilled. */
     private void renewSpilledCancellation(
             ShardLeader leader, Caller caller, Digest token, LedgerEntry entry, ResendContext context) {
-        Refusal refusal = services.policy.checkSpilledOutcome(
-                entry.outcomeLength(), services.ledgerPages.getSpilledBytes(), services.settings.maxLedgerBytes());
+        Refusal refusal = checkOutcomeSize(entry.outcomeLength());
         if (refusal != null) {
             leader.sendReply(caller, new Result.Refused(refusal));
             return;
@@ -129,9 +129,24 @@ public final class TokenRequests {
             leader.sendReply(caller, refusal);
             return;
         }
+        Refusal sizeRefusal = checkOutcomeSize(PayloadSizes.getResultBytes(result));
+        if (sizeRefusal != null) {
+            leader.sendReply(caller, new Result.Refused(sizeRefusal));
+            return;
+        }
         coordinator.forgetAbandonedAttempt(leader, token);
         tokens.appendResult(leader, token, payload, result, ItemChange.NO_CHANGES, context.createOrigin(0));
         tokens.replyFromEntry(leader, caller, token, result);
+    }
+
+    /** The reply to a renewal holds the write budget until its record has committed. */
+    private @Nullable Refusal checkOutcomeSize(int byteCount) {
+        if (byteCount <= TokenLedger.MAX_INLINE_BYTES) {
+            return null;
+        }
+        Refusal refusal = services.policy.checkSpilledOutcome(
+                byteCount, services.ledgerPages.getSpilledBytes(), services.settings.maxLedgerBytes());
+        return refusal != null ? refusal : services.admission.checkWriteMemory(byteCount);
     }
 
     /** An entry that version 0.1.0 stored has the digest of the encoded operations. */

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WritePrograms;
 import wold.item.KeyLayout;
+import wold.ledger.TokenLedger;
 import wold.load.AdmissionQueue;
 import wold.load.Refusal;
 import wold.raft.Replica;
@@ -14,6 +15,7 @@ import wold.runtime.LoopStorage;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Result;
 
 /** Passes the measurements of one loop's leaders to the {@link wold.load.AdmissionPolicy}, and their new writes to the queue. */
@@ -21,11 +23,15 @@ public final class Admission {
     /** For how long the report of a participant without disk space refuses new transactions. */
     private static final int FULL_SHARD_MILLIS = 2000;
 
+    /** The time in which the transport and the gateway take a reply over into their own budgets. */
+    private static final int REPLAY_CHARGE_MILLIS = 25;
+
     private final LoopServices services;
     private final LoopStorage storage;
     private final AdmissionQueue queue;
     private final Map<Integer, Long> fullUntilMillisByShard = new HashMap<>();
     private int postponedCount;
+    private int replayedBytes;
     private long refusedCount;
     private long reportedConflictCount;
 
@@ -101,6 +107,21 @@ public final class Admission {
 
     public @Nullable Refusal checkWriteMemory(long byteCount) {
         return services.policy.checkWriteMemory(services.memory.getWriteBudget(byteCount));
+    }
+
+    /** Returns {@code outcome}, of which any number of small requests can ask for a copy, or else a refusal. */
+    public Result admitReplay(Result outcome) {
+        int byteCount = PayloadSizes.getResultBytes(outcome);
+        if (byteCount <= TokenLedger.MAX_INLINE_BYTES) {
+            return outcome;
+        }
+        Refusal refusal = services.policy.checkOutcomeRead(replayedBytes);
+        if (refusal != null) {
+            return createResult(refusal);
+        }
+        replayedBytes += byteCount;
+        services.timers.scheduleTask(REPLAY_CHARGE_MILLIS, () -> replayedBytes -= byteCount);
+        return outcome;
     }
 
     public @Nullable Refusal checkVoteMemory(ByteBudget budget) {

@@ -12,6 +12,7 @@ import wold.ledger.TokenLedger;
 import wold.load.AdmissionPolicy;
 import wold.load.Refusal;
 import wold.runtime.TimerWheel;
+import wold.transaction.loop.Admission;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
@@ -33,6 +34,7 @@ public final class TailTokens {
 
     private final TimerWheel timers;
     private final AdmissionPolicy policy;
+    private final Admission admission;
     private final long retentionMillis;
     private final Map<ShardToken, UnappliedRecord> unappliedByToken = new HashMap<>();
     private final Map<Caller, Integer> loadingBytesByCaller = new HashMap<>();
@@ -41,6 +43,7 @@ public final class TailTokens {
     public TailTokens(LoopServices services) {
         timers = services.timers;
         policy = services.policy;
+        admission = services.admission;
         retentionMillis = services.settings.tokenRetentionMillis();
     }
 
@@ -77,9 +80,20 @@ public final class TailTokens {
     /** Sends the outcome of {@code entry}, which must be final. */
     public void replayEntry(ShardLeader leader, Caller caller, Digest token, LedgerEntry entry) {
         if (entry.outcome() != null) {
-            replyFromEntry(leader, caller, token, decodeResult(entry.outcome()));
+            // A reply that waits for a commit is charged to the write budget.
+            Refusal refusal = entry.outcomeLength() > TokenLedger.MAX_INLINE_BYTES && !isCommitted(leader, token)
+                    ? admission.checkWriteMemory(entry.outcomeLength())
+                    : null;
+            replyFromEntry(
+                    leader,
+                    caller,
+                    token,
+                    refusal == null
+                            ? admission.admitReplay(decodeResult(entry.outcome()))
+                            : new Result.Refused(refusal));
         } else {
-            readSpilledResult(leader, caller, token, entry, result -> leader.sendReply(caller, result));
+            readSpilledResult(
+                    leader, caller, token, entry, result -> leader.sendReply(caller, admission.admitReplay(result)));
         }
     }
 

@@ -263,23 +263,26 @@ class BackupValidityTest extends BackupTestBase {
         }
     }
 
-    @Test
-    void waitsForTokensWhateverTheSourcesWallClockSaid() throws Exception {
-        createTable("skewed");
-        runBackup(directory, "--table skewed").requireSuccess();
-        client.callCluster("DeleteTable", Map.of("TableName", "skewed"));
-        Path manifest = directory.resolve("backup.json");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsForTokensWhateverTheSourcesWallClockSaid(boolean isReadAsExport) throws Exception {
+        String name = "skewed_" + isReadAsExport;
+        createTable(name);
+        runBackup(directory, "--table " + name).requireSuccess();
+        client.callCluster("DeleteTable", Map.of("TableName", name));
+        Path input = isReadAsExport ? new BackupDirectory(directory).getExportDirectory(name) : directory;
+        Path manifest = input.resolve(isReadAsExport ? BackupDirectory.SUMMARY_NAME : "backup.json");
         Files.writeString(
                 manifest,
                 Files.readString(manifest).replaceAll("Time\":\"\\d{4}-\\d\\d-\\d\\d", "Time\":\"2001-01-01"));
-        Process restore = startRestore(directory, "");
+        Process restore = startRestore(input, isReadAsExport ? "--partition-key id:S" : "");
         try {
             assertThat(restore.inputReader(UTF_8)
                             .lines()
                             .filter(line -> line.startsWith("Waiting"))
                             .findFirst())
                     .isPresent();
-            assertThat(listTables()).doesNotContain("skewed");
+            assertThat(listTables()).doesNotContain(name);
         } finally {
             restore.destroyForcibly().waitFor();
         }

@@ -106,6 +106,20 @@ class ReplayClusterTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "L42: equal calls of forked processes are identical to copies of one request",
+            withExceptions = AssertionError.class)
+    void appliesCallsWithOneInvocationIdAndOneSignatureOnceEach() {
+        String update = ADD.formatted("forked", 1);
+        String[] headers = {"amz-sdk-invocation-id", "forked", "amz-sdk-request", "attempt=1"};
+        sendRequest("UpdateItem", update, headers);
+        assertThat(sendRequest("UpdateItem", update, headers)
+                        .requiredAt("/Attributes/n/N")
+                        .asInt())
+                .isEqualTo(2);
+    }
+
+    @Test
     void appliesEqualCallsWithoutInvocationIdOnceEach() {
         String update = ADD.formatted("separate", 1);
         sendRequest("UpdateItem", update);

@@ -19,6 +19,9 @@ record BackupDirectory(Path path) {
     static final String SUMMARY_NAME = "manifest-summary.json";
     static final String FILE_LIST_NAME = "manifest-files.json";
 
+    /** No AWS account has this id. */
+    static final String ARN_ACCOUNT = ":000000000000:";
+
     Path getManifestFile() {
         return path.resolve("backup.json");
     }
@@ -91,7 +94,7 @@ record BackupDirectory(Path path) {
     void writeManifests(BackupManifest manifest, String region) {
         for (BackupManifest.Table table : manifest.tables()) {
             String name = table.schema().name();
-            String tableArn = "arn:aws:dynamodb:" + region + ":000000000000:table/" + name;
+            String tableArn = "arn:aws:dynamodb:" + region + ARN_ACCOUNT + "table/" + name;
             ObjectNode summary = JsonFiles.MAPPER
                     .createObjectNode()
                     .put("version", "2020-06-30")

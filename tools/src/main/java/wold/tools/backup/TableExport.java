@@ -14,7 +14,10 @@ import tools.jackson.databind.JsonNode;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.tools.cluster.CommandException;
 
-/** One table of a backup, or a DynamoDB export. {@code directory} holds its manifests and {@code data/}, and {@code epoch} is that of a backup's snapshot, or 0. */
+/** One table of a backup, or a DynamoDB export. {@code directory} holds its manifests and {@code data/}, and {@code epoch} is that of a backup's snapshot, or 0.
+ *
+ * @param dynamoDbExportTime null if Wold wrote the export
+ */
 record TableExport(
         TableSchema schema,
         Path directory,
@@ -112,6 +115,8 @@ record TableExport(
                 summaryFile.resolveSibling(".").normalize(),
                 files,
                 0,
-                summary.exportTime());
+                json.path("exportArn").asString("").contains(BackupDirectory.ARN_ACCOUNT)
+                        ? null
+                        : summary.exportTime());
     }
 }
