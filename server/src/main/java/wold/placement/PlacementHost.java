@@ -92,14 +92,15 @@ public final class PlacementHost implements MessageHandler, Membership {
         dropper = new TableDropper(context, database, metadata);
         catalog = new MapCatalog(context, database, metadata, dropper, null);
         siteClocks = new SiteClocks(context);
+        health = new HealthMonitor(context, collaborators.getLeaderStatus());
         expiry = new ItemExpiry(
                 context,
                 siteClocks,
                 database,
                 compiler,
-                shard -> collaborators.getLeaderStatus().apply(shard) != null);
+                shard -> collaborators.getLeaderStatus().apply(shard) != null,
+                health::isLightlyLoaded);
         collector = new HeartbeatCollector(context);
-        health = new HealthMonitor(context, collaborators.getLeaderStatus());
         HeartbeatReporter reporter = new HeartbeatReporter(
                 context, collaborators.peers(), collaborators.router(), collaborators.getLeaderStatus());
         if (context.getTopology().getShardCount() % loop.loopCount() == loop.loopIndex()) {
@@ -148,8 +149,8 @@ public final class PlacementHost implements MessageHandler, Membership {
         health.setMeter(meter);
     }
 
-    /** The arguments say whether new work queues for lack of the loop's own resources, and whether some is refused. */
-    public void tick(boolean isQueueing, boolean isRefusing, int admittedPercent) {
+    /** The first two arguments say whether new work queues for lack of the loop's own resources, and whether some is refused. */
+    public void tick(boolean isQueueing, boolean isRefusing, long lagNanos, int admittedPercent) {
         ClusterMap map = context.getMap();
         if (map.version() != appliedVersion) {
             appliedVersion = map.version();
@@ -160,7 +161,7 @@ public final class PlacementHost implements MessageHandler, Membership {
             }
         }
         collaborators.router().tick();
-        health.tick(isQueueing, isRefusing, admittedPercent);
+        health.tick(isQueueing, isRefusing, lagNanos, admittedPercent);
         context.timers().tick();
         siteClocks.tick();
         expiry.tick();

@@ -197,7 +197,7 @@ final class ControlPlaneCluster implements Clock {
             double cpuFraction = Math.min(1, utilization) * cpuShare;
             cpuNanos += (long) (cpuFraction * MILLISECONDS.toNanos(STEP_MILLIS));
             busyNanos += (long) ((cpuFraction + 1 - cpuShare) * MILLISECONDS.toNanos(STEP_MILLIS));
-            host.tick(utilization > 1, utilization > 1, 100);
+            host.tick(utilization > 1, utilization > 1, 0, 100);
         }
 
         @Override

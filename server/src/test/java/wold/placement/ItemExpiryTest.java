@@ -101,8 +101,18 @@ class ItemExpiryTest {
     }
 
     @Test
-    @ExpectedToFail("L13: a pass reads 5,000 unexpired items per second, so the lag grows with the table")
     void deletesExpiredItemsOfALargeTableWithinTwoPassIntervals() {
+        assertLargeTableExpiresWithinTwoPassIntervals();
+    }
+
+    @Test
+    @ExpectedToFail("L13: a busy loop reads 5,000 unexpired items per second, so the lag grows with the table")
+    void deletesExpiredItemsOfALargeTableOnABusyLoop() {
+        cluster.cpuPerReplica = 0.7 / 2 / cluster.countReplicas(1);
+        assertLargeTableExpiresWithinTwoPassIntervals();
+    }
+
+    private void assertLargeTableExpiresWithinTwoPassIntervals() {
         for (int index = 0; index < 120_000; index++) {
             putItem("item" + index, index % 1000 == 0 ? START_SECONDS : START_SECONDS + 3_600);
         }

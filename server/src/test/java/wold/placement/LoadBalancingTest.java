@@ -6,7 +6,6 @@ import static wold.routing.Topologies.createMember;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.placement.map.PlacementSettings;
 import wold.routing.NodeEntry;
 import wold.routing.Topologies;
@@ -33,16 +32,12 @@ class LoadBalancingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "T3: shedding takes over 3 s", withExceptions = AssertionError.class)
     void nodeWithHalfOfItsCpuShedsLeadersWithinThreeSeconds() {
         halveCpuOfFirstLeader();
         cluster.runUntil(3_000, () -> cluster.getUtilization(1) < 1);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "T3: a starved node's leaders stay in the second site",
-            withExceptions = AssertionError.class)
     void shedLeadersReturnToTheirSiteWithinThreeMinutes() {
         halveCpuOfFirstLeader();
         cluster.runFor(183_000);
@@ -78,7 +73,6 @@ class LoadBalancingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "T3: weights change only on minutes of evidence", withExceptions = AssertionError.class)
     void weightsEqualizeMachinesWithinTwoMinutesAndAddFewReplicaPeers() {
         createUnequalMachines();
         cluster.runFor(120_000);
@@ -149,7 +143,6 @@ class LoadBalancingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "T3: weights change only on minutes of evidence", withExceptions = AssertionError.class)
     void nodeWithSmallDiskGetsSmallerShareWithinTwoMinutes() {
         cluster.diskCapacityByNodeId.put(1, 80L);
         cluster.runFor(120_000);

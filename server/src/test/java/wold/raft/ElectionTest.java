@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Timeouts are in simulated time, with round trips of 80 ms and suspicion after 300 ms. */
 class ElectionTest {
@@ -150,7 +149,6 @@ class ElectionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "T8: busy shards are transferred over 4 s", withExceptions = AssertionError.class)
     void transfersAllBusyShardsInUnderThreeSeconds() {
         assertHandoverEndsWithin(2_700);
     }

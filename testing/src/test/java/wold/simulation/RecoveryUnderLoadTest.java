@@ -68,7 +68,6 @@ class RecoveryUnderLoadTest {
     }
 
     @Test
-    @ExpectedToFail(value = "H10: a starved leader sheds its shards too late", withExceptions = AssertionError.class)
     void holdsGoodputWithAStarvedLeader() {
         var load = new OpenLoad(2, 2, /* failsOver= */ true);
         // Without shorter stalls before it, a stall of over 300 ms causes a failover instead.

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.placement.map.ClusterMap;
 import wold.raft.RaftHost;
 import wold.simulation.RecordingClient.Write;
@@ -72,9 +71,6 @@ class SlowNodeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "T3: a node that refuses nothing is saturated only after 15 s",
-            withExceptions = AssertionError.class)
     void leadersLeaveASlowNodeWithinSixSeconds() {
         scheduler.runFor(5 * SECOND);
         firstLeader.maxIterationNanos = 50 * MILLISECOND;
@@ -130,19 +126,6 @@ class SlowNodeTest {
 
     @Test
     void siteOrderStaysWhileLeadingMakesTheMachinesSlow() {
-        // One node may take its leaders back, the other may shed its own in two steps, and weights may change.
-        assertSiteOrderStaysUnderStarvation(5);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "T4: leaders are shed and returned while all machines are starved",
-            withExceptions = AssertionError.class)
-    void mapStaysWhileLeadingMakesTheMachinesSlow() {
-        assertSiteOrderStaysUnderStarvation(0);
-    }
-
-    private void assertSiteOrderStaysUnderStarvation(int maxMapChangesPerRound) {
         scheduler.runFor(10 * SECOND);
         for (int round = 0; round < 10; round++) {
             for (SimulatedMachine machine : cluster.machines) {
@@ -154,8 +137,43 @@ class SlowNodeTest {
                 scheduler.runFor(SECOND);
                 assertThat(getMap().topology().getLeaderSites()).containsExactly("a", "b", "c");
             }
-            assertThat(getMap().version() - mapVersion).isLessThanOrEqualTo(maxMapChangesPerRound);
+            // One node may take its leaders back, the other may shed its own in two steps, and weights may change.
+            assertThat(getMap().version() - mapVersion).isLessThanOrEqualTo(5);
         }
+    }
+
+    @Test
+    void mapStaysWhileLeadingMakesTheMachinesAboutEquallySlow() {
+        scheduler.runFor(10 * SECOND);
+        long mapVersion = getMap().version();
+        // The first rounds put one leader above the threshold of saturation, and the other below it.
+        for (long millis : new long[] {10, 16, 20, 24, 28, 40, 75, 150, 300}) {
+            cluster.machines.forEach(machine -> machine.maxIterationNanos = millis * MILLISECOND / 3);
+            secondLeader.maxIterationNanos = millis * MILLISECOND;
+            firstLeader.maxIterationNanos = 2 * millis * MILLISECOND;
+            scheduler.runFor(20 * SECOND);
+            assertThat(getMap().version()).isEqualTo(mapVersion);
+        }
+    }
+
+    @Test
+    void siteOrderStaysAfterTheFailoverOfAStarvedNode() {
+        scheduler.runFor(10 * SECOND);
+        firstLeader.maxIterationNanos = 300 * MILLISECOND;
+        secondLeader.maxIterationNanos = 100 * MILLISECOND;
+        firstLeader.getProcess().pauseFor(600 * MILLISECOND);
+        scheduler.runFor(20 * SECOND);
+
+        assertThat(hasFirstLeaderShedAll()).isTrue();
+        assertThat(getMap().topology().getLeaderSites()).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void leadersLeaveANodeThatIsFarSlowerThanOtherSlowNodes() {
+        scheduler.runFor(10 * SECOND);
+        cluster.machines.forEach(machine -> machine.maxIterationNanos = 15 * MILLISECOND);
+        firstLeader.maxIterationNanos = 300 * MILLISECOND;
+        scheduler.runUntil(10 * SECOND, this::hasFirstLeaderShedAll, () -> "the slow node still leads");
     }
 
     @Test

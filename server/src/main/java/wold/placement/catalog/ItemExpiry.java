@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import wold.expression.ExpressionCompiler;
 import wold.expression.WriteAction;
@@ -39,6 +40,13 @@ public final class ItemExpiry {
     /** What the read of a page costs, in rows, even if it is empty. */
     private static final int PAGE_OVERHEAD_ROWS = 8;
 
+    /** Each expired item lets a lightly loaded loop read this many further rows at a multiple of the configured rate. */
+    private static final int FAST_ROWS_PER_EXPIRED_ITEM = 10_000;
+
+    private static final int MAX_FAST_ROWS = 10 * FAST_ROWS_PER_EXPIRED_ITEM;
+    private static final int FAST_RATE_FACTOR = 10;
+    private static final int FAST_PAGE_FACTOR = 4;
+
     /** Older times are interpreted as values in another unit, and never expire. */
     private static final long MAX_AGE_SECONDS = DAYS.toSeconds(5 * 365 + 1);
 
@@ -52,6 +60,7 @@ public final class ItemExpiry {
     private final Database database;
     private final ExpressionCompiler compiler;
     private final IntPredicate isLeader;
+    private final BooleanSupplier isLightlyLoaded;
     private final ArrayDeque<Scan> scans = new ArrayDeque<>();
 
     /** A pass over a large table takes hours, and must not delay the next pass over another table or shard. */
@@ -61,18 +70,22 @@ public final class ItemExpiry {
     private long nextPassNanos;
     private long nextPageNanos;
     private long deletedCount;
+    private int fastRowCount;
+    private int nextPageRowCount = PAGE_ROWS;
 
     public ItemExpiry(
             ControlContext context,
             SiteClocks siteClocks,
             Database database,
             ExpressionCompiler compiler,
-            IntPredicate isLeader) {
+            IntPredicate isLeader,
+            BooleanSupplier isLightlyLoaded) {
         this.context = context;
         this.siteClocks = siteClocks;
         this.database = database;
         this.compiler = compiler;
         this.isLeader = isLeader;
+        this.isLightlyLoaded = isLightlyLoaded;
     }
 
     public long getDeletedCount() {
@@ -89,7 +102,8 @@ public final class ItemExpiry {
             Scan scan = scans.remove();
             if (isEnabled(scan) && isLeader.test(scan.shard())) {
                 activePageCount++;
-                database.readRange(scan.ranges().element(), false, PAGE_ROWS, result -> handlePage(scan, result));
+                database.readRange(
+                        scan.ranges().element(), false, nextPageRowCount, result -> handlePage(scan, result));
             } else {
                 endScan(scan);
             }
@@ -137,8 +151,19 @@ public final class ItemExpiry {
         List<Operation> deletes = createDeletes(scan, page.rows());
         // Only unexpired rows are throttled, so a backlog of expired items is deleted as fast as the window allows.
         int chargedRowCount = PAGE_OVERHEAD_ROWS + page.rows().size() - deletes.size();
+        fastRowCount = Math.clamp(
+                fastRowCount + (long) deletes.size() * FAST_ROWS_PER_EXPIRED_ITEM - chargedRowCount, 0, MAX_FAST_ROWS);
+        int rateFactor = fastRowCount > 0 && isLightlyLoaded.getAsBoolean() ? FAST_RATE_FACTOR : 1;
+        // Each page takes a round trip, so a fast scan needs larger ones. They must not raise the number of concurrent
+        // deletes.
+        nextPageRowCount = PAGE_ROWS
+                * (rateFactor > 1
+                                && FAST_PAGE_FACTOR * deletes.size()
+                                        < page.rows().size()
+                        ? FAST_PAGE_FACTOR
+                        : 1);
         nextPageNanos = Math.max(nextPageNanos, context.getNanos())
-                + SECONDS.toNanos(chargedRowCount) / context.settings().expiryRowsPerSecond();
+                + SECONDS.toNanos(chargedRowCount) / context.settings().expiryRowsPerSecond() / rateFactor;
         if (deletes.isEmpty()) {
             finishPage(scan, page);
         }

@@ -124,6 +124,7 @@ public final class Controller {
                 liveness::isLive,
                 new DiskBudget(current, liveness::getHeartbeat)::getAvailableReplicaCount,
                 context.settings().maxMovesPerNode(),
+                weightBalancer.getMaxMoveCount(current, context.getNanos()),
                 map.version() + 1));
         LeaderPlacement leaders = planLeaders(topology, shedShards);
         return leaders.equals(topology.getLeaderPlacement()) ? topology : topology.withLeaderPlacement(leaders);

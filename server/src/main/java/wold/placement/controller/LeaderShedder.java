@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import wold.placement.map.Health;
 import wold.placement.map.PlacementSettings;
 import wold.routing.LeaderPlacement;
+import wold.routing.NodeEntry;
 import wold.routing.Topology;
 
 /**
@@ -23,7 +24,7 @@ import wold.routing.Topology;
  * they survive an election.
  */
 public final class LeaderShedder {
-    /** A node that is not starved sheds its leaders in this many steps. */
+    /** A node that only its load saturates sheds its leaders in this many steps. */
     private static final int SHED_STEP_COUNT = 2;
 
     /** A loop that is busier has no headroom, although it may not be saturated. */
@@ -34,6 +35,11 @@ public final class LeaderShedder {
 
     /** A loop is starved if it runs for less than this fraction of its busy time, relative to a peer. */
     private static final double STARVED_CPU_FRACTION = 0.65;
+
+    /** A node that is not starved sheds only if it lags this many times more than the others. */
+    private static final int MIN_LAG_FACTOR = 4;
+
+    private static final int NEGLIGIBLE_LAG_MILLIS = 4;
 
     /** Following all of its shards costs a node at least as much as leading one in this many. */
     private static final int MIN_LED_DIVISOR = 2;
@@ -148,22 +154,40 @@ public final class LeaderShedder {
                                         topology.getNodes().size());
             }
             boolean isStarved = isStarved(health, getAlternateHealth(topology, home.shards.getFirst()));
-            if (health.isSaturated()
+            boolean isOutlier = isSupermajority(
+                    homeByNodeId.keySet().stream()
+                            .filter(otherId -> !otherId.equals(nodeId))
+                            .map(getHealth::apply)
+                            .filter(other -> other != null && other.leaderCount() > 0 && hasLowerLag(other, health))
+                            .count(),
+                    otherCount);
+            if (health.isSaturated(isStarved)
                     && isLeading
-                    && (nowNanos >= home.earliestShedNanos
+                    && ((nowNanos >= home.earliestShedNanos && isOutlier)
                             || (isStarved && isSupermajority(responsiveCount, otherCount)))) {
                 home.shards.stream()
-                        .filter(shard -> !current.get(shard) && canAcceptLeader(getAlternateHealth(topology, shard)))
-                        .limit(Math.ceilDiv(home.shards.size(), isStarved ? 1 : SHED_STEP_COUNT))
+                        .filter(shard -> !current.get(shard)
+                                && canAcceptLeader(getAlternateHealth(topology, shard), health, isStarved))
+                        .limit(Math.ceilDiv(
+                                home.shards.size(), isStarved || !health.isCpuBound() ? 1 : SHED_STEP_COUNT))
                         .forEach(planned::set);
-            } else if (health.isResponsive() && !isStarved && nowNanos >= home.earliestReturnNanos) {
+            } else if (health.isResponsive()
+                    && (!isStarved || hasLoweredWeight(topology, nodeId))
+                    && nowNanos >= home.earliestReturnNanos) {
                 home.shards.reversed().stream()
                         .filter(current::get)
-                        .limit(computeReturnCount(home, health, othersHaveHeadroom))
+                        .limit(computeReturnCount(
+                                home,
+                                isStarved ? health.getUtilizationPercent() : health.busyPercent(),
+                                othersHaveHeadroom))
                         .forEach(planned::clear);
             }
         });
         return planned;
+    }
+
+    private static boolean hasLoweredWeight(Topology topology, int nodeId) {
+        return Objects.requireNonNull(topology.getNode(nodeId)).weight() < NodeEntry.DEFAULT_WEIGHT;
     }
 
     private @Nullable Health getAlternateHealth(Topology topology, int shard) {
@@ -171,8 +195,13 @@ public final class LeaderShedder {
                 topology.getFirstReplica(shard, topology.getLeaderPlacement().getAlternateSite(shard)));
     }
 
-    private static boolean canAcceptLeader(@Nullable Health health) {
-        return health != null && health.isResponsive();
+    private static boolean canAcceptLeader(@Nullable Health target, Health source, boolean isSourceStarved) {
+        return target != null && target.isResponsive() && (isSourceStarved || hasLowerLag(target, source));
+    }
+
+    /** While all nodes lag, one can be just above the threshold of saturation, and the others just below it. */
+    private static boolean hasLowerLag(Health health, Health saturatedHealth) {
+        return health.lagMillis() <= Math.max(NEGLIGIBLE_LAG_MILLIS, saturatedHealth.lagMillis() / MIN_LAG_FACTOR);
     }
 
     /** Compares with {@code peer}, because nodes that share cores all lose time, and gain nothing from shedding. */
@@ -187,13 +216,13 @@ public final class LeaderShedder {
         return 3 * count >= 2L * totalCount;
     }
 
-    private static long computeReturnCount(HomeNode home, Health health, boolean othersHaveHeadroom) {
+    private static long computeReturnCount(HomeNode home, int busyPercent, boolean othersHaveHeadroom) {
 
-        int headroomPercent = (othersHaveHeadroom ? MAX_BUSY_PERCENT : PEAK_BUSY_PERCENT) - health.busyPercent();
+        int headroomPercent = (othersHaveHeadroom ? MAX_BUSY_PERCENT : PEAK_BUSY_PERCENT) - busyPercent;
         // Attributing all of the load to the remaining leaders underestimates how many more fit.
         long ledCount =
                 Math.max(home.shards.size() - home.shedCount, Math.ceilDiv(home.shards.size(), MIN_LED_DIVISOR));
-        long returnCount = ledCount * headroomPercent / Math.max(1, health.busyPercent());
+        long returnCount = ledCount * headroomPercent / Math.max(1, busyPercent);
         return returnCount >= Math.min(home.shedCount, home.shards.size() / MIN_RETURN_DIVISOR) ? returnCount : 0;
     }
 

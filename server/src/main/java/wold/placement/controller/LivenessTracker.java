@@ -28,6 +28,9 @@ public final class LivenessTracker {
     /** Shortens the delay for a node after whose last heartbeat a new one has joined its site, presumably to replace it. */
     private static final int SUCCESSOR_SPEEDUP = 6;
 
+    /** Below the lag at which a follower reports that it cannot lead. */
+    private static final int HIGH_LAG_MILLIS = 30;
+
     private record Arrival(long firstNanos, long nanos, Heartbeat heartbeat) {}
 
     private final PlacementSettings settings;
@@ -61,8 +64,23 @@ public final class LivenessTracker {
                         arrival.heartbeat().health().unreadyCountBySite().get(siteIndex))
                 .sum();
         boolean isFirstSite = site.equals(topology.getLeaderSites().getFirst());
-        int unfitCount = isFirstSite ? 0 : countShardsWithout(topology, site, this::isResponsive);
-        return (double) Math.max(unreadyCount, unfitCount) / (topology.getShardCount() + 1);
+        int unavailableCount = isFirstSite
+                ? excludeLaggingNodes(topology, site, unreadyCount)
+                : Math.max(unreadyCount, countShardsWithout(topology, site, this::isResponsive));
+        return (double) unavailableCount / (topology.getShardCount() + 1);
+    }
+
+    /**
+     * A node that runs but lags loses only its own leaders, also if a failover has moved them before {@link LeaderShedder} could.
+     * Leading may be the cause of the lag, which the other site would then have too.
+     */
+    private int excludeLaggingNodes(Topology topology, String site, int unreadyCount) {
+        int laggingCount = countShardsWithout(topology, site, nodeId -> {
+            Health health = getHealth(nodeId);
+            return health == null || health.lagMillis() < HIGH_LAG_MILLIS;
+        });
+        int silentCount = countShardsWithout(topology, site, this::isLive);
+        return Math.max(unreadyCount - laggingCount, Math.min(unreadyCount, silentCount));
     }
 
     /** Returns whether the first two sites may be swapped now. */

@@ -23,7 +23,7 @@ import wold.routing.Topology;
  */
 final class Rebalancer {
     /** Bounds the size of the map. */
-    private static final int MAX_MOVES = 4096;
+    static final int MAX_MOVES = 4096;
 
     /**
      * Divides {@code maxMovesPerNode} for a move whose source is live. Such a move restores no redundancy, but its
@@ -63,6 +63,7 @@ final class Rebalancer {
             IntPredicate isLive,
             IntUnaryOperator getAvailableReplicaCount,
             int maxMovesPerNode,
+            int maxTotalMoveCount,
             long mapVersion) {
         Rebalancer rebalancer = new Rebalancer(topology, getAvailableReplicaCount);
         for (int slot = 0; slot < topology.getSlotCount(); slot++) {
@@ -70,7 +71,7 @@ final class Rebalancer {
         }
         return rebalancer.reassignments.isEmpty() && topology.getMoves().isEmpty()
                 ? rebalancer.swapSlots()
-                : rebalancer.startReassignments(isLive, maxMovesPerNode, mapVersion);
+                : rebalancer.startReassignments(isLive, maxMovesPerNode, maxTotalMoveCount, mapVersion);
     }
 
     /**
@@ -192,7 +193,8 @@ final class Rebalancer {
                         other != slot && (current[other] == nodeId || plannedReplicas[shard][other] == nodeId));
     }
 
-    private Topology startReassignments(IntPredicate isLive, int maxMovesPerNode, long mapVersion) {
+    private Topology startReassignments(
+            IntPredicate isLive, int maxMovesPerNode, int maxTotalMoveCount, long mapVersion) {
         Int2IntCounterMap moveCountByTargetId = new Int2IntCounterMap(0);
         IntHashSet movingShards = new IntHashSet();
         for (Move move : topology.getMoves()) {
@@ -208,7 +210,7 @@ final class Rebalancer {
                     : maxMovesPerNode;
             if (isLive.test(next.targetId())
                     && moveCountByTargetId.get(next.targetId()) < maxMoveCount
-                    && (movingShards.contains(next.shard()) ? next.isRepair() : moves.size() < MAX_MOVES)) {
+                    && (movingShards.contains(next.shard()) ? next.isRepair() : moves.size() < maxTotalMoveCount)) {
                 if (!movingShards.add(next.shard())) {
                     retargetMoves(moves, next, mapVersion);
                 }

@@ -30,8 +30,10 @@ public final class HealthMonitor {
     /** Queueing soon shows that a loop has no headroom, but harms clients less than leaders in two sites do. */
     private static final long MAX_QUICK_QUEUEING_NANOS = MILLISECONDS.toNanos(750);
 
-    /** Beyond {@link #MAX_QUICK_QUEUEING_NANOS}, time without refusals counts this many times less. */
+    /** Beyond {@link #MAX_QUICK_QUEUEING_NANOS}, the time of a CPU-bound loop without refusals counts this many times less. */
     private static final int QUEUEING_DIVISOR = 8;
+
+    private static final int MAX_LIGHT_LOAD_PERCENT = 50;
 
     private final ControlContext context;
     private final IntFunction<@Nullable ReplicaStatus> getLeaderStatus;
@@ -43,6 +45,7 @@ public final class HealthMonitor {
     private long reportNanos;
     private long tickNanos;
     private long saturatedNanos;
+    private long lagNanos;
     private int admittedPercent = Health.IDLE.admittedPercent();
 
     public HealthMonitor(ControlContext context, IntFunction<@Nullable ReplicaStatus> getLeaderStatus) {
@@ -62,17 +65,23 @@ public final class HealthMonitor {
     }
 
     /** The first two arguments say whether new work queues for lack of the loop's own resources, and whether some is refused. */
-    public void tick(boolean isQueueing, boolean isRefusing, int newAdmittedPercent) {
+    public void tick(boolean isQueueing, boolean isRefusing, long newLagNanos, int newAdmittedPercent) {
+        lagNanos = newLagNanos;
         admittedPercent = newAdmittedPercent;
         long nowNanos = context.getNanos();
         long elapsedNanos = Math.min(nowNanos - tickNanos, MAX_COUNTED_TICK_NANOS);
-        boolean isTolerable = !isRefusing && saturatedNanos >= MAX_QUICK_QUEUEING_NANOS;
+        boolean isTolerable = !isRefusing && sentHealth.isCpuBound() && saturatedNanos >= MAX_QUICK_QUEUEING_NANOS;
         long increaseNanos = isTolerable ? elapsedNanos / QUEUEING_DIVISOR : elapsedNanos;
         saturatedNanos = Math.clamp(
                 saturatedNanos + (isQueueing ? increaseNanos : -elapsedNanos),
                 0,
                 MILLISECONDS.toNanos(Health.MAX_SATURATED_MILLIS));
         tickNanos = nowNanos;
+    }
+
+    /** Returns whether this loop has capacity for background work. */
+    public boolean isLightlyLoaded() {
+        return saturatedNanos == 0 && sentHealth.busyPercent() < MAX_LIGHT_LOAD_PERCENT;
     }
 
     public void handleReport(LoopHealth report) {
@@ -119,6 +128,7 @@ public final class HealthMonitor {
                 (int) NANOSECONDS.toMillis(saturatedNanos),
                 smoothPercent(sentHealth.cpuPercent(), cpuNanos, elapsedNanos),
                 smoothPercent(sentHealth.busyPercent(), busyNanos, elapsedNanos),
+                (sentHealth.lagMillis() + (int) NANOSECONDS.toMillis(lagNanos)) / 2,
                 admittedPercent);
     }
 

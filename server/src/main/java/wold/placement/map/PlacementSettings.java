@@ -16,7 +16,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  *     failover's backlog. The default is 1, because a transaction with leaders in two sites takes a further round trip; use 2
  *     where the leaders' CPU limits throughput and no item is hot (journal/leader-shedding.md)
  * @param maxMovesPerNode the unfinished moves toward one node; a move from a live node has a lower limit
- * @param expiryRowsPerSecond per loop, the unexpired rows that item expiry may scan
+ * @param expiryRowsPerSecond per loop, the unexpired rows that item expiry may scan while it finds few expired ones
  * @param expiryPassIntervalNanos the shortest interval between the starts of two expiry scans of a shard
  */
 public record PlacementSettings(

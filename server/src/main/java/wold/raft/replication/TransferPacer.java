@@ -8,7 +8,7 @@ import wold.raft.RaftLoop;
  */
 public final class TransferPacer {
     /** All of a loop's groups move within this many heartbeat intervals. Until then leaders are in two sites. */
-    private static final double HEARTBEATS_PER_HANDOVER = 4;
+    private static final double HEARTBEATS_PER_HANDOVER = 2;
     /** The same for a node that is saturated or shuts down, and so must not keep its leaders. */
     private static final double HEARTBEATS_PER_URGENT_HANDOVER = 0.5;
     /** The same while either node lags, because the resends to stalled shards add to its load. */

@@ -76,7 +76,13 @@ class RebalancerTest {
     void startsFewerMovesFromLiveSourceThanFromSilentSource() {
         Topology topology = setState(createTopology(2, 1024, 3), 1, State.DRAINING);
         assertThat(startMoves(topology).getMoves()).hasSize(4);
-        assertThat(Rebalancer.startMoves(topology, id -> id != 1, _ -> Integer.MAX_VALUE, MAX_MOVES_PER_NODE, 1)
+        assertThat(Rebalancer.startMoves(
+                                topology,
+                                id -> id != 1,
+                                _ -> Integer.MAX_VALUE,
+                                MAX_MOVES_PER_NODE,
+                                Rebalancer.MAX_MOVES,
+                                1)
                         .getMoves())
                 .hasSize(MAX_MOVES_PER_NODE);
     }
@@ -84,7 +90,8 @@ class RebalancerTest {
     @Test
     void startsNoMoveTowardSilentNodeOrAnotherSite() {
         Topology topology = addNode(setState(createTopology(1, 16, 3), 2, State.DEAD), "a", 1);
-        assertThat(Rebalancer.startMoves(topology, id -> id != 4, _ -> Integer.MAX_VALUE, MAX_MOVES_PER_NODE, 1))
+        assertThat(Rebalancer.startMoves(
+                        topology, id -> id != 4, _ -> Integer.MAX_VALUE, MAX_MOVES_PER_NODE, Rebalancer.MAX_MOVES, 1))
                 .isSameAs(topology);
     }
 
@@ -132,6 +139,7 @@ class RebalancerTest {
                 id -> !topology.hasState(id, State.DEAD),
                 _ -> Integer.MAX_VALUE,
                 MAX_MOVES_PER_NODE,
+                Rebalancer.MAX_MOVES,
                 ++mapVersion);
         for (int shard = 0; shard <= result.getShardCount(); shard++) {
             int[] replicas = result.getReplicas(shard);
