@@ -133,6 +133,11 @@ public final class RaftGroup implements Replica {
     }
 
     @Override
+    public boolean isQuorumReserveLow() {
+        return leader != null && leader.isQuorumReserveLow();
+    }
+
+    @Override
     public ByteWriter beginEntry() {
         return loop.beginEntry();
     }

@@ -45,13 +45,18 @@ public sealed interface RaftMessage {
     int WARMING_UP_FLAG = 8;
     /** Flag of an acknowledgement: the sender's free disk space is below its reserve. */
     int DISK_FULL_FLAG = 16;
+    /** Flag of an acknowledgement: the sender has used half of its reserve. */
+    int LOW_RESERVE_FLAG = 32;
+
+    int DISK_FLAGS = DISK_FULL_FLAG | LOW_RESERVE_FLAG;
 
     int getType();
 
     void writeTo(ByteWriter writer);
 
     /** The log lacks the position before an append's entries. The hint is the last position that may match. */
-    record Rejection(long term, int epoch, long rejectedIndex, long hintTerm, long hintIndex) implements RaftMessage {
+    record Rejection(long term, int epoch, long rejectedIndex, long hintTerm, long hintIndex, int diskFlags)
+            implements RaftMessage {
         @Override
         public int getType() {
             return REJECTION;
@@ -60,7 +65,7 @@ public sealed interface RaftMessage {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeVarint(term).writeVarint(epoch).writeVarint(rejectedIndex);
-            writer.writeVarint(hintTerm).writeVarint(hintIndex);
+            writer.writeVarint(hintTerm).writeVarint(hintIndex).writeByte(diskFlags);
         }
     }
 
@@ -302,7 +307,8 @@ public sealed interface RaftMessage {
                         body.readVarint(),
                         body.readVarlong(),
                         body.readVarlong(),
-                        body.readVarlong());
+                        body.readVarlong(),
+                        body.readByte());
             case VOTE_REQUEST -> new VoteRequest(Ballot.readFrom(body));
             case VOTE_REPLY -> new VoteReply(Ballot.readFrom(body));
             case LOG_TAIL -> new LogTail(Ballot.readFrom(body), body.readBytes());

@@ -36,6 +36,7 @@ public final class NodeStorage implements AutoCloseable {
     private final List<StorageLoop> loops;
     private final AtomicBoolean isPolling = new AtomicBoolean();
     private final AtomicBoolean isCreatingSpare = new AtomicBoolean();
+    private final AtomicBoolean isDeletingSpare = new AtomicBoolean();
     private final AtomicBoolean isFillingReserve = new AtomicBoolean();
     private long nextPollNanos;
 
@@ -126,6 +127,12 @@ public final class NodeStorage implements AutoCloseable {
             nextPollNanos = nowNanos + DISK_POLL_INTERVAL_NANOS;
             stallDetector.pollOperations(DISK_POLL_INTERVAL_NANOS);
             submitExclusiveTask(isPolling, context.environment().maintenanceExecutor(), context.monitor()::pollDisk);
+            if (checkpointer.getReservePercent() < LoopStorage.LOW_RESERVE_PERCENT) {
+                submitExclusiveTask(
+                        isDeletingSpare,
+                        context.environment().maintenanceExecutor(),
+                        disk.segments()::deleteSurplusSpare);
+            }
             if (prefaulter.pollStep()) {
                 context.environment().readExecutor().execute(prefaulter::runStep);
             }

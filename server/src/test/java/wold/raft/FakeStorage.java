@@ -39,6 +39,8 @@ final class FakeStorage implements LoopStorage {
 
     final FakeScratchFile scratchFile;
     Pressure pressure = Pressure.NONE;
+    int reservePercent = 100;
+    long deletionCount;
     long stallNanos;
     boolean canAcceptEntries = true;
 
@@ -121,6 +123,11 @@ final class FakeStorage implements LoopStorage {
         return unsyncedRecords.stream()
                 .mapToLong(unsynced -> unsynced.body().length)
                 .sum();
+    }
+
+    @Override
+    public int getReservePercent() {
+        return reservePercent;
     }
 
     @Override
@@ -225,6 +232,11 @@ final class FakeStorage implements LoopStorage {
         @Override
         public void discardRange(KeyRange range) {
             throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public long getDeletionCount() {
+            return deletionCount;
         }
 
         @Override

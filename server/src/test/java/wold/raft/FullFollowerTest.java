@@ -3,7 +3,9 @@ package wold.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import wold.runtime.LoopStorage.Pressure;
 
 class FullFollowerTest {
@@ -25,12 +27,91 @@ class FullFollowerTest {
     }
 
     @Test
-    @ExpectedToFail("H23: a single full follower keeps writing entries into its reserve")
     void stopsWritingToAFullFollowerThatNoQuorumNeeds() {
         setPressure(3, Pressure.DISK_FULL);
         cluster.runUnderLoad(5_000);
         cluster.runFor(2_000);
         assertThat(cluster.getNode(3).getStatus(0).lastIndex()).isLessThan(leader.getCommitIndex());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void catchesUpAFullFollowerOnceAQuorumNeedsIt(int crashedNodeId) {
+        long commitIndex = pauseFollower();
+
+        cluster.getNode(crashedNodeId).crash();
+
+        cluster.runUntil(3_000, () -> cluster.getNode(3).getStatus(0).appliedIndex() >= commitIndex);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"80,0", "30,1"})
+    void sendsDeletionsToAFullFollower(int reservePercent, long expectedSnapshotCount) {
+        cluster.getNode(3).storage.reservePercent = reservePercent;
+        long commitIndex = pauseFollower();
+
+        cluster.getNode(1).storage.deletionCount++;
+        cluster.runFor(60_000);
+
+        assertThat(cluster.getNode(3).getStatus(0).appliedIndex()).isEqualTo(commitIndex);
+        assertThat(cluster.getNode(1).host.getStatistics().sentSnapshotCount()).isEqualTo(expectedSnapshotCount);
+    }
+
+    @Test
+    void resumesAFollowerWithSpaceAfterItsEntriesWereDiscarded() {
+        TestCluster smallCluster = TestCluster.startCluster(3, 3, 1, RaftSettings.DEFAULT.withMaxLogBytes(1_000));
+        smallCluster.getNode(1).storage.scratchFile.freeDiskBytes = 0;
+        smallCluster.getNode(3).storage.pressure = Pressure.DISK_FULL;
+        smallCluster.runFor(2_000);
+        smallCluster.appendCommands(100, 1_000);
+        smallCluster.runFor(10_000);
+        assertThat(smallCluster.getNode(3).getStatus(0).lastIndex()).isLessThan(100);
+
+        smallCluster.getNode(3).storage.pressure = Pressure.NONE;
+
+        smallCluster.runUntil(5_000, smallCluster::hasConverged);
+        assertThat(smallCluster.getNode(3).host.getStatistics().installedSnapshotCount())
+                .isOne();
+    }
+
+    @Test
+    void keepsTheLastPartOfTheReserveDuringACatchUp() {
+        pauseFollower();
+        cluster.appendCommands(100, 10_000);
+        cluster.runFor(2_000);
+        long lastIndex = cluster.getNode(3).getStatus(0).lastIndex();
+        cluster.getNode(3).storage.reservePercent = 5;
+
+        cluster.getNode(2).crash();
+        cluster.runFor(4_000);
+
+        assertThat(cluster.getNode(3).getStatus(0).lastIndex()).isEqualTo(lastIndex);
+        long commitIndex = leader.getCommitIndex();
+        cluster.getNode(3).storage.reservePercent = 20;
+        cluster.runUntil(10_000, () -> cluster.getNode(3).getStatus(0).lastIndex() >= commitIndex);
+    }
+
+    @Test
+    void transfersLeadershipFromABlockedDiskToAFullOne() {
+        setPressure(2, Pressure.DISK_FULL);
+        setPressure(3, Pressure.DISK_FULL);
+
+        cluster.getNode(1).storage.stallNanos = Long.MAX_VALUE;
+        cluster.runFor(3_000);
+        long term = cluster.getNode(2).getStatus(0).term();
+        cluster.runFor(20_000);
+
+        assertThat(cluster.getNode(2).getStatus(0).isServing()).isTrue();
+        assertThat(cluster.getNode(2).getStatus(0).term()).isEqualTo(term);
+    }
+
+    /** Returns a committed index that node 3 lacks. */
+    private long pauseFollower() {
+        setPressure(3, Pressure.DISK_FULL);
+        cluster.runUnderLoad(1_000);
+        cluster.runFor(2_000);
+        assertThat(cluster.getNode(3).getStatus(0).lastIndex()).isLessThan(leader.getCommitIndex());
+        return leader.getCommitIndex();
     }
 
     private void setPressure(int nodeId, Pressure pressure) {

@@ -123,6 +123,30 @@ class LowSpaceTest {
     }
 
     @Test
+    void deletesSpareLogSegmentsWhileTheReserveIsHalfUsed() {
+        try (StorageTestNode node = startNode()) {
+            for (int count = 0; count < 100; count++) {
+                node.commitRecords("x".repeat(4000));
+            }
+            node.completeCheckpoint();
+            assertThat(node.disk.listFiles())
+                    .filteredOn(name -> name.matches("log-[0-9]+"))
+                    .hasSizeGreaterThan(4);
+
+            setFreeBytes(node, SETTINGS.reserveBytes() / 3);
+            node.runSteps(500);
+            node.commitRecords("last");
+
+            assertThat(node.disk.listFiles())
+                    .filteredOn(name -> name.matches("log-[0-9]+"))
+                    .hasSizeLessThan(4);
+        }
+        try (StorageTestNode node = startNode()) {
+            assertThat(node.getReplayedTexts()).endsWith("last");
+        }
+    }
+
+    @Test
     void deletesOrphanFilesBeforeAStartNeedsSpace() throws IOException {
         startNode().close();
         Path orphan = Files.write(root.resolve("data/state/rows-99"), new byte[VALUE_BYTES]);

@@ -169,9 +169,10 @@ public final class Reconciler {
         Progress best = null;
         long bestRank = isRequired ? Long.MAX_VALUE : getRank(loop.nodeId);
         for (Progress member : leader.members) {
-            if (member.canLead() && (isRequired || isReady(member)) && getRank(member.nodeId) < bestRank) {
+            long rank = getRank(member.nodeId) + (member.isDiskFull() ? 2L << Integer.SIZE : 0);
+            if (member.canLead() && (isRequired || isReady(member)) && rank < bestRank) {
                 best = member;
-                bestRank = getRank(member.nodeId);
+                bestRank = rank;
             }
         }
         boolean isPaced = !leader.isIdle() && (loop.isShuttingDown || loop.isDiskFull || !isRequired);

@@ -10,6 +10,7 @@ import wold.raft.RollbackDetector;
 import wold.raft.log.RaftLog;
 import wold.runtime.ByteReader;
 import wold.runtime.Invariants;
+import wold.runtime.LoopStorage;
 
 /** Accepts the leader's entries and snapshots, acknowledges them once they are durable, and infers commits. */
 public final class Follower {
@@ -31,6 +32,7 @@ public final class Follower {
     private long round;
     private long retainedIndex;
     private long contactNanos;
+    private long chunkNanos;
     /** Unlike {@code contactNanos}, this is on a clock that runs while the process is paused. */
     private long messageClockNanos;
 
@@ -102,6 +104,12 @@ public final class Follower {
             // entries again.
             return;
         }
+        if (previousIndex < commitIndex
+                && body.getRemaining() > loop.settings.maxAppendBytes() / 2
+                && loop.storage.getReservePercent() < LoopStorage.MIN_RESERVE_PERCENT) {
+            // A catch-up can be of any length, and a disk without any space cannot even compact.
+            return;
+        }
         long oldLastIndex = log.getLastIndex();
         long oldLastTerm = log.getLastTerm();
         long endIndex = log.mergeRuns(previousIndex, body, group.getCommitIndex());
@@ -162,7 +170,7 @@ public final class Follower {
         }
         boolean isBusy = loop.isShuttingDown
                 || loop.isDiskStalled
-                || loop.isDiskDegraded()
+                || loop.hasBlockedDiskOperation
                 || loop.isStarved()
                 || group.applier.hasBacklog();
         loop.outbox
@@ -174,7 +182,7 @@ public final class Follower {
                 .writeVarint(round)
                 .writeByte((group.isRecovering() ? RaftMessage.RECOVERING_FLAG : 0)
                         | (isBusy ? RaftMessage.BUSY_FLAG : 0)
-                        | (loop.isDiskFull ? RaftMessage.DISK_FULL_FLAG : 0)
+                        | getDiskFlags()
                         | (loop.isLagging() ? RaftMessage.LAGGING_FLAG : 0)
                         | (loop.isWarmingUp ? RaftMessage.WARMING_UP_FLAG : 0))
                 .writeVarint(group.diskFence.getOwnEpoch());
@@ -211,6 +219,7 @@ public final class Follower {
             abortSnapshot();
             snapshotReceiver = new SnapshotReceiver(group, senderId, chunk.transferId(), chunk.lastIndex());
         }
+        chunkNanos = loop.nowNanos;
         snapshotReceiver.handleChunk(chunk);
     }
 
@@ -231,9 +240,11 @@ public final class Follower {
     public void checkTimeouts() {
         long sinceContactNanos = loop.nowNanos - contactNanos;
         long timeoutNanos = loop.settings.electionTimeoutNanos();
-        // Flow control can delay the next chunk for any time, so only the leader's silence counts as a timeout.
+        // Flow control can delay the next chunk for any time, so only the leader's silence counts as a timeout. A full
+        // disk may get no further chunk, and needs the space.
         if (snapshotReceiver != null
-                && (sinceContactNanos > SnapshotSender.getTimeoutNanos(loop.settings)
+                && ((loop.isDiskFull ? loop.nowNanos - chunkNanos : sinceContactNanos)
+                                > SnapshotSender.getTimeoutNanos(loop.settings)
                         || matchIndex >= snapshotReceiver.lastIndex)) {
             abortSnapshot();
         }
@@ -288,7 +299,22 @@ public final class Follower {
         long hintIndex = Math.max(log.findIndexAtMost(previousTerm, previousIndex), group.getCommitIndex());
         group.sendMessage(
                 sourceId,
-                new RaftMessage.Rejection(group.getTerm(), epoch, previousIndex, log.getTerm(hintIndex), hintIndex));
+                new RaftMessage.Rejection(
+                        group.getTerm(),
+                        epoch,
+                        previousIndex,
+                        log.getTerm(hintIndex),
+                        hintIndex,
+                        group.isRecovering() ? 0 : getDiskFlags()));
+    }
+
+    private int getDiskFlags() {
+        if (!loop.isDiskFull) {
+            return 0;
+        }
+        return loop.storage.getReservePercent() < LoopStorage.LOW_RESERVE_PERCENT
+                ? RaftMessage.DISK_FLAGS
+                : RaftMessage.DISK_FULL_FLAG;
     }
 
     private void abortSnapshot() {

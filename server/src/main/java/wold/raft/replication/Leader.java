@@ -59,6 +59,14 @@ public final class Leader {
     /** False while the reachable voters are a majority only with some that are recovering. */
     private boolean canCommit;
 
+    /** Whether the current voters with free space are no quorum, and another voter has used half of its reserve. */
+    private boolean isQuorumReserveLow;
+
+    /** The store's count of deletions, and an index that is not below the last of them. */
+    private long deletionCount;
+
+    private long deletionIndex;
+
     private boolean isClosed;
     private boolean isDirty;
     private boolean isLazy;
@@ -113,7 +121,29 @@ public final class Leader {
                 weightWithSpace += member.isDiskFull() ? 0 : member.weight;
             }
         }
-        return hasFullVoter && weightWithSpace < requiredWeight;
+        return hasFullVoter && (weightWithSpace < requiredWeight || isQuorumReserveLow);
+    }
+
+    public boolean isQuorumReserveLow() {
+        return isQuorumReserveLow;
+    }
+
+    private void limitDiskUse() {
+        if (deletionCount != group.storage.getStore().getDeletionCount()) {
+            deletionCount = group.storage.getStore().getDeletionCount();
+            deletionIndex = group.getAppliedIndex();
+        }
+        int weightWithSpace = 0;
+        boolean hasLowReserve = false;
+        for (Progress member : members) {
+            weightWithSpace += member.isCaughtUp() && !member.isDiskFull() ? member.weight : 0;
+            hasLowReserve |= member.isVoter() && member.isReserveLow() && member.isReachable();
+        }
+        boolean needsFullVoters = weightWithSpace < requiredWeight;
+        isQuorumReserveLow = needsFullVoters && hasLowReserve;
+        for (Progress member : members) {
+            member.limitDiskUse(member.isVoter() && (needsFullVoters || loop.hasBlockedDiskOperation), deletionIndex);
+        }
     }
 
     /** Returns whether commits wait until a further voter has caught up. */
@@ -353,6 +383,7 @@ public final class Leader {
     }
 
     public void checkTimeouts() {
+        limitDiskUse();
         int reachableWeight = 0;
         int countedWeight = 0;
         // A heartbeat carries retainedIndex, so that field must never hold a partial minimum.

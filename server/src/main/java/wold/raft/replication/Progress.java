@@ -14,6 +14,9 @@ public final class Progress {
 
     private static final long MAX_IDLE_PACING_NANOS = 10_000_000_000L;
 
+    /** The election timeouts between two snapshots that are meant to free a member's disk space. */
+    private static final int TIMEOUTS_PER_RECLAIMING_SNAPSHOT = 6;
+
     private enum Mode {
         /** Entries are sent as soon as they are written to the WAL. */
         STREAMING,
@@ -66,6 +69,11 @@ public final class Progress {
     private boolean isKeepingUp;
 
     private @Nullable SnapshotSender snapshotSender;
+
+    /** Whether the member stays in {@link Mode#PROBING} because its disk is full. */
+    private boolean isPaused;
+
+    private long nextSnapshotNanos;
 
     Progress(RaftGroup group, Leader leader, int nodeId) {
         this.loop = group.loop;
@@ -120,8 +128,12 @@ public final class Progress {
                 && loop.nowNanos - loop.lastRequestNanos < MAX_IDLE_PACING_NANOS;
     }
 
+    /** A full disk still serves reads, which a blocked one does not. */
     public boolean canLead() {
-        return isVoter() && (flags & ~(RaftMessage.LAGGING_FLAG | RaftMessage.WARMING_UP_FLAG)) == 0 && isCaughtUp();
+        int ignoredFlags = RaftMessage.LAGGING_FLAG
+                | RaftMessage.WARMING_UP_FLAG
+                | (loop.hasBlockedDiskOperation ? RaftMessage.DISK_FLAGS : 0);
+        return isVoter() && (flags & ~ignoredFlags) == 0 && isCaughtUp();
     }
 
     /** Returns whether the member lags because its node has just started, in which case the lag is temporary. */
@@ -129,7 +141,11 @@ public final class Progress {
         return (flags & RaftMessage.WARMING_UP_FLAG) != 0 || (isLagging() && peer.isRecentlyStarted());
     }
 
-    boolean isDiskFull() {
+    boolean isReserveLow() {
+        return (flags & RaftMessage.LOW_RESERVE_FLAG) != 0;
+    }
+
+    public boolean isDiskFull() {
         return (flags & RaftMessage.DISK_FULL_FLAG) != 0;
     }
 
@@ -182,13 +198,17 @@ public final class Progress {
         } else if (mode == Mode.PROBING && index >= sentIndex) {
             resumeAfter(index);
         } else if (mode == Mode.SNAPSHOT
-                && index >= (snapshotSender != null ? snapshotSender.lastIndex : group.spilledLog.getBaseIndex())) {
+                && index
+                        >= (snapshotSender != null
+                                ? snapshotSender.lastIndex
+                                : isPaused ? Long.MAX_VALUE : group.spilledLog.getBaseIndex())) {
             resumeAfter(index);
         }
     }
 
     public void handleRejection(RaftMessage.Rejection rejection) {
         replyNanos = loop.nowNanos;
+        flags = (flags & ~RaftMessage.DISK_FLAGS) | rejection.diskFlags();
         if (rejection.epoch() != epoch || mode == Mode.SNAPSHOT) {
             return;
         }
@@ -264,6 +284,27 @@ public final class Progress {
         }
     }
 
+    /**
+     * Pauses a full member that no quorum needs. Deletions through {@code deletionIndex} still reach it, since they free its
+     * space: in the log while half of its reserve is left, and then in a snapshot, whose size the receiver limits.
+     */
+    void limitDiskUse(boolean isNeeded, long deletionIndex) {
+        boolean lacksDeletions = matchIndex < deletionIndex;
+        boolean wasPaused = isPaused;
+        isPaused = isDiskFull() && !isNeeded && !isRecovering() && (isReserveLow() || !lacksDeletions);
+        if (isPaused != wasPaused && snapshotSender == null) {
+            sendProbe();
+        } else if (isPaused
+                && lacksDeletions
+                && mode == Mode.PROBING
+                && isReachable()
+                && loop.nowNanos >= nextSnapshotNanos) {
+            nextSnapshotNanos = loop.nowNanos + TIMEOUTS_PER_RECLAIMING_SNAPSHOT * loop.settings.electionTimeoutNanos();
+            enterMode(Mode.SNAPSHOT, sentIndex);
+            loop.snapshots.waitingMembers.add(this);
+        }
+    }
+
     void checkTimeouts() {
         peer.recordUse();
         streamEntries();
@@ -274,9 +315,10 @@ public final class Progress {
                 || (mode != Mode.PROBING && loop.nowNanos - replyNanos > 2 * heartbeatNanos)) {
             sendProbe();
         }
-        boolean isAwaitingReply = mode == Mode.PROBING
-                || (mode != Mode.SNAPSHOT && matchIndex < sentIndex)
-                || (isVoter() && quorumRound < leader.getSentRound());
+        boolean isAwaitingReply = !isPaused
+                && (mode == Mode.PROBING
+                        || (mode != Mode.SNAPSHOT && matchIndex < sentIndex)
+                        || (isVoter() && quorumRound < leader.getSentRound()));
         long idleNanos = loop.nowNanos - sendNanos;
         if (idleNanos >= heartbeatNanos
                 || (isAwaitingReply && !peer.isSuspected() && idleNanos >= peer.getReplyTimeoutNanos())) {
@@ -344,7 +386,9 @@ public final class Progress {
 
     private void resumeAfter(long index) {
         retainedIndex = index;
-        if (index < group.spilledLog.getBaseIndex()) {
+        if (isPaused) {
+            enterMode(Mode.PROBING, index);
+        } else if (index < group.spilledLog.getBaseIndex()) {
             enterMode(Mode.SNAPSHOT, index);
             loop.snapshots.waitingMembers.add(this);
         } else if (index >= log.getBaseIndex()

@@ -3,7 +3,10 @@ package wold.storage.wal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.Disk;
 import wold.storage.environment.StorageContext;
@@ -25,6 +28,7 @@ public final class LogSegments {
     private final ByteBuffer zeros;
     private final List<Link> chain = new ArrayList<>();
     private final List<Disk.File> spares = new ArrayList<>();
+    private final Map<Disk.File, String> nameByFile = new HashMap<>();
     private int nextFileNumber;
 
     /** A live segment. */
@@ -41,7 +45,7 @@ public final class LogSegments {
                 .asByteBuffer();
         for (String name : disk.listFiles()) {
             if (name.matches(PREFIX + "[0-9]{6}")) {
-                spares.add(disk.openFile(name));
+                addSpare(disk.openFile(name), name);
                 nextFileNumber = Math.max(nextFileNumber, Integer.parseInt(name.substring(PREFIX.length())) + 1);
             }
         }
@@ -98,9 +102,27 @@ public final class LogSegments {
             }
         }
         nextFileNumber++;
+        addSpare(file, name);
+    }
+
+    private synchronized void addSpare(Disk.File file, String name) {
+        nameByFile.put(file, name);
+        spares.add(file);
+    }
+
+    /** Deletes a spare, unless it is the only one. Blocks. */
+    public void deleteSurplusSpare() {
+        Disk.File file;
+        String name;
         synchronized (this) {
-            spares.add(file);
+            if (spares.size() < 2) {
+                return;
+            }
+            file = spares.removeFirst();
+            name = Objects.requireNonNull(nameByFile.remove(file));
         }
+        file.close();
+        disk.deleteFile(name);
     }
 
     public synchronized void close() {
