@@ -35,7 +35,7 @@ public final class WritePrograms {
     public static boolean readsItem(byte[] program) {
         return getKind(program) == Kind.UPDATE
                 || hasFlag(program, HAS_CONDITION | RETURNS_OLD_ITEM)
-                || (program[1] & MEASURES_OLD_ITEM) != 0;
+                || measuresOldItem(program);
     }
 
     /** Returns the capacity units of a write. {@code oldItem} counts only if the program reads it. */
@@ -69,18 +69,27 @@ public final class WritePrograms {
 
     /** Returns {@code program} as a plain write's digest covers it: without the flags that release 0.1.0 lacked. */
     public static byte[] clearUndigestedFlags(byte[] program) {
-        if (!hasFlag(program, RETURNS_TARGETS_ONLY) && (program[1] & MEASURES_OLD_ITEM) == 0) {
+        if (!hasFlag(program, RETURNS_TARGETS_ONLY) && !measuresOldItem(program)) {
             return program;
         }
         byte[] copy = program.clone();
         copy[0] = (byte) (copy[0] & ~RETURNS_TARGETS_ONLY);
-        setActionCount(copy, getActionCount(program));
+        omitOldItemSize(copy);
         return copy;
     }
 
     /** Makes a program that has not been sent yet read the stored item, so that its capacity units count that item. */
     public static void requireOldItemSize(byte[] program) {
         program[1] = (byte) (program[1] | MEASURES_OLD_ITEM);
+    }
+
+    public static boolean measuresOldItem(byte[] program) {
+        return (program[1] & MEASURES_OLD_ITEM) != 0;
+    }
+
+    /** Undoes {@link #requireOldItemSize}. */
+    public static void omitOldItemSize(byte[] program) {
+        setActionCount(program, getActionCount(program));
     }
 
     /** Sets the number of actions in the request, from 1 to 127, in a program that has not been read yet. */

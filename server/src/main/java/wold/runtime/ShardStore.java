@@ -53,6 +53,9 @@ public interface ShardStore {
      */
     void scan(KeyRange range, boolean descending, int maxRows, int maxBytes, Consumer<List<Row>> onRows);
 
+    /** Adds a sample of {@code range} to {@code estimate}, which the caller does not use until {@code onEstimated}. */
+    void estimateSize(KeyRange range, SizeEstimate estimate, Runnable onEstimated);
+
     /** Opens a view of all rows as they are at the time of this call. */
     SnapshotReader openSnapshot();
 

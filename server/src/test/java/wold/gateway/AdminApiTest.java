@@ -9,7 +9,6 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import wold.placement.map.AccessKey;
 import wold.transaction.protocol.Result;
@@ -95,7 +94,6 @@ class AdminApiTest {
     }
 
     @Test
-    @ExpectedToFail("L13: the sample ends inside the first partition, and says nothing about the rest of it")
     void estimatesSizeOfTableWithOneLargePartition() {
         for (int index = 0; index < 5000; index++) {
             fixture.call(

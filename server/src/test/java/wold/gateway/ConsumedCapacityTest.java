@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import wold.item.Digest;
 import wold.transaction.protocol.Operation;
@@ -95,7 +94,6 @@ class ConsumedCapacityTest {
     }
 
     @Test
-    @ExpectedToFail("L13: votes carry no item sizes, so a transaction does not count the stored item")
     void countsStoredItemOfTransaction() {
         fixture.call("PutItem", "{'TableName':'events','Item':" + formatEvent("a", 5000) + "}");
 

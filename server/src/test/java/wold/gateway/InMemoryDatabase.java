@@ -16,6 +16,8 @@ import wold.expression.Evaluation;
 import wold.expression.WriteEvaluator;
 import wold.expression.WritePrograms;
 import wold.item.Digest;
+import wold.item.Items;
+import wold.item.KeyLayout;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
 import wold.transaction.client.Database;
@@ -115,6 +117,18 @@ class InMemoryDatabase implements Database {
     }
 
     @Override
+    public void estimateTableSize(int tableId, Consumer<Result> callback) {
+        var sizes =
+                items
+                        .subMap(KeyLayout.createBound(tableId, 0, 1), KeyLayout.createBound(tableId, 1, 1))
+                        .values()
+                        .stream()
+                        .mapToLong(Items::getSize)
+                        .summaryStatistics();
+        answer(callback, () -> new Result.TableSize(sizes.getCount(), sizes.getSum(), sizes.getCount()));
+    }
+
+    @Override
     public void describeTransaction(Digest token, Consumer<Result> callback) {
         requestIds.add(token);
         answer(callback, Result.Absent::new);
@@ -169,7 +183,13 @@ class InMemoryDatabase implements Database {
         if (!reasons.stream().allMatch(Reason.NONE::equals)) {
             return new Result.Cancelled(reasons, -1);
         }
+        List<byte[]> oldItems =
+                writes.stream().map(write -> items.get(write.key())).toList();
         changes.forEach(Runnable::run);
-        return new Result.Committed();
+        List<Integer> units = new ArrayList<>();
+        for (Operation write : writes) {
+            units.add(WritePrograms.getWriteUnits(write.program(), oldItems.get(units.size()), items.get(write.key())));
+        }
+        return new Result.Committed(units);
     }
 }

@@ -134,6 +134,11 @@ final class FakeDatabase implements Database {
     }
 
     @Override
+    public void estimateTableSize(int tableId, Consumer<Result> callback) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public void describeTransaction(Digest token, Consumer<Result> callback) {
         throw new UnsupportedOperationException();
     }

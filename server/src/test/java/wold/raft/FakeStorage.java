@@ -17,6 +17,7 @@ import wold.runtime.LoopStorage;
 import wold.runtime.Row;
 import wold.runtime.ScratchFile;
 import wold.runtime.ShardStore;
+import wold.runtime.SizeEstimate;
 
 /** One process's storage in memory. Only what it puts into its {@link Disk} survives a crash. */
 final class FakeStorage implements LoopStorage {
@@ -245,6 +246,11 @@ final class FakeStorage implements LoopStorage {
                     .map(entry -> new Row(entry.getKey(), entry.getValue()))
                     .toList();
             node.scheduleDiskTask(() -> onRows.accept(result));
+        }
+
+        @Override
+        public void estimateSize(KeyRange range, SizeEstimate estimate, Runnable onEstimated) {
+            throw new UnsupportedOperationException();
         }
 
         @Override

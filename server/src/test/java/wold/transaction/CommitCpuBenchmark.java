@@ -28,6 +28,7 @@ import wold.runtime.Outbox;
 import wold.runtime.Row;
 import wold.runtime.ScratchFile;
 import wold.runtime.ShardStore;
+import wold.runtime.SizeEstimate;
 import wold.transaction.loop.Watermarks;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Result;
@@ -523,6 +524,11 @@ final class CommitCpuBenchmark {
 
         @Override
         public void scan(KeyRange range, boolean descending, int maxRows, int maxBytes, Consumer<List<Row>> onRows) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void estimateSize(KeyRange range, SizeEstimate estimate, Runnable onEstimated) {
             throw new UnsupportedOperationException();
         }
 

@@ -238,7 +238,7 @@ final class RecordingClient {
             case Result.InProgress _, Result.Unknown _ -> Status.UNKNOWN;
             case Result.Absent _ -> Status.ABSENT;
             case Result.Refused _ -> Status.REFUSED;
-            case Result.Items _, Result.Page _, Result.Versions _, Result.Sizes _, Result.Votes _ ->
+            case Result.Items _, Result.Page _, Result.Versions _, Result.Sizes _, Result.TableSize _, Result.Votes _ ->
                 throw new SimulationFailure("a write was answered with " + result);
         };
     }

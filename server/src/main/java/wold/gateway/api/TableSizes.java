@@ -15,8 +15,8 @@ import wold.transaction.client.Database;
 import wold.transaction.protocol.Result;
 
 /**
- * Estimates the sizes of tables for DescribeTable, so that no write has to count. Keys sort by the hash of their
- * partition, so a table's first rows are a random sample of its partitions.
+ * Estimates the sizes of tables for DescribeTable, so that no write has to count. A small table is read whole,
+ * and a larger one is sampled in every shard.
  */
 final class TableSizes {
     private static final int MAX_SAMPLE_ROWS = 1000;
@@ -38,7 +38,7 @@ final class TableSizes {
         this.clock = clock;
     }
 
-    /** Passes the size to {@code callback}, now or later; or null if the table's first shards do not answer. */
+    /** Passes the size to {@code callback}, now or later; or null if a shard does not answer. */
     void estimateSize(int tableId, Consumer<@Nullable Size> callback) {
         sampleByTableId.values().removeIf(sample -> sample.getAgeNanos() > MAX_AGE_NANOS);
         Sample recent = sampleByTableId.get(tableId);
@@ -64,10 +64,6 @@ final class TableSizes {
         private int rowCount;
         private long byteCount;
 
-        /** The partition hash of the last row, and the rows below that hash, whose partitions are complete. */
-        private long lastHash;
-
-        private Size belowLastHash = new Size(0, 0);
         private @Nullable Size size;
 
         Sample(int tableId) {
@@ -91,7 +87,15 @@ final class TableSizes {
                     readPage(KeyRange.getSuccessor(page.rows().getLast().key()));
                     return;
                 }
-                size = page.exhausted() ? new Size(rowCount, byteCount) : extrapolateSize();
+                if (!page.exhausted()) {
+                    database.estimateTableSize(tableId, this::handleResult);
+                    return;
+                }
+                size = new Size(rowCount, byteCount);
+            } else if (result instanceof Result.TableSize estimate) {
+                size = new Size(Math.max(rowCount, estimate.itemCount()), Math.max(byteCount, estimate.byteCount()));
+            }
+            if (size != null) {
                 sampleByTableId.put(tableId, this);
             }
             while (!callbacks.isEmpty()) {
@@ -107,20 +111,8 @@ final class TableSizes {
         }
 
         private void addRow(Row row) {
-            long hash = Integer.toUnsignedLong((int) KeyLayout.getPrefix(row.key()));
-            if (hash != lastHash) {
-                lastHash = hash;
-                belowLastHash = new Size(rowCount, byteCount);
-            }
             rowCount++;
             byteCount += Items.getSize(row.value());
-        }
-
-        private Size extrapolateSize() {
-            double scale = (double) (1L << Integer.SIZE) / Math.max(lastHash, 1);
-            return new Size(
-                    Math.max(rowCount, Math.round(belowLastHash.itemCount() * scale)),
-                    Math.max(byteCount, Math.round(belowLastHash.byteCount() * scale)));
         }
     }
 }

@@ -202,6 +202,9 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
     public void run() {
         if (rejection == null) {
             call.releaseInput(this::rebindTables);
+            if (capacityDetail.isRequested()) {
+                operations.forEach(operation -> WritePrograms.requireOldItemSize(operation.program()));
+            }
             RandomGenerator random = call.getContext().loop().random();
             Digest token = clientToken == null ? new Digest(random.nextLong(), random.nextLong()) : clientToken;
             call.getDatabase(restorePoints).writeTransaction(token, payload, operations, keyLocators, this);
@@ -256,19 +259,24 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
         return items;
     }
 
-    private void respondToCommit() {
+    private void respondToCommit(List<Integer> writeUnits) {
         if (capacityDetail.isRequested()) {
-            call.respondWithObject(this::writeCapacity);
+            call.respondWithObject(json -> writeCapacity(json, writeUnits));
         } else {
             call.sendResponse(Response.EMPTY_JSON);
         }
     }
 
-    /** Votes carry no item sizes, so only a Put counts more than the minimum. */
-    private void writeCapacity(JsonGenerator json) {
+    /** If the token's first request did not ask for {@code writeUnits}, only a Put counts more than the minimum. */
+    private void writeCapacity(JsonGenerator json, List<Integer> writeUnits) {
         var capacity = ConsumedCapacity.createForWriteTransaction(capacityDetail);
-        for (UnboundAction action : unboundActions) {
-            capacity.addUnits(action.tableName(), Items.getWriteUnits(WritePrograms.findPutItem(action.program())));
+        for (int index = 0; index < unboundActions.length; index++) {
+            UnboundAction action = unboundActions[index];
+            capacity.addUnits(
+                    action.tableName(),
+                    writeUnits.isEmpty()
+                            ? Items.getWriteUnits(WritePrograms.findPutItem(action.program()))
+                            : writeUnits.get(index));
         }
         capacity.writeArray(json);
     }
@@ -276,18 +284,18 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
     /** The request is its own callback: after the wait, a lambda would be one more cache miss. */
     @Override
     public void accept(Result result) {
-        if (result instanceof Result.Committed && rejection != null && !call.hasRefreshedCatalog()) {
+        if (result instanceof Result.Committed committed && rejection != null && !call.hasRefreshedCatalog()) {
             // A table that is missing here may just have been restored, without the writes of this commit.
             Response error = rejection.response();
             call.getContext().catalog().refresh(status -> {
                 if (status == MapStatus.OK) {
                     call.handleCatalogError(error);
                 } else {
-                    respondToCommit();
+                    respondToCommit(committed.writeUnits());
                 }
             });
-        } else if (result instanceof Result.Committed) {
-            respondToCommit();
+        } else if (result instanceof Result.Committed committed) {
+            respondToCommit(committed.writeUnits());
         } else if (result instanceof Result.Cancelled cancelled && !Call.isTableDeleted(result)) {
             call.sendResponse(Cancellations.describeTransaction(cancelled, listItems(cancelled.reasons())));
         } else if (result instanceof Result.Mismatch && adoptInheritedPayload()) {

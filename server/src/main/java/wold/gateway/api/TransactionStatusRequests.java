@@ -45,6 +45,7 @@ final class TransactionStatusRequests {
                     Result.Page _,
                     Result.Versions _,
                     Result.Sizes _,
+                    Result.TableSize _,
                     Result.Votes _ -> call.handleFailure(result);
         }
     }

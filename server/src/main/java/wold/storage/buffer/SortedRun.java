@@ -2,6 +2,9 @@ package wold.storage.buffer;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.function.Predicate;
+import wold.runtime.KeyRange;
+import wold.runtime.SizeEstimate;
 
 /** The newest row of each key among the first {@code writeCount} rows of a {@link ShardBuffer}, in key order. */
 public record SortedRun(BufferedRows rows, long[] references, int writeCount) {
@@ -34,6 +37,23 @@ public record SortedRun(BufferedRows rows, long[] references, int writeCount) {
         int remainingCount = references.length - copiedCount;
         System.arraycopy(references, copiedCount, merged, mergedCount, remainingCount);
         return new SortedRun(newRows, Arrays.copyOf(merged, mergedCount + remainingCount), newWriteCount);
+    }
+
+    public boolean containsKey(byte[] engineKey) {
+        int index = findLowerBound(engineKey, 0);
+        return index < references.length && Arrays.equals(rows.copyKey(references[index]), engineKey);
+    }
+
+    public void sampleRows(KeyRange range, Predicate<byte[]> isSuperseded, SizeEstimate estimate) {
+        int startIndex = findLowerBound(range.start(), 0);
+        int endIndex = findLowerBound(range.end(), startIndex);
+        long stride = estimate.computeStride(endIndex - startIndex);
+        for (long index = startIndex; index < endIndex; index += stride) {
+            long rowCount = Math.min(stride, endIndex - index);
+            long reference = references[(int) (index + estimate.drawOffset(rowCount))];
+            estimate.addSample(
+                    (double) rowCount, isSuperseded.test(rows.copyKey(reference)) ? null : rows.copyValue(reference));
+        }
     }
 
     /** Returns the first index from {@code fromIndex} on whose key is not below {@code engineKey}. */

@@ -78,6 +78,21 @@ final class BlockReader {
         readBlock(file, index);
     }
 
+    /** Returns the offset of the current block in {@code file}. */
+    long getBlockOffset(SortedFile file) {
+        return file.footer.sectionOffsets()[sectionIndex] + getBlockStart(blockIndex);
+    }
+
+    /** Returns the number of offsets for which {@link #readBlockAt} reads the current block. */
+    long getBlockSpan(SortedFile file) {
+        long sectionEnd = sectionIndex + 1 < file.getSectionCount()
+                ? file.footer.sectionOffsets()[sectionIndex + 1]
+                : file.descriptor.footerOffset();
+        return blockIndex + 1 < getBlockCount()
+                ? getBlockEnd(blockIndex) - getBlockStart(blockIndex)
+                : sectionEnd - getBlockOffset(file);
+    }
+
     /** Reads the next block for a {@code direction} of 1 and the previous for -1. Returns false if there is none. */
     boolean readAdjacentBlock(SortedFile file, int direction) {
         int index = blockIndex + direction;
@@ -126,7 +141,7 @@ final class BlockReader {
         if (index == blockIndex) {
             return;
         }
-        int start = index == 0 ? 0 : getBlockEnd(index - 1);
+        int start = getBlockStart(index);
         int length = getBlockEnd(index) - start;
         long fileOffset = file.footer.sectionOffsets()[sectionIndex] + start;
         if (buffer.length < length) {
@@ -145,6 +160,10 @@ final class BlockReader {
 
     private int getBlockCount() {
         return FileFormat.readInt(indexPage, format.getBlockCountOffset());
+    }
+
+    private int getBlockStart(int index) {
+        return index == 0 ? 0 : getBlockEnd(index - 1);
     }
 
     private int getBlockEnd(int index) {

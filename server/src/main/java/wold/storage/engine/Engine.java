@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.Disk;
 import wold.runtime.KeyRange;
+import wold.runtime.SizeEstimate;
 import wold.runtime.StorageException;
 import wold.storage.environment.StorageContext;
 import wold.storage.environment.StorageSettings;
@@ -123,6 +124,14 @@ public final class Engine implements AutoCloseable {
     /** Opens a cursor over the rows as they are now. {@code range} lies in one shard. */
     public RowCursor openCursor(KeyRange range, boolean descending) {
         return reader.openCursor(partitions.get(getPartitionIndex(range.start())), range, descending);
+    }
+
+    /** Adds a sample of {@code range}, which lies in one shard. {@code isBuffered} selects the keys with a newer version elsewhere. */
+    public void sampleRows(KeyRange range, Predicate<byte[]> isBuffered, SizeEstimate estimate) {
+        try (Partition.Version version =
+                partitions.get(getPartitionIndex(range.start())).pinVersion()) {
+            new RowSampler(directory, reader, version.files, isBuffered, estimate).sampleRange(range);
+        }
     }
 
     /** Returns about the uncompressed size of all versions of the rows in {@code range}, which lies in one shard. Does not block. */

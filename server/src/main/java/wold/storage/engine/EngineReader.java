@@ -96,7 +96,8 @@ final class EngineReader {
     }
 
     /** Returns the newest file with a row or a deletion of {@code key}, and leaves its block in {@code reader}. */
-    private @Nullable LiveFile findNewestFile(List<LiveFile> files, BlockReader reader, byte[] key) {
+    @Nullable
+    LiveFile findNewestFile(List<LiveFile> files, BlockReader reader, byte[] key) {
         long hash = directory.format.hashKey(key, 0, key.length);
         for (int i = files.size() - 1; i >= 0; i--) {
             SortedFile file = files.get(i).file();
@@ -116,7 +117,7 @@ final class EngineReader {
         return null;
     }
 
-    private boolean mayOverlap(SortedFile file, KeyRange range) {
+    boolean mayOverlap(SortedFile file, KeyRange range) {
         int startSection = file.findSection(range.start());
         if (startSection != file.findSection(range.end())) {
             return true;

@@ -80,6 +80,9 @@ public interface Database {
         return 1;
     }
 
+    /** Samples every shard's rows of a table. Answers TableSize. */
+    void estimateTableSize(int tableId, Consumer<Result> callback);
+
     /** Answers Committed, Cancelled, Revoked, InProgress or Absent. */
     void describeTransaction(Digest token, Consumer<Result> callback);
 

@@ -456,6 +456,7 @@ public final class RequestRouter {
             case Request.Submit _, Request.Revoke _, Request.Write _, Request.DropTable _, Request.FenceMap _ -> true;
             case Request.Describe _,
                     Request.Read _,
+                    Request.EstimateSize _,
                     Request.Collect _,
                     Request.CollectFinalVote _,
                     Request.Inspect _,

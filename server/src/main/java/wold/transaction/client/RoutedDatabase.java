@@ -134,6 +134,11 @@ public final class RoutedDatabase implements Database {
     }
 
     @Override
+    public void estimateTableSize(int tableId, Consumer<Result> callback) {
+        new TableSizeEstimator(this, tableId, services.router.getShardCount(), callback).startEstimate();
+    }
+
+    @Override
     public void describeTransaction(Digest token, Consumer<Result> callback) {
         sendRequest(getTokenShard(token), new Request.Describe(token, resendContext), callback);
     }
@@ -153,7 +158,7 @@ public final class RoutedDatabase implements Database {
         sendRequest(shard, new Request.FenceMap(minMapVersion), callback);
     }
 
-    private void sendRequest(int shard, Request request, Consumer<Result> callback) {
+    void sendRequest(int shard, Request request, Consumer<Result> callback) {
         requests.startRequest(
                 shard, request, arrivalMillis.getAsLong(), mapVersion, (result, _) -> callback.accept(result));
     }

@@ -54,6 +54,8 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         int epoch;
         /** Empty for a yes vote. */
         List<Reason> reasons = List.of();
+
+        List<Integer> writeUnits = List.of();
         /** Whether the vote is durable. In recovery: whether Query is answered, which makes the absence of one durable too. */
         boolean voteDurable;
 
@@ -318,6 +320,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         checkTransition("record a vote", phase == Phase.VOTING && !part.voteDurable);
         part.setVoteId(report.voteId());
         part.reasons = report.reasons();
+        part.writeUnits = report.writeUnits();
         part.epoch = report.epoch();
         part.voteDurable = report.durable();
         part.awaitsEarlierVote = false;
@@ -328,6 +331,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         checkTransition("record the answer to a Query", phase == Phase.RECOVERING && !part.voteDurable);
         part.setVoteId(answer.voteId());
         part.reasons = answer.reasons();
+        part.writeUnits = answer.writeUnits();
         part.epoch = answer.epoch();
         part.voteDurable = true;
         released |= answer.released();
@@ -463,18 +467,33 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     /** Returns the outcome that the votes held now give if they are durable. */
     Outcome computeOutcome() {
         boolean rejected = false;
+        boolean hasUnits = false;
         for (Part part : parts) {
             if (part.voteIndex == 0) {
                 return new Outcome.Abandoned(getId());
             }
             rejected |= !part.reasons.isEmpty();
+            hasUnits |= !part.writeUnits.isEmpty();
         }
         if (rejected) {
             var cancelled = new Result.Cancelled(mergeReasons(), -1);
             // The id of a dropped table may come from an outdated catalog, which must not decide the token.
             return cancelled.hasDeletedTable() ? new Outcome.Abandoned(getId()) : new Outcome.Final(cancelled);
         }
-        return released ? new Outcome.Abandoned(getId()) : Outcome.Final.COMMITTED;
+        Outcome commit =
+                hasUnits ? new Outcome.Final(new Result.Committed(mergeWriteUnits())) : Outcome.Final.COMMITTED;
+        return released ? new Outcome.Abandoned(getId()) : commit;
+    }
+
+    private List<Integer> mergeWriteUnits() {
+        List<Integer> units = new ArrayList<>();
+        int[] nextIndexes = new int[parts.length];
+        for (int shard : operationShards) {
+            int partIndex = findPartIndex(shard);
+            List<Integer> partUnits = parts[partIndex].writeUnits;
+            units.add(partUnits.isEmpty() ? 1 : partUnits.get(nextIndexes[partIndex]++));
+        }
+        return units;
     }
 
     /** Returns the vote ids held now, in participant order. */

@@ -50,6 +50,7 @@ public final class Participant {
             vote.resolution = stored.resolution();
             items.addInheritedMark(
                     vote, ItemChange.decodeAll(new ByteReader(stored.vote().changes())));
+            vote.writeUnits = ItemChange.listWriteUnits(vote.getChanges());
             VoteTable.addVote(leader, stored.vote().attempt());
         }
         // A repeated Prepare gets the report of an inherited vote.
@@ -107,13 +108,15 @@ public final class Participant {
         services.reachFaultPoint("participant.afterFenceAppended");
         Vote vote = VoteTable.findVote(leader, attempt);
         var answer = vote == null
-                ? new Message.QueryAnswer(attempt, leader.shard, query.senderTerm(), null, List.of(), false, 0)
+                ? new Message.QueryAnswer(
+                        attempt, leader.shard, query.senderTerm(), null, List.of(), List.of(), false, 0)
                 : new Message.QueryAnswer(
                         attempt,
                         leader.shard,
                         query.senderTerm(),
                         vote.getId(),
                         vote.reasons,
+                        vote.writeUnits,
                         vote.resolution == Resolution.RELEASED,
                         leader.getEpoch(vote.index));
         leader.awaitCommit(() -> services.sender.sendMessage(senderId, attempt.shard(), answer));

@@ -273,7 +273,7 @@ public final class PlainWriter {
         byte[] key = restorePoints.isEmpty()
                 ? operation.key()
                 : restorePoints.getFirst().getOriginalKey(operation.key());
-        var digested = new Operation(key, WritePrograms.clearUndigestedFlags(operation.program()));
+        var digested = new Operation(key, operation.program());
         return Operation.computeDigest(List.of(digested), services.scratch);
     }
 

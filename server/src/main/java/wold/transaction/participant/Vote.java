@@ -24,6 +24,9 @@ public final class Vote extends Mark {
     int coordinatorId = PeerStatus.NO_NODE;
 
     int slotDelayMillis;
+
+    /** The capacity units of each change; empty if all have 1. */
+    List<Integer> writeUnits = List.of();
     /** The first hot item that it marks. */
     ContentionTracker.@Nullable Contention hotItem;
     /** Whether the coordinator was told of it before it was durable. */

@@ -30,6 +30,7 @@ public final class VoteReporter {
                         vote.getId(),
                         durable,
                         vote.reasons,
+                        vote.writeUnits,
                         vote.slotDelayMillis,
                         vote.hotItem != null,
                         vote.leader.getEpoch(vote.index)));

@@ -48,21 +48,23 @@ final class Voter {
     }
 
     void handlePrepare(ShardLeader leader, int senderId, Message.Prepare prepare) {
+        CapacityMeter meter = CapacityMeter.extractRequest(prepare.operations());
         CollectedReads reads = leader.collectedReads;
         if (reads != null && prepare.delegation() != null && reads.wouldFailRead(prepare) && hasFinalVoteMemory()) {
             int requestBytes = PayloadSizes.getOperationBytes(prepare.operations());
             services.memory.getFinalVoteBudget().addBytes(requestBytes);
             reads.postponePrepare(prepare, () -> {
                 services.memory.getFinalVoteBudget().addBytes(-requestBytes);
-                resumePrepare(leader, senderId, prepare);
+                resumePrepare(leader, senderId, prepare, meter);
             });
             services.reachFaultPoint("participant.afterFinalPreparePostponed");
         } else {
-            answerPrepare(leader, senderId, prepare);
+            answerPrepare(leader, senderId, prepare, meter);
         }
     }
 
-    private void answerPrepare(ShardLeader leader, int senderId, Message.Prepare prepare) {
+    private void answerPrepare(
+            ShardLeader leader, int senderId, Message.Prepare prepare, @Nullable CapacityMeter meter) {
         Vote abandonedVote =
                 prepare.abandonedAttempt() == null ? null : VoteTable.findVote(leader, prepare.abandonedAttempt());
         if (abandonedVote != null) {
@@ -76,14 +78,14 @@ final class Voter {
 
             if (answer instanceof Message.DelegationRequest
                     && prepare.delegation() == null
-                    && !admitDelegation(leader, senderId, prepare)) {
+                    && !admitDelegation(leader, senderId, prepare, meter)) {
                 return;
             }
             if (answer != null) {
                 services.sender.sendMessage(senderId, prepare.attempt().shard(), answer);
                 return;
             }
-            vote = castVote(leader, senderId, prepare, hotItem);
+            vote = castVote(leader, senderId, prepare, meter, hotItem);
         }
         if (vote == null) {
 
@@ -104,9 +106,10 @@ final class Voter {
     }
 
     /** The term may have ended, or the coordinator been fenced, since {@code prepare} arrived. */
-    private void resumePrepare(ShardLeader leader, int senderId, Message.Prepare prepare) {
+    private void resumePrepare(
+            ShardLeader leader, int senderId, Message.Prepare prepare, @Nullable CapacityMeter meter) {
         if (leader.isServing() && !leader.isFenced(prepare.attempt().shard(), prepare.senderTerm())) {
-            answerPrepare(leader, senderId, prepare);
+            answerPrepare(leader, senderId, prepare, meter);
         }
     }
 
@@ -139,7 +142,11 @@ final class Voter {
      * {@link #admitVote} fails, or a conflict may be with an attempt that has ended.
      */
     private @Nullable Vote castVote(
-            ShardLeader leader, int senderId, Message.Prepare prepare, @Nullable Contention hotItem) {
+            ShardLeader leader,
+            int senderId,
+            Message.Prepare prepare,
+            @Nullable CapacityMeter meter,
+            @Nullable Contention hotItem) {
         Message.Delegation delegation = prepare.delegation();
         if (delegation != null && delegation.epoch() != 0) {
             leader.snapshot.observeEpoch(delegation.epoch());
@@ -155,6 +162,11 @@ final class Voter {
                         leader, senderId, prepare, Math.min(knownBytes, RequestMemory.MAX_TRANSACTION_BYTES + 1))) {
             return null;
         }
+        List<byte[]> unmeasuredKeys = meter == null ? List.of() : meter.measureOldItems(leader, items);
+        if (!unmeasuredKeys.isEmpty()) {
+            loadKeys(leader, senderId, prepare, meter, unmeasuredKeys);
+            return null;
+        }
         TailItems.Effect[] effects = new TailItems.Effect[operations.size()];
         int changeCount = 0;
         int imageBytes = 0;
@@ -163,7 +175,7 @@ final class Voter {
             if (itemBytes + imageBytes > ShardStore.MAX_LOAD_BYTES) {
                 if (admitImages(prepare, imageBytes)) {
                     appendEarlyImages(leader, operations.subList(0, index), effects);
-                    loadItems(leader, senderId, prepare, true);
+                    loadItems(leader, senderId, prepare, meter, true);
                 }
                 return null;
             }
@@ -171,7 +183,7 @@ final class Voter {
                     ? TOO_LARGE
                     : items.evaluateOperation(leader, operations.get(index));
             if (effect == null) {
-                loadItems(leader, senderId, prepare, true);
+                loadItems(leader, senderId, prepare, meter, true);
                 return null;
             }
             if (leader.hasOpenSnapshot && isBlind(operations.get(index))) {
@@ -196,17 +208,19 @@ final class Voter {
                                         leader,
                                         operations,
                                         outcomeQueries.computePathDelayNanos(senderId, prepare.noticeNodeId()),
-                                        () -> resumePrepare(leader, senderId, prepare))))) {
+                                        () -> resumePrepare(leader, senderId, prepare, meter))))) {
             return null;
         }
         List<Reason> reasons = yes
                 ? List.of()
                 : Stream.of(effects).map(TailItems.Effect::reason).toList();
+        List<Integer> writeUnits = yes && meter != null ? meter.addUnits(effects) : List.of();
         long index = yes
                 ? appendYesVote(leader, prepare.attempt(), effects)
                 : leader.appendCommand(new Command.Vote(prepare.attempt(), reasons, ItemChange.NO_CHANGES), true);
         Vote vote = new Vote(leader, prepare.attempt(), leader.term, index, reasons, services.markClock.getNanos());
         vote.hasAllowance = prepare.allowedBytes() > 0;
+        vote.writeUnits = writeUnits;
         vote.writerId = prepare.writerId();
         vote.noticeNodeId = prepare.noticeNodeId();
         vote.isFinal = delegation != null;
@@ -270,7 +284,8 @@ final class Voter {
 
     /** Measures the items before a DelegationRequest, since the coordinator can throttle an attempt only until then. */
     @SuppressWarnings("ReferenceEquality")
-    private boolean admitDelegation(ShardLeader leader, int senderId, Message.Prepare prepare) {
+    private boolean admitDelegation(
+            ShardLeader leader, int senderId, Message.Prepare prepare, @Nullable CapacityMeter meter) {
         int itemBytes = 0;
         for (int index = 0;
                 index < prepare.operations().size() && itemBytes <= RequestMemory.MAX_TRANSACTION_BYTES;
@@ -280,7 +295,7 @@ final class Voter {
                     ? items.getValue(leader, operation.key())
                     : null;
             if (value == ShardStore.NOT_CACHED) {
-                loadItems(leader, senderId, prepare, false);
+                loadItems(leader, senderId, prepare, meter, false);
                 return false;
             }
             itemBytes += PayloadSizes.getItemBytes(value);
@@ -295,11 +310,25 @@ final class Voter {
     }
 
     /** Loads only the items that the evaluation reads, since a load has a size limit. */
-    private void loadItems(ShardLeader leader, int senderId, Message.Prepare prepare, boolean includesImages) {
+    private void loadItems(
+            ShardLeader leader,
+            int senderId,
+            Message.Prepare prepare,
+            @Nullable CapacityMeter meter,
+            boolean includesImages) {
         List<byte[]> keys = prepare.operations().stream()
                 .filter(operation -> (includesImages || !isBlind(operation)) && needsItem(leader, operation))
                 .map(Operation::key)
                 .toList();
+        loadKeys(leader, senderId, prepare, meter, keys);
+    }
+
+    private void loadKeys(
+            ShardLeader leader,
+            int senderId,
+            Message.Prepare prepare,
+            @Nullable CapacityMeter meter,
+            List<byte[]> keys) {
         int requestBytes = PayloadSizes.getOperationBytes(prepare.operations());
         items.loadItems(
                 leader,
@@ -308,7 +337,7 @@ final class Voter {
                 prepare.delegation() != null || prepare.replacesVote()
                         ? services.memory.getFinalVoteBudget()
                         : services.memory.getWriteBudget(requestBytes),
-                () -> resumePrepare(leader, senderId, prepare));
+                () -> resumePrepare(leader, senderId, prepare, meter));
     }
 
     /** A large vote needs an allowance from the coordinator. Without memory, the Prepare is dropped, and is repeated. */

@@ -150,4 +150,12 @@ public final class FieldCodec {
         }
         return elements;
     }
+
+    static void writeIntegers(ByteWriter writer, List<Integer> values) {
+        writeList(writer, values, (target, value) -> target.writeVarint(value));
+    }
+
+    static List<Integer> readIntegers(ByteReader reader) {
+        return readList(reader, ByteReader::readVarint);
+    }
 }

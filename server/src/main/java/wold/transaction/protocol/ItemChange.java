@@ -9,9 +9,24 @@ import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.ShardStore;
 
-/** The evaluated effect of an operation: a check unless {@code isWrite}, and a delete if {@code value} is null. */
-public record ItemChange(byte[] key, boolean isWrite, byte @Nullable [] value) {
+/**
+ * The evaluated effect of an operation: a check unless {@code isWrite}, and a delete if {@code value} is null.
+ *
+ * @param writeUnits its capacity units if its transaction reports them, and otherwise 1
+ */
+public record ItemChange(byte[] key, boolean isWrite, byte @Nullable [] value, int writeUnits) {
     public static final byte[] NO_CHANGES = new byte[0];
+
+    public ItemChange(byte[] key, boolean isWrite, byte @Nullable [] value) {
+        this(key, isWrite, value, 1);
+    }
+
+    /** Returns the units of each change, or none if all have 1. */
+    public static List<Integer> listWriteUnits(List<ItemChange> changes) {
+        return changes.stream().allMatch(change -> change.writeUnits == 1)
+                ? List.of()
+                : changes.stream().map(ItemChange::writeUnits).toList();
+    }
 
     public static byte[] encodeAll(List<ItemChange> changes, ByteWriter scratch) {
         scratch.truncate(0);
@@ -20,13 +35,18 @@ public record ItemChange(byte[] key, boolean isWrite, byte @Nullable [] value) {
     }
 
     public void writeTo(ByteWriter writer) {
-        writer.writeBytes(key).writeBoolean(isWrite).writeNullableBytes(value);
+        writer.writeBytes(key)
+                .writeVarint((writeUnits - 1) << 1 | (isWrite ? 1 : 0))
+                .writeNullableBytes(value);
     }
 
     public static List<ItemChange> decodeAll(ByteReader reader) {
         List<ItemChange> changes = new ArrayList<>();
         while (reader.hasRemaining()) {
-            changes.add(new ItemChange(reader.readBytes(), reader.readBoolean(), reader.readNullableBytes()));
+            byte[] key = reader.readBytes();
+            int unitsAndFlag = reader.readVarint();
+            changes.add(
+                    new ItemChange(key, (unitsAndFlag & 1) != 0, reader.readNullableBytes(), (unitsAndFlag >>> 1) + 1));
         }
         return changes;
     }
@@ -37,7 +57,7 @@ public record ItemChange(byte[] key, boolean isWrite, byte @Nullable [] value) {
         while (reader.hasRemaining()) {
             int keyLength = reader.readVarint();
             int keyOffset = reader.skip(keyLength);
-            boolean isWrite = reader.readBoolean();
+            boolean isWrite = (reader.readVarint() & 1) != 0;
             int valueLength = reader.readVarint() - 1;
             int valueOffset = reader.skip(Math.max(0, valueLength));
             if (!isWrite) {

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The messages of the commit protocol. In votes, an empty list of reasons means yes. An {@code epoch} names the open
- * snapshot that excludes the vote or its attempt, and is 0 if there is none.
+ * snapshot that excludes the vote or its attempt, and is 0 if there is none. {@code writeUnits} are as in {@link Result.Committed}.
  */
 public sealed interface Message {
     /** Needs a serving leader; any other replica holds it during an election, or redirects the sender. */
@@ -141,6 +141,7 @@ public sealed interface Message {
             Position voteId,
             boolean durable,
             List<Reason> reasons,
+            List<Integer> writeUnits,
             int slotDelayMillis,
             boolean hasHotItem,
             int epoch)
@@ -183,6 +184,7 @@ public sealed interface Message {
             long queryTerm,
             @Nullable Position voteId,
             List<Reason> reasons,
+            List<Integer> writeUnits,
             boolean released,
             int epoch)
             implements ParticipantMessage {}

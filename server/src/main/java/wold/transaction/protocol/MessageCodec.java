@@ -149,6 +149,7 @@ public final class MessageCodec {
                 writeNullablePosition(
                         writer.writeVarint(answer.participantShard()).writeVarint(answer.queryTerm()), answer.voteId());
                 writeReasons(writer, answer.reasons());
+                FieldCodec.writeIntegers(writer, answer.writeUnits());
                 writer.writeBoolean(answer.released()).writeVarint(answer.epoch());
             }
             case Message.OrphanQuery query ->
@@ -200,6 +201,7 @@ public final class MessageCodec {
     private static void writeVoteReport(ByteWriter writer, Message.VoteReport report) {
         writePosition(writer, report.voteId());
         writeReasons(writer.writeBoolean(report.durable()), report.reasons());
+        FieldCodec.writeIntegers(writer, report.writeUnits());
         writer.writeVarint(report.slotDelayMillis() << 1 | (report.hasHotItem() ? 1 : 0))
                 .writeVarint(report.epoch());
     }
@@ -276,6 +278,7 @@ public final class MessageCodec {
                         reader.readVarlong(),
                         readNullablePosition(reader),
                         readReasons(reader),
+                        FieldCodec.readIntegers(reader),
                         reader.readBoolean(),
                         reader.readVarint());
             case ORPHAN_QUERY -> new Message.OrphanQuery(readPosition(reader), readPosition(reader));
@@ -301,9 +304,17 @@ public final class MessageCodec {
         Position voteId = readPosition(reader);
         boolean durable = reader.readBoolean();
         var reasons = readReasons(reader);
+        var writeUnits = FieldCodec.readIntegers(reader);
         int delayAndFlag = reader.readVarint();
         return new Message.VoteReport(
-                attempt, voteId, durable, reasons, delayAndFlag >>> 1, (delayAndFlag & 1) != 0, reader.readVarint());
+                attempt,
+                voteId,
+                durable,
+                reasons,
+                writeUnits,
+                delayAndFlag >>> 1,
+                (delayAndFlag & 1) != 0,
+                reader.readVarint());
     }
 
     private ByteWriter beginMessage(int nodeId, int address, Type type) {

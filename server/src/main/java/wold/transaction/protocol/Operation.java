@@ -1,6 +1,7 @@
 package wold.transaction.protocol;
 
 import java.util.List;
+import wold.expression.WritePrograms;
 import wold.item.Digest;
 import wold.runtime.ByteWriter;
 
@@ -8,7 +9,10 @@ import wold.runtime.ByteWriter;
 public record Operation(byte[] key, byte[] program) {
     /** Keys and programs are canonical, so JSON member order and spacing do not change the digest. */
     public static Digest computeDigest(List<Operation> operations, ByteWriter scratch) {
-        OperationList.writeOperations(scratch.truncate(0), operations);
+        List<Operation> digested = operations.stream()
+                .map(operation -> new Operation(operation.key, WritePrograms.clearUndigestedFlags(operation.program)))
+                .toList();
+        OperationList.writeOperations(scratch.truncate(0), digested);
         return Digest.compute(scratch.getArray(), 0, scratch.getLength());
     }
 }

@@ -17,9 +17,10 @@ public sealed interface Outcome {
         return this instanceof Final(Result.Committed _);
     }
 
-    /** A commit, which nearly every entry holds, takes no bytes. */
+    /** A commit without units, which nearly every entry holds, takes no bytes. */
     default byte[] encode() {
-        if (isCommitted()) {
+        if (this instanceof Final(Result.Committed committed)
+                && committed.writeUnits().isEmpty()) {
             return new byte[0];
         }
         ByteWriter writer = new ByteWriter(32);

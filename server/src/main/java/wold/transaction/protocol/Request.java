@@ -44,6 +44,9 @@ public sealed interface Request {
     /** Makes the shard refuse every request that a cluster map before {@code minMapVersion} has authorized. */
     record FenceMap(long minMapVersion) implements Request {}
 
+    /** Answered with TableSize. Each sample can take a disk read. */
+    record EstimateSize(int tableId, int sampleCount) implements Request {}
+
     /** A complete read of one shard. */
     record Read(Selection selection) implements Request {}
 

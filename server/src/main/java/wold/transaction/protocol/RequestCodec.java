@@ -23,7 +23,8 @@ final class RequestCodec {
         VALIDATE,
         READ_SHARDS,
         COLLECT_FINAL_VOTE,
-        INSPECT
+        INSPECT,
+        ESTIMATE_SIZE
     }
 
     private static final Type[] TYPES = Type.values();
@@ -60,6 +61,10 @@ final class RequestCodec {
                 write.resendContext().writeTo(writer);
             }
             case Request.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
+            case Request.EstimateSize estimate ->
+                writeType(writer, Type.ESTIMATE_SIZE)
+                        .writeVarint(estimate.tableId())
+                        .writeVarint(estimate.sampleCount());
             case Request.FenceMap fence -> writeType(writer, Type.FENCE_MAP).writeVarint(fence.minMapVersion());
             case Request.Read read -> writeSelection(writeType(writer, Type.READ), read.selection());
             case Request.Collect collect -> {
@@ -105,6 +110,7 @@ final class RequestCodec {
                         reader.readBoolean(),
                         ResendContext.readFrom(reader));
             case DROP_TABLE -> new Request.DropTable(reader.readVarint());
+            case ESTIMATE_SIZE -> new Request.EstimateSize(reader.readVarint(), reader.readVarint());
             case FENCE_MAP -> new Request.FenceMap(reader.readVarlong());
             case READ -> new Request.Read(readSelection(reader));
             case COLLECT ->

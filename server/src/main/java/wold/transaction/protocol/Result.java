@@ -8,8 +8,16 @@ import wold.runtime.Row;
 
 /** The answer to a {@link Database} request. Any request can end in {@link Refused}. */
 public sealed interface Result {
-    /** The transaction is durable on two sites. */
-    record Committed() implements Result {}
+    /**
+     * The transaction is durable on two sites.
+     *
+     * @param writeUnits the capacity units of each operation; empty if the programs do not ask for them, or all have 1
+     */
+    record Committed(List<Integer> writeUnits) implements Result {
+        public Committed() {
+            this(List.of());
+        }
+    }
 
     /**
      * Nothing was applied, and nothing will be under this token.
@@ -91,6 +99,9 @@ public sealed interface Result {
             this(Cause.CAPACITY, refusal);
         }
     }
+
+    /** An estimate for a table, or one shard of it. {@code versionCount} includes the deletions and old values that are stored. */
+    record TableSize(long itemCount, long byteCount, long versionCount) implements Result {}
 
     /** A write was sent and no answer arrived before the deadline. It may or may not apply. */
     record Unknown() implements Result {}

@@ -28,7 +28,9 @@ final class ResultCodec {
         VOTES,
         SIZES,
         /** A write of more than one capacity unit. */
-        WRITTEN_WITH_UNITS
+        WRITTEN_WITH_UNITS,
+        COMMITTED_WITH_UNITS,
+        TABLE_SIZE
     }
 
     private static final Type[] TYPES = Type.values();
@@ -39,6 +41,8 @@ final class ResultCodec {
 
     static void writeResult(ByteWriter writer, Result result) {
         switch (result) {
+            case Result.Committed(List<Integer> units)
+            when !units.isEmpty() -> FieldCodec.writeIntegers(writeType(writer, Type.COMMITTED_WITH_UNITS), units);
             case Result.Committed _ -> writeType(writer, Type.COMMITTED);
             case Result.Cancelled cancelled ->
                 FieldCodec.writeReasons(
@@ -81,11 +85,12 @@ final class ResultCodec {
             case Result.Unknown _ -> writeType(writer, Type.UNKNOWN);
             case Result.Versions versions ->
                 FieldCodec.writeList(writeType(writer, Type.VERSIONS), versions.items(), ItemVersions::writeVersions);
-            case Result.Sizes sizes ->
-                FieldCodec.writeList(
-                        writeType(writer, Type.SIZES),
-                        sizes.byteCounts(),
-                        (target, byteCount) -> target.writeVarint(byteCount));
+            case Result.Sizes sizes -> FieldCodec.writeIntegers(writeType(writer, Type.SIZES), sizes.byteCounts());
+            case Result.TableSize size ->
+                writeType(writer, Type.TABLE_SIZE)
+                        .writeVarint(size.itemCount())
+                        .writeVarint(size.byteCount())
+                        .writeVarint(size.versionCount());
             case Result.Votes votes -> {
                 FieldCodec.writeList(writeType(writer, Type.VOTES), votes.voteIds(), FieldCodec::writePosition);
                 FieldCodec.writeNullablePosition(writer.writeBoolean(votes.decided()), votes.lastAgentPosition());
@@ -122,7 +127,9 @@ final class ResultCodec {
             }
             case UNKNOWN -> new Result.Unknown();
             case VERSIONS -> new Result.Versions(FieldCodec.readList(reader, ItemVersions::readVersions));
-            case SIZES -> new Result.Sizes(FieldCodec.readList(reader, ByteReader::readVarint));
+            case SIZES -> new Result.Sizes(FieldCodec.readIntegers(reader));
+            case COMMITTED_WITH_UNITS -> new Result.Committed(FieldCodec.readIntegers(reader));
+            case TABLE_SIZE -> new Result.TableSize(reader.readVarlong(), reader.readVarlong(), reader.readVarlong());
             case VOTES ->
                 new Result.Votes(
                         FieldCodec.readList(reader, FieldCodec::readPosition),

@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import wold.item.Items;
 import wold.item.KeyLayout;
 import wold.load.Refusal;
 import wold.runtime.ByteBudget;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
 import wold.runtime.ShardStore;
+import wold.runtime.SizeEstimate;
 import wold.transaction.client.RangeShards;
 import wold.transaction.client.RequestRouter;
 import wold.transaction.loop.LoopServices;
@@ -82,6 +84,27 @@ public final class ShardReader {
 
     static int sumValueBytes(List<Row> rows) {
         return rows.stream().mapToInt(row -> row.value().length).sum();
+    }
+
+    public void handleEstimateSize(ShardLeader leader, Caller caller, Request.EstimateSize request) {
+        Refusal refusal = services.admission.checkDiskRead();
+        if (refusal != null) {
+            leader.sendReply(caller, new Result.Refused(refusal));
+            return;
+        }
+        int shardCount = services.router.getShardCount();
+        var range = new KeyRange(
+                KeyLayout.createBound(request.tableId(), leader.shard, shardCount),
+                KeyLayout.createBound(request.tableId(), leader.shard + 1, shardCount));
+        var estimate = new SizeEstimate(
+                request.sampleCount(), services.context.random().nextLong(), Items::getSize);
+        leader.store.estimateSize(
+                range,
+                estimate,
+                () -> leader.sendReply(
+                        caller,
+                        new Result.TableSize(
+                                estimate.getRowCount(), estimate.getByteCount(), estimate.getVersionCount())));
     }
 
     public void handleRead(ShardLeader leader, Caller caller, Request.Selection selection) {

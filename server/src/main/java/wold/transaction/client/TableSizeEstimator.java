@@ -1,0 +1,108 @@
+package wold.transaction.client;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import wold.transaction.protocol.Request;
+import wold.transaction.protocol.Result;
+import wold.transaction.protocol.Result.TableSize;
+
+/** Takes a small sample of a table in every shard, and then a larger one in the shards that hold much of it. */
+final class TableSizeEstimator {
+    private static final int TABLE_SAMPLE_COUNT = 256;
+    private static final int MIN_SHARD_SAMPLE_COUNT = 2;
+    private static final int MAX_CONCURRENT_REQUESTS = 256;
+
+    /** The estimate fails if no shard answers for this long, so that an unavailable shard does not delay its caller further. */
+    private static final int STALL_TIMEOUT_MILLIS = 400;
+
+    private record ShardSample(int shard, int sampleCount) {}
+
+    private final RoutedDatabase database;
+    private final int tableId;
+    private final Consumer<Result> callback;
+    private final TableSize[] sizeByShard;
+    private final int firstSampleCount;
+    private final ArrayDeque<ShardSample> unsentSamples = new ArrayDeque<>();
+    private int sentCount;
+    private int answeredCount;
+    private boolean isFinished;
+
+    TableSizeEstimator(RoutedDatabase database, int tableId, int shardCount, Consumer<Result> callback) {
+        this.database = database;
+        this.tableId = tableId;
+        this.callback = callback;
+        sizeByShard = new TableSize[shardCount];
+        firstSampleCount = Math.max(MIN_SHARD_SAMPLE_COUNT, TABLE_SAMPLE_COUNT / shardCount);
+    }
+
+    void startEstimate() {
+        for (int shard = 0; shard < sizeByShard.length; shard++) {
+            unsentSamples.add(new ShardSample(shard, firstSampleCount));
+        }
+        sendRequests();
+        scheduleTimeout();
+    }
+
+    private void scheduleTimeout() {
+        int previousCount = answeredCount;
+        database.scheduleResend(STALL_TIMEOUT_MILLIS, () -> {
+            if (answeredCount == previousCount) {
+                finishEstimate(new Result.Refused(Result.Cause.TIMEOUT));
+            } else if (!isFinished) {
+                scheduleTimeout();
+            }
+        });
+    }
+
+    private void sendRequests() {
+        while (!isFinished && !unsentSamples.isEmpty() && sentCount - answeredCount < MAX_CONCURRENT_REQUESTS) {
+            ShardSample sample = unsentSamples.remove();
+            sentCount++;
+            database.sendRequest(
+                    sample.shard,
+                    new Request.EstimateSize(tableId, sample.sampleCount),
+                    result -> handleResult(sample.shard, result));
+        }
+    }
+
+    private void handleResult(int shard, Result result) {
+        if (!(result instanceof TableSize size)) {
+            finishEstimate(result);
+            return;
+        }
+        sizeByShard[shard] = size;
+        if (++answeredCount == sizeByShard.length) {
+            queueLargerSamples();
+        }
+        sendRequests();
+        if (answeredCount == sentCount && !isFinished) {
+            finishEstimate(new TableSize(
+                    sumShards(TableSize::itemCount),
+                    sumShards(TableSize::byteCount),
+                    sumShards(TableSize::versionCount)));
+        }
+    }
+
+    private void queueLargerSamples() {
+        long versionCount = Math.max(1, sumShards(TableSize::versionCount));
+        for (int shard = 0; shard < sizeByShard.length; shard++) {
+            int sampleCount = (int) (TABLE_SAMPLE_COUNT * sizeByShard[shard].versionCount() / versionCount);
+            if (sampleCount > 2 * firstSampleCount) {
+                unsentSamples.add(new ShardSample(shard, sampleCount));
+            }
+        }
+    }
+
+    private long sumShards(ToLongFunction<TableSize> getCount) {
+        return Arrays.stream(sizeByShard).mapToLong(getCount).sum();
+    }
+
+    private void finishEstimate(Result result) {
+        if (!isFinished) {
+            isFinished = true;
+            callback.accept(result);
+        }
+    }
+}
