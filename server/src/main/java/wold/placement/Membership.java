@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import wold.placement.map.ClusterMap;
 import wold.placement.map.MapStatus;
 import wold.placement.map.Requester;
+import wold.routing.Member;
 
 /** The nodes of the cluster as one loop sees them. A node adds itself by starting. Callbacks run later on the loop. */
 public interface Membership {
@@ -14,6 +15,12 @@ public interface Membership {
     /**
      * Starts to move all replicas away from the node, which may be dead. The move is complete when {@link #getMap}
      * lists the node as REMOVED. Idempotent. Answers PROTECTED if its site has no other active node to take them.
+     *
+     * @param member is recorded as removed if no node has that name, so that it cannot join later
      */
-    void removeNode(@Nullable Requester requester, String name, Consumer<MapStatus> callback);
+    void removeNode(@Nullable Requester requester, String name, @Nullable Member member, Consumer<MapStatus> callback);
+
+    default void removeNode(@Nullable Requester requester, String name, Consumer<MapStatus> callback) {
+        removeNode(requester, name, null, callback);
+    }
 }

@@ -50,6 +50,19 @@ final class MembershipChanges {
                 : Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withTopology(topology.withNode(entry)));
     }
 
+    /** Drains the node of that name. Without one, it records {@code member} as removed. */
+    static Outcome removeNode(ClusterMap map, String name, @Nullable Member member) {
+        Outcome outcome = drainNode(map, name);
+        if (outcome.status() != MapStatus.NOT_FOUND
+                || member == null
+                || !member.name().equals(name)
+                || findJoinConflict(map.topology(), member) != null) {
+            return outcome;
+        }
+        return Outcome.acceptIfSmallerThan(
+                MAX_MAP_BYTES, map, map.withTopology(map.topology().withNode(new NodeEntry(member, State.REMOVED))));
+    }
+
     static Outcome drainNode(ClusterMap map, String name) {
         Topology topology = map.topology();
         MapStatus status = MapStatus.NOT_FOUND;

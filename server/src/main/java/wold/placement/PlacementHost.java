@@ -141,8 +141,9 @@ public final class PlacementHost implements MessageHandler, Membership {
     }
 
     @Override
-    public void removeNode(@Nullable Requester requester, String name, Consumer<MapStatus> callback) {
-        metadata.updateMap(requester, map -> MembershipChanges.drainNode(map, name), callback);
+    public void removeNode(
+            @Nullable Requester requester, String name, @Nullable Member member, Consumer<MapStatus> callback) {
+        metadata.updateMap(requester, map -> MembershipChanges.removeNode(map, name, member), callback);
     }
 
     public void setResourceMeter(ResourceMeter meter) {

@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 import wold.gateway.GatewayExtensions;
@@ -22,6 +23,7 @@ import wold.node.ReplicaInventory;
 import wold.node.snapshot.SnapshotApi;
 import wold.placement.Membership;
 import wold.placement.map.Requester;
+import wold.routing.Member;
 
 /** What a node offers to operators on its client port: three unsigned pages, and signed operations. */
 public final class OperatorApi {
@@ -111,15 +113,20 @@ public final class OperatorApi {
     private static void removeNode(
             Membership membership, Requester requester, byte[] body, Consumer<Response> callback) {
         String name;
+        Member member;
         try {
-            name = MAPPER.readTree(body).path("Name").stringValue();
+            JsonNode request = MAPPER.readTree(body);
+            name = request.path("Name").stringValue();
+            member = MAPPER.treeToValue(request.get("Member"), Member.class);
         } catch (JacksonException exception) {
-            callback.accept(ApiError.VALIDATION.toResponse("Expected a JSON object with the string Name"));
+            callback.accept(ApiError.VALIDATION.toResponse(
+                    "Expected a JSON object with the string Name, and optionally a valid Member"));
             return;
         }
         membership.removeNode(
                 requester,
                 name,
+                member,
                 status -> callback.accept(
                         switch (status) {
                             case OK -> Response.EMPTY_JSON;

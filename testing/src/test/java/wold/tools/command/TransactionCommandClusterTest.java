@@ -47,11 +47,14 @@ class TransactionCommandClusterTest {
         cluster = LocalCluster.start(directory, SmallCluster.createOptions());
         sdk = createBuilder().build();
         Map.of("accounts", "id", "payments", WoldClient.KEY_ATTRIBUTE, "refunds", WoldClient.KEY_ATTRIBUTE)
-                .forEach((table, key) -> sdk.createTable(request -> request.tableName(table)
-                        .billingMode("PAY_PER_REQUEST")
-                        .attributeDefinitions(
-                                attribute -> attribute.attributeName(key).attributeType("S"))
-                        .keySchema(element -> element.attributeName(key).keyType("HASH"))));
+                .forEach(TransactionCommandClusterTest::createTable);
+    }
+
+    private static void createTable(String table, String key) {
+        sdk.createTable(request -> request.tableName(table)
+                .billingMode("PAY_PER_REQUEST")
+                .attributeDefinitions(attribute -> attribute.attributeName(key).attributeType("S"))
+                .keySchema(element -> element.attributeName(key).keyType("HASH")));
     }
 
     @AfterAll
@@ -69,6 +72,23 @@ class TransactionCommandClusterTest {
         assertThat(runCommand(0, "describe", "--token", "both")).contains("CANCELLED");
         assertThat(runCommand(0, "describe", "--idempotency-table=payments", "both"))
                 .contains("COMMITTED");
+    }
+
+    @Test
+    void refusesKeyWhileIdempotencyTableIsRestored() {
+        String stagingName = "orders.restoring-0123456789abcdef";
+        createTable(stagingName, WoldClient.KEY_ATTRIBUTE);
+        try {
+            assertThat(runCommand(1, "cancel", "restored")).contains(stagingName);
+            assertThat(runCommand(1, "describe", "restored")).contains(stagingName);
+            assertThat(runCommand(1, "cancel", "--idempotency-table=" + stagingName, "restored"))
+                    .contains(stagingName);
+            assertThat(sdk.scan(request -> request.tableName(stagingName)).items())
+                    .isEmpty();
+        } finally {
+            sdk.deleteTable(request -> request.tableName(stagingName));
+        }
+        assertThat(runCommand(0, "describe", "restored")).contains("NOT_FOUND");
     }
 
     @Test

@@ -24,7 +24,7 @@ import wold.routing.NodeEntry;
 import wold.runtime.LoopStorage;
 
 /**
- * What the nodes of a cluster file say about themselves.
+ * What the nodes of a cluster file, and any further members, say about themselves.
  *
  * @param placement from the node with the newest map; null if no node answers
  */
@@ -60,9 +60,28 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
     }
 
     public static ClusterStatus fetchStatus(AdminClient client) {
-        List<NodeView> nodes = client.getClusterFile().nodes().stream()
-                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_REQUESTS, node -> fetchNode(client, node)))
+        List<ClusterFile.Node> listedNodes = client.getClusterFile().nodes();
+        List<NodeView> nodes = new ArrayList<>(fetchNodes(client, listedNodes.stream()));
+        ClusterReport placement = fetchPlacement(client, nodes);
+        if (placement != null) {
+            Set<Integer> listedIds =
+                    listedNodes.stream().map(ClusterFile.Node::id).collect(Collectors.toSet());
+            nodes.addAll(fetchNodes(
+                    client,
+                    placement.nodes().stream()
+                            .filter(node -> node.state() != NodeEntry.State.REMOVED && !listedIds.contains(node.id()))
+                            .map(node -> new ClusterFile.Node(
+                                    node.id(), node.name(), node.site(), node.endpoint(), null, null, false))));
+        }
+        return new ClusterStatus(nodes, placement);
+    }
+
+    private static List<NodeView> fetchNodes(AdminClient client, Stream<ClusterFile.Node> nodes) {
+        return nodes.gather(Gatherers.mapConcurrent(MAX_CONCURRENT_REQUESTS, node -> fetchNode(client, node)))
                 .toList();
+    }
+
+    private static @Nullable ClusterReport fetchPlacement(AdminClient client, List<NodeView> nodes) {
         List<NodeView> newestFirst = nodes.stream()
                 .filter(view -> view.report() != null)
                 .sorted(Comparator.comparingLong(
@@ -70,13 +89,12 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
                 .toList();
         for (NodeView view : newestFirst) {
             try {
-                return new ClusterStatus(
-                        nodes, client.fetchReport(view.node(), "DescribeCluster", ClusterReport.class));
+                return client.fetchReport(view.node(), "DescribeCluster", ClusterReport.class);
             } catch (IOException exception) {
                 // The node has just failed, and the next one has the same map or a slightly older one.
             }
         }
-        return new ClusterStatus(nodes, null);
+        return null;
     }
 
     static NodeView fetchNode(AdminClient client, ClusterFile.Node node) {

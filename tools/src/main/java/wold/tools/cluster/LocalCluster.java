@@ -262,7 +262,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until the node's replicas have moved, and stops it. Its files stay. */
     public void removeNode(String name) {
-        endProcesses(List.of(new MembershipCommands(directory).removeNode(name, () -> killNode(name))), "TERM");
+        endProcesses(List.of(new MembershipCommands(directory).removeNode(name)), "TERM");
     }
 
     /** Ends every node at once. Nothing drains, because no node would remain to take over; no commit is lost. */

@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import wold.node.monitoring.OperatorApi;
+import wold.routing.Member;
 import wold.routing.NodeEntry;
 
 /** Membership changes of a local or deployed cluster, through the API. */
@@ -21,49 +23,18 @@ public final class MembershipCommands {
      * @return the entry at the time it was dropped, with the pid of the latest start
      */
     public ClusterFile.Node removeNode(String name) {
-        return removeNode(name, () -> requireStopped(name));
-    }
-
-    /** {@code preventJoin} runs if the node has not joined, and must stop it or throw. */
-    ClusterFile.Node removeNode(String name, Runnable preventJoin) {
-        directory.readClusterFile().getNode(name);
-        boolean hasJoined = requestRemoval(name);
-        if (!hasJoined) {
-            preventJoin.run();
-            hasJoined = requestRemoval(name);
+        ClusterFile file = directory.readClusterFile();
+        Member member = ClusterDirectory.createMember(file.getNode(name));
+        try (AdminClient client = new AdminClient(file)) {
+            client.callCluster("RemoveNode", Map.of("Name", name, "Member", OperatorApi.MAPPER.valueToTree(member)));
         }
-        if (hasJoined) {
-            waitForState(name, REMOVAL_TIMEOUT, "removed", state -> state == NodeEntry.State.REMOVED);
-        }
+        waitForState(name, REMOVAL_TIMEOUT, "removed", state -> state == NodeEntry.State.REMOVED);
         ClusterFile.Node[] droppedNode = new ClusterFile.Node[1];
         directory.updateClusterFile(current -> {
             droppedNode[0] = current.getNode(name);
             return current.withoutNode(name);
         });
         return droppedNode[0];
-    }
-
-    /** Returns false if the cluster has never had a node of that name. */
-    private boolean requestRemoval(String name) {
-        try (AdminClient client = new AdminClient(directory.readClusterFile())) {
-            client.callCluster("RemoveNode", Map.of("Name", name));
-            return true;
-        } catch (ErrorResponseException exception) {
-            if (exception.hasType("ResourceNotFoundException")) {
-                return false;
-            }
-            throw exception;
-        }
-    }
-
-    private void requireStopped(String name) {
-        ClusterFile file = directory.readClusterFile();
-        try (AdminClient client = new AdminClient(file)) {
-            if (ClusterStatus.fetchNode(client, file.getNode(name)).report() != null) {
-                throw new CommandException(
-                        "node " + name + " has not joined, but is running and still could; stop it first");
-            }
-        }
     }
 
     void waitUntilJoined(String name, Duration timeout) {

@@ -17,6 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
 import wold.client.IdempotencyItem;
 import wold.client.WoldClient;
 import wold.gateway.api.RequestDigests;
+import wold.item.TableDefinition;
 import wold.tools.cluster.CommandException;
 
 /** Describes or cancels the transaction of a client request token, or of an idempotency key of {@link WoldClient}. */
@@ -109,6 +110,10 @@ final class TransactionResolver {
     }
 
     private ObjectNode resolveKey(String table, boolean cancels) {
+        if (TableDefinition.isStagingName(table)) {
+            throw new CommandException("a restore is loading the idempotency table " + table + ", which may have id="
+                    + id + ". Wait for the restore, or select --token or another --idempotency-table");
+        }
         JsonNode item = readIdempotencyItem(table);
         for (int attemptCount = 1; cancels && item.isMissingNode(); attemptCount++) {
             item = insertCancellation(table, attemptCount);

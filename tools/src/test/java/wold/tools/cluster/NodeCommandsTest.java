@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wold.routing.NodeEntry;
 
 /** Commands on nodes that were started through another path, or never joined. */
 class NodeCommandsTest {
@@ -53,6 +54,20 @@ class NodeCommandsTest {
             assertThat(cluster.getClusterFile().nodes())
                     .extracting(ClusterFile.Node::name)
                     .containsExactly("a0", "b0", "c0");
+            try (AdminClient client = new AdminClient(cluster.getClusterFile())) {
+                assertThat(ClusterStatus.fetchStatus(client).findState("b1")).isEqualTo(NodeEntry.State.REMOVED);
+            }
+        }
+    }
+
+    @Test
+    void reportsMemberThatTheClusterFileLacks() {
+        try (LocalCluster cluster =
+                        LocalCluster.start(directory, LocalClusterTest.OPTIONS.withBasePort(FreePorts.findRange(6)));
+                AdminClient client = new AdminClient(cluster.getClusterFile().withoutNode("a0"))) {
+            assertThat(ClusterStatus.fetchStatus(client).nodes())
+                    .extracting(view -> view.node().name())
+                    .containsExactly("b0", "c0", "a0");
         }
     }
 }
