@@ -302,6 +302,16 @@ class Http1Test {
         assertThat(exchange(formatRequest("Scan", SCAN))).contains("UnrecognizedClientException");
     }
 
+    @Test
+    void refusesKeyThatAnEarlierReleaseRevoked() throws IOException {
+        assertThat(exchange(formatRequest("Scan", SCAN))).endsWith(SCAN_RESULT);
+        server.runOnLoop(() -> {
+            server.fixture.catalog.storedKeys.clear();
+            server.fixture.catalog.mayHaveUnfencedKey = true;
+        });
+        assertThat(exchange(formatRequest("Scan", SCAN))).contains("UnrecognizedClientException");
+    }
+
     private Socket openSocket() throws IOException {
         var newSocket = new Socket(server.address.getAddress(), server.address.getPort());
         newSocket.setSoTimeout(30_000);

@@ -17,6 +17,7 @@ final class InMemoryCatalog implements Catalog {
     final Map<String, AccessKey> storedKeys = new TreeMap<>();
     final Map<String, TableDefinition> storedTables = new TreeMap<>();
     boolean available = true;
+    boolean mayHaveUnfencedKey;
     int refreshCount;
 
     private Map<String, AccessKey> cachedKeys = Map.of();
@@ -82,6 +83,11 @@ final class InMemoryCatalog implements Catalog {
     @Override
     public Collection<AccessKey> getAccessKeys() {
         return cachedKeys.values();
+    }
+
+    @Override
+    public boolean mayHaveUnfencedKey() {
+        return mayHaveUnfencedKey;
     }
 
     @Override

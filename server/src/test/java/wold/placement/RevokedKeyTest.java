@@ -3,15 +3,24 @@ package wold.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import wold.placement.catalog.Catalog;
 import wold.placement.map.AccessKey;
 import wold.placement.map.ClusterMap;
+import wold.placement.map.ClusterMapCodec;
 import wold.placement.map.MapCache;
 import wold.placement.map.MapFiles;
+import wold.placement.map.MapSections;
 import wold.placement.map.MapStatus;
 import wold.routing.Topologies;
+import wold.runtime.ByteWriter;
 
 class RevokedKeyTest {
     private final ControlPlaneCluster cluster = new ControlPlaneCluster(2, 8);
@@ -35,6 +44,35 @@ class RevokedKeyTest {
         cluster.database.available = false;
         cluster.runFor(1_000);
         assertThat(catalog.getAccessKey("initial")).isEqualTo(ControlPlaneCluster.INITIAL_KEY);
+    }
+
+    @Test
+    void distrustsMapOfAnEarlierReleaseUntilItIsRefreshed() throws IOException {
+        var content = new ByteArrayOutputStream();
+        for (byte[] section : MapSections.splitMap(
+                        ClusterMapCodec.encode(cluster.getHost(6).getMap().withVersion(1)))
+                .sections()) {
+            new GZIPInputStream(new ByteArrayInputStream(section)).transferTo(content);
+        }
+        var compressed = new ByteArrayOutputStream();
+        try (var output = new GZIPOutputStream(compressed)) {
+            output.write(2);
+            output.write(content.toByteArray(), 1, content.size() - 1);
+        }
+        byte[] oldMap = new ByteWriter(0)
+                .writeVarint(1)
+                .writeBytes(compressed.toByteArray())
+                .toByteArray();
+        try (var file = cluster.diskByNodeId.get(6).openFile("cluster-map-0")) {
+            file.write(ByteBuffer.wrap(new ByteWriter(0).writeBytes(oldMap).toByteArray()), 0);
+        }
+        assertThat(catalog.mayHaveUnfencedKey()).isFalse();
+
+        cluster.startNode(Topologies.createMember("c", 1));
+        Catalog restarted = cluster.getHost(6).getCatalog();
+        assertThat(restarted.mayHaveUnfencedKey()).isTrue();
+        cluster.awaitStatus(restarted::refresh);
+        assertThat(restarted.mayHaveUnfencedKey()).isFalse();
     }
 
     @Test

@@ -23,6 +23,9 @@ public interface Catalog {
     /** Makes every shard refuse the requests that only a map before the cached one authorizes. */
     void fenceShards(Consumer<MapStatus> callback);
 
+    /** Returns whether the cache needs a {@link #refresh}, because shards might accept a revoked key that it has. */
+    boolean mayHaveUnfencedKey();
+
     @Nullable
     TableDefinition getTable(String name);
 

@@ -63,6 +63,11 @@ public final class MapCatalog implements Catalog {
     }
 
     @Override
+    public boolean mayHaveUnfencedKey() {
+        return cache.mayHaveUnfencedKey();
+    }
+
+    @Override
     public void fenceShards(Consumer<MapStatus> callback) {
         long version = getVersion();
         new ShardBroadcast(context, (shard, onResult) -> database.fenceMap(version, shard, onResult), callback)

@@ -83,6 +83,10 @@ public final class ClusterMapCodec {
         return encoded.length - MapSections.splitMap(encoded).sections().get(REPLICAS_SECTION_INDEX).length;
     }
 
+    static boolean hasEarlierFormat(byte[] encoded) {
+        return MapSections.decompressSections(encoded)[0] < FORMAT_VERSION;
+    }
+
     public static ClusterMap decode(byte[] encoded) {
         return decode(encoded, MemberList.EMPTY);
     }

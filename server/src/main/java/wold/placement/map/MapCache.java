@@ -14,6 +14,7 @@ public final class MapCache {
     private final Network network;
     private volatile ClusterMap map;
     private volatile boolean isFoundingMapConfirmed;
+    private volatile boolean mayHaveUnfencedKey;
     private MapSections sections;
     private ClusterMapCodec.MemberList memberList;
 
@@ -22,8 +23,10 @@ public final class MapCache {
         this.foundingMap = foundingMap;
         this.files = files;
         this.network = network;
-        map = files.loadMap(foundingMap);
-        sections = MapSections.splitMap(ClusterMapCodec.encode(map));
+        byte[] encoded = files.loadMap(foundingMap);
+        map = ClusterMapCodec.decode(encoded, ClusterMapCodec.MemberList.createFrom(foundingMap.topology()));
+        sections = MapSections.splitMap(encoded);
+        mayHaveUnfencedKey = ClusterMapCodec.hasEarlierFormat(encoded);
         memberList = ClusterMapCodec.MemberList.createFrom(map.topology());
         for (NodeEntry node : map.topology().getNodes()) {
             network.registerPeer(node.getId(), node.member().peerAddress());
@@ -57,6 +60,16 @@ public final class MapCache {
     /** Records that the metadata group, another node or this node's witness knows of no newer map. */
     public void confirmFoundingMap() {
         isFoundingMapConfirmed = true;
+    }
+
+    /** Returns whether the map may have a key that an earlier release revoked, which recorded that on no shard. */
+    public boolean mayHaveUnfencedKey() {
+        return mayHaveUnfencedKey;
+    }
+
+    /** Records that the map has been read from the metadata group. */
+    void recordRefresh() {
+        mayHaveUnfencedKey = false;
     }
 
     public void retrySave() {
@@ -103,6 +116,9 @@ public final class MapCache {
         publishRemovedNodes(newMap);
         sections = MapSections.splitMap(encoded);
         map = newMap;
+        if (mayHaveUnfencedKey && !ClusterMapCodec.hasEarlierFormat(encoded)) {
+            mayHaveUnfencedKey = false;
+        }
         files.saveMap(encoded);
     }
 

@@ -31,23 +31,31 @@ public final class MapFiles {
     private boolean isFailing;
     private int nextFileIndex;
 
+    private record StoredMap(ClusterMap map, byte[] encoded) {}
+
     /** {@code executor} runs one task at a time, beside the loops. */
     public MapFiles(Disk disk, Executor executor) {
         this.disk = disk;
         this.executor = executor;
     }
 
-    /** Returns the newest intact map, or {@code foundingMap}. Blocks. */
-    ClusterMap loadMap(ClusterMap foundingMap) {
+    /** Returns the encoding of the newest intact map, or of {@code foundingMap}. Blocks. */
+    byte[] loadMap(ClusterMap foundingMap) {
+        byte[] newestEncoded = null;
         ClusterMap newest = foundingMap;
         for (int fileIndex = 0; fileIndex < 2; fileIndex++) {
-            ClusterMap map = readFile(NAME_PREFIX + fileIndex);
-            if (map != null && map.clusterId() != foundingMap.clusterId()) {
+            StoredMap stored = readFile(NAME_PREFIX + fileIndex);
+            if (stored == null) {
+                continue;
+            }
+            ClusterMap map = stored.map();
+            if (map.clusterId() != foundingMap.clusterId()) {
                 throw new IllegalArgumentException("the data directory belongs to a cluster with other founders, "
                         + "shard count or replica count; these cannot change after the cluster is created");
             }
-            if (map != null && map.version() > newest.version()) {
+            if (map.version() > newest.version()) {
                 newest = map;
+                newestEncoded = stored.encoded();
                 nextFileIndex = 1 - fileIndex;
             }
         }
@@ -61,7 +69,7 @@ public final class MapFiles {
                                 + ". Restore it, and replace the key with `wold key add` and `wold key revoke`");
             }
         }
-        return newest;
+        return newestEncoded == null ? ClusterMapCodec.encode(foundingMap) : newestEncoded;
     }
 
     /** Starts to store a map. It replaces one that still waits. */
@@ -78,14 +86,15 @@ public final class MapFiles {
         }
     }
 
-    private @Nullable ClusterMap readFile(String name) {
+    private @Nullable StoredMap readFile(String name) {
         if (!disk.listFiles().contains(name)) {
             return null;
         }
         try (Disk.File file = disk.openFile(name)) {
             byte[] content = new byte[Math.toIntExact(file.getSize())];
             file.read(ByteBuffer.wrap(content), 0);
-            return ClusterMapCodec.decode(extractMap(content));
+            byte[] encoded = extractMap(content);
+            return new StoredMap(ClusterMapCodec.decode(encoded), encoded);
         } catch (DecodingException | StorageException e) {
             if (e instanceof StorageException failure && failure.getKind() != StorageException.Kind.CORRUPT) {
                 // The file may be intact, and the other one may still have a revoked key.

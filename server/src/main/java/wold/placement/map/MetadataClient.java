@@ -119,6 +119,7 @@ public final class MetadataClient {
                 } else {
                     context.cache().confirmFoundingMap();
                 }
+                context.cache().recordRefresh();
             }
             for (Consumer<MapStatus> reader : readers) {
                 reader.accept(status);
