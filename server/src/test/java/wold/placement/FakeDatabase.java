@@ -31,6 +31,7 @@ final class FakeDatabase implements Database {
     final NavigableMap<byte[], byte[]> items = new TreeMap<>(Arrays::compareUnsigned);
     final Set<Integer> droppedShards = new HashSet<>();
     boolean available = true;
+    int broadcastRequestCount;
     int unavailableDropShard = -1;
 
     /** The number of further writes that apply and then answer Unknown. */
@@ -98,11 +99,13 @@ final class FakeDatabase implements Database {
 
     @Override
     public void fenceMap(long minMapVersion, int shard, Consumer<Result> callback) {
-        throw new UnsupportedOperationException();
+        broadcastRequestCount++;
+        answerLater(callback, () -> new Result.Committed());
     }
 
     @Override
     public void dropTable(int tableId, int shard, Consumer<Result> callback) {
+        broadcastRequestCount++;
         answerLater(callback, () -> {
             if (shard == unavailableDropShard) {
                 return new Result.Unknown();

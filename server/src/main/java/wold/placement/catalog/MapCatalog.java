@@ -9,6 +9,7 @@ import wold.item.RestorePoint;
 import wold.item.TableDefinition;
 import wold.placement.map.AccessKey;
 import wold.placement.map.ClusterMap;
+import wold.placement.map.CoalescingQueue;
 import wold.placement.map.ControlContext;
 import wold.placement.map.MapCache;
 import wold.placement.map.MapChange;
@@ -31,6 +32,7 @@ public final class MapCatalog implements Catalog {
     private final TableDropper dropper;
     private final ControlContext context;
     private final Database database;
+    private final CoalescingQueue fenceQueue;
     private final @Nullable Requester requester;
 
     public MapCatalog(
@@ -39,6 +41,17 @@ public final class MapCatalog implements Catalog {
             MetadataClient metadata,
             TableDropper dropper,
             @Nullable Requester requester) {
+        this(context, database, metadata, dropper, createFenceQueue(context, database), requester);
+    }
+
+    private MapCatalog(
+            ControlContext context,
+            Database database,
+            MetadataClient metadata,
+            TableDropper dropper,
+            CoalescingQueue fenceQueue,
+            @Nullable Requester requester) {
+        this.fenceQueue = fenceQueue;
         this.context = context;
         this.database = database;
         this.metadata = metadata;
@@ -49,7 +62,7 @@ public final class MapCatalog implements Catalog {
 
     @Override
     public Catalog bindRequester(Requester boundRequester) {
-        return new MapCatalog(context, database, metadata, dropper, boundRequester);
+        return new MapCatalog(context, database, metadata, dropper, fenceQueue, boundRequester);
     }
 
     @Override
@@ -69,9 +82,15 @@ public final class MapCatalog implements Catalog {
 
     @Override
     public void fenceShards(Consumer<MapStatus> callback) {
-        long version = getVersion();
-        new ShardBroadcast(context, (shard, onResult) -> database.fenceMap(version, shard, onResult), callback)
-                .startRequests();
+        fenceQueue.requestRun(callback);
+    }
+
+    private static CoalescingQueue createFenceQueue(ControlContext context, Database database) {
+        return new CoalescingQueue(callback -> {
+            long version = context.getMap().version();
+            new ShardBroadcast(context, (shard, onResult) -> database.fenceMap(version, shard, onResult), callback)
+                    .startRequests();
+        });
     }
 
     @Override

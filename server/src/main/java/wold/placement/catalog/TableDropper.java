@@ -1,8 +1,11 @@
 package wold.placement.catalog;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import wold.item.TableDefinition;
 import wold.placement.map.ClusterMap;
+import wold.placement.map.CoalescingQueue;
 import wold.placement.map.ControlContext;
 import wold.placement.map.MapChange;
 import wold.placement.map.MapStatus;
@@ -14,6 +17,7 @@ public final class TableDropper {
     private final ControlContext context;
     private final Database database;
     private final MetadataClient metadata;
+    private final Map<Integer, CoalescingQueue> queueByTableId = new HashMap<>();
 
     public TableDropper(ControlContext context, Database database, MetadataClient metadata) {
         this.context = context;
@@ -23,6 +27,15 @@ public final class TableDropper {
 
     /** Answers UNAVAILABLE if no shard answers for the update timeout. Several nodes may run it for one table. */
     public void dropTable(TableDefinition table, Consumer<MapStatus> callback) {
+        queueByTableId
+                .computeIfAbsent(table.id(), _ -> new CoalescingQueue(onDone -> broadcastDrop(table, onDone)))
+                .requestRun(status -> {
+                    queueByTableId.computeIfPresent(table.id(), (_, queue) -> queue.isIdle() ? null : queue);
+                    callback.accept(status);
+                });
+    }
+
+    private void broadcastDrop(TableDefinition table, Consumer<MapStatus> callback) {
         new ShardBroadcast(context, (shard, onResult) -> database.dropTable(table.id(), shard, onResult), status -> {
                     if (status == MapStatus.OK) {
                         metadata.updateMap(map -> removeTable(map, table), callback);

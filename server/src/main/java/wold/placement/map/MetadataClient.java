@@ -58,8 +58,7 @@ public final class MetadataClient {
     private final ControlContext context;
     private final Database database;
     private final ExpressionCompiler compiler;
-    private List<Consumer<MapStatus>> waitingReaders = new ArrayList<>();
-    private boolean reading;
+    private final CoalescingQueue readQueue = new CoalescingQueue(this::startRead);
     private final List<Update> waitingUpdates = new ArrayList<>();
     private boolean updating;
 
@@ -71,8 +70,7 @@ public final class MetadataClient {
 
     /** Brings the cache up to date with a read that starts after this call. */
     public void refreshMap(Consumer<MapStatus> callback) {
-        waitingReaders.add(callback);
-        startRead();
+        readQueue.requestRun(callback);
     }
 
     /** Returns the write that replaces the stored map, whatever its version. */
@@ -101,15 +99,8 @@ public final class MetadataClient {
         }
     }
 
-    private void startRead() {
-        if (reading || waitingReaders.isEmpty()) {
-            return;
-        }
-        reading = true;
-        List<Consumer<MapStatus>> readers = waitingReaders;
-        waitingReaders = new ArrayList<>();
+    private void startRead(Consumer<MapStatus> callback) {
         database.readItems(List.of(KEY), false, result -> {
-            reading = false;
             MapStatus status = MapStatus.UNAVAILABLE;
             if (result instanceof Result.Items items) {
                 status = MapStatus.OK;
@@ -121,10 +112,7 @@ public final class MetadataClient {
                 }
                 context.cache().recordRefresh();
             }
-            for (Consumer<MapStatus> reader : readers) {
-                reader.accept(status);
-            }
-            startRead();
+            callback.accept(status);
         });
     }
 
