@@ -15,6 +15,9 @@ public final class WatermarkSender {
     /** In a large cluster each report is a packet, and a longer wait lets one report finish more transactions. */
     private static final int MAX_REPORTS_PER_INTERVAL = 20;
 
+    /** The traffic of the exchange's root grows with the square of the shard count. */
+    private static final int MAX_EXCHANGE_SHARD_COUNT = 8192;
+
     public final WatermarkExchange exchange;
 
     private final LoopServices services;
@@ -32,7 +35,7 @@ public final class WatermarkSender {
     }
 
     public void queueReport(int nodeId) {
-        if (services.hasRelays) {
+        if (services.hasRelays && services.router.getShardCount() <= MAX_EXCHANGE_SHARD_COUNT) {
             exchange.requestRounds();
         } else if (nodeId != services.context.nodeId()
                 && nodeId != PeerStatus.NO_NODE
