@@ -8,7 +8,8 @@ import wold.routing.Topology;
 
 /**
  * The nodes to which replication and control messages may take a detour. A quorum tolerates any other failed link, but a
- * move needs its target, and the controller needs the heartbeats of its own site.
+ * move needs its target, and the controller needs the heartbeats of its own site. The pings that monitor those links
+ * also bring the metadata group's cluster time to idle nodes.
  */
 final class DetourPeers {
     private final IntHashSet nodeIds = new IntHashSet();

@@ -57,6 +57,10 @@ public final class Forwarder implements Outbox {
         }
         int exitId = updateExit(routes.getExit(nodeId), nodeId, context.nodeId());
         int hopId = getNextHop(nodeId, exitId);
+        if (detector.isAlreadySuspected(hopId)) {
+            // Nothing else starts the search for the destination of a reply.
+            int _ = requestRelay(nodeId);
+        }
         return hopId == nodeId
                 ? links.beginMessage(nodeId, address, type)
                 : beginEnvelope(hopId, address, nodeId, context.nodeId(), exitId, 1, type);
@@ -136,7 +140,9 @@ public final class Forwarder implements Outbox {
             return;
         }
         if (type == UNREACHABLE && address == 0) {
-            detector.recordLastHopSuspicion(envelope.readVarint());
+            int unreachableId = envelope.readVarint();
+            detector.recordLastHopSuspicion(unreachableId);
+            int _ = requestRelay(unreachableId);
         } else if ((type == DETOUR_PING || type == DETOUR_PONG) && address == 0) {
             handleDetourProbe(sourceId, type, envelope);
         } else if (type > Transport.MAX_TRANSPORT_TYPE) {

@@ -5,6 +5,8 @@ import static wold.simulation.Scheduler.SECOND;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wold.node.NodeStatus;
 import wold.storage.StorageStatistics;
 
@@ -41,6 +43,25 @@ class ReadinessTest {
                                 status.self(), status.map(), status.replicas(), status.peers(), status.loops(), storage)
                         .isReady())
                 .isFalse();
+    }
+
+    /** Only pings carry cluster time, and the probes of idle nodes connect only some of them. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 7, 46})
+    void idleNodesGetClusterTimeAfterALateFounding(int nodesPerSite) {
+        var idleSimulation = new Simulation(scheduler, SimulationSettings.createLarge(nodesPerSite, 1, 12));
+        idleSimulation.cluster.machines.forEach(SimulatedMachine::startProcess);
+        scheduler.runFor(20 * SECOND);
+
+        new SimulatedOperator(idleSimulation.cluster, idleSimulation.inspector).repeatFoundingOrder();
+        scheduler.runFor(20 * SECOND);
+
+        assertThat(idleSimulation.cluster.machines)
+                .allMatch(machine -> machine.getProcess()
+                        .getNode()
+                        .getTransport()
+                        .getClusterClock()
+                        .isSynchronized());
     }
 
     /** Returns a ready node. */
