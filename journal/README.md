@@ -101,6 +101,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [peak-on-real-machines](peak-on-real-machines.md): Runs at 150,000/s on separate machines.
 - [faults-on-real-machines](faults-on-real-machines.md): Power loss, one-way partitions and clock steps on separate machines.
 - [promise-check](promise-check.md): The guarantees against recorded histories.
+- [leads-storage-and-scale](leads-storage-and-scale.md): Verdicts on a review's leads about threads and very many shards.
 - [safety-review](safety-review.md): Defects found in the safety fixes of 0.2.0, and how their tests fail on 0.1.0.
 - [cost-of-correctness](cost-of-correctness.md): Latency and CPU time before and after the fixes of 0.3.0.
 
@@ -216,6 +217,8 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H45](bug-h45-large-outcome-copies.md): Copies of one large outcome exhausted the heap.
 - [H46](bug-h46-full-ledger-under-failovers.md): A full ledger did not drain under failovers.
 - [H47](bug-h47-late-lease-renewal.md): A backup renewed its lease only after DescribeSnapshot.
+- [H50](bug-h50-idle-nodes-lack-cluster-time.md): Idle gateways never became ready after `cluster found`.
+- [H51](bug-h51-replies-take-no-detour.md): Replies took no detour.
 
 ### Tests
 

@@ -13,16 +13,32 @@
 
 **Cost.** Writes get 503 as soon as two sites are full, or one is full and one is down. Before, they continued until the reserves were gone.
 
-**Open**, each with an expected-failure test:
-
-- A merge writes one file, so it needs space for all live rows of its partition. A fix needs merges by key range; there was no time to try it.
-- A single full follower keeps writing entries into its reserve. Letting it drop them was considered and rejected: it cannot know whether a
-  quorum needs it, and elections, unfinished commits and `AddNode` must still commit. The leader would have to withhold them.
-- A full cluster refuses `DeleteItem` like any write. No fix was tried.
-- Only the token's shard checks its quorum's space, so votes can fill two replicas of a participant (`check-storage/full_participants_stop_reads`). No fix was tried.
-
 **Regression**, found by a model tester who checked this fix (`small_snapshot_waits_with_free_space`). Below half of the reserve every snapshot
 waited, even one of a few kilobytes with 200 MiB free, so reads stopped once another site was down. Now a snapshot of up to 1/256 of the free space
 is installed; the share is small because many shards can each take one. `SnapshotChunkTest.installsASmallSnapshotBelowHalfOfTheReserve` was seen
-failing without the change. A larger snapshot still waits, even if it would replace more rows, and its shard serves neither reads nor writes while
-another site is down.
+failing without the change.
+
+## The remaining cases
+
+| case | fix | test, seen failing without it |
+| --- | --- | --- |
+| A full follower wrote entries down to 0 bytes | Its leader pauses it while the current voters with space are a quorum. Rejections carry the disk flags too | `FullFollowerTest.stopsWritingToAFullFollowerThatNoQuorumNeeds` |
+| Votes filled a participant (`check-storage/full_participants_stop_reads`) | It answers `SpaceRefusal`. The coordinator abandons the attempt, and refuses that shard's transactions for 2 s | `FullDiskTest.refusesTransactionWhileTwoReplicasOfAParticipantAreFull` |
+| A full cluster refused `DeleteItem` | Deletions may use half of the reserve | `FullDiskTest.deletesItemWhileEveryDiskIsFull` |
+| A merge needed space for all live rows | It ends at the free space, hides the merged keys in its inputs, and punches holes once no reader has the old version | `LowSpaceTest`, two tests; `PartialCompactionTest` |
+| Each snapshot had its own 1/256 of the free space, which was too little for one and unbounded for many | One floor for the node, at 12% of the reserve | `LowSpaceTest`, two tests |
+| Just above the reserve no merge fitted, and the backlog stopped checkpoints | A merge takes the files that fit, and may use the reserve at a backlog | `LowSpaceTest.completesCheckpointsWithFreeSpaceJustAboveTheReserve` |
+| Log segments were never deleted | Spares are, below half of the reserve | `LowSpaceTest.deletesSpareLogSegmentsWhileTheReserveIsHalfUsed` |
+| A start needed space, so `QuarantineCleaner` never ran on a full disk | `StartupReserve` | `StartupReserveTest` |
+
+Pausing alone would have kept a follower full, since it would never receive a table's deletion. So it gets the entries through the last deletion, or a
+snapshot once half of its reserve is used. A run on real nodes filled one follower, started it with no free byte, deleted the table, stopped the leaders'
+site, and damaged the follower's full disk. Its first run failed, because only a start wrote the startup reserve again; the second passed.
+
+The simulator's `Space.LOW` now reports seven eighths of the reserve as free instead of 0, because the share matters. `EXHAUSTED` still reports 0.
+
+**Cost.** A full follower falls behind at once, and not after 512 MiB, so a site's failure then waits for its catch-up. While a paused follower lacks deletions and
+half of its reserve, each shard tries a snapshot every 30 s. Each node has 8 MiB less space.
+
+**Open.** A snapshot needs space beside the rows that it replaces (`LowSpaceTest.replacesAShardThatIsLargerThanTheFreeSpace`, expected to fail). Erasing the
+replica first was rejected, since a full node must keep its data.

@@ -18,3 +18,6 @@ leader stopped all requests. The leader sent nothing but kept appending, so it d
 Now only a stalled log sync silences a node. After any other blocked operation it keeps replicating and campaigning, and transfers its leaders
 as a full node does. It keeps them if no other member can lead, for example because those are full or stalled too.
 `StorageStallTest.replacesALeaderThatKeepsAppendingWhileAnotherVoterIsDown` and `electsALeaderWhileEveryVoterIsStalled` were seen failing without the change.
+
+**Full members.** A blocked leader now also transfers to a member whose disk is full, which serves reads and deletions
+(`FullFollowerTest.transfersLeadershipFromABlockedDiskToAFullOne`). It keeps its leaders only while every other member is down, blocked, starved or behind.

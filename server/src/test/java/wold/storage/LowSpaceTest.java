@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.runtime.LoopStorage.Pressure;
 import wold.runtime.StorageException;
 import wold.storage.engine.SortedFile;
@@ -49,6 +50,22 @@ class LowSpaceTest {
             setFreeBytes(node, SETTINGS.reserveBytes() / 3);
             var transfer = new SnapshotTransfer(node, 0, 1);
             node.runSteps(2000);
+            assertThat(transfer.isInstalled).isTrue();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "H23: a snapshot needs space beside the rows that it replaces",
+            withExceptions = AssertionError.class)
+    void replacesAShardThatIsLargerThanTheFreeSpace() {
+        try (StorageTestNode node = startNode()) {
+            writeRows(node, 0);
+            writeRows(node, 1);
+            node.disk.capacityBytes = node.disk.getAllocatedBytes() + SHARD_BYTES / 2;
+            var transfer = new SnapshotTransfer(node, 0, 1);
+            node.runSteps(5000);
+
             assertThat(transfer.isInstalled).isTrue();
         }
     }
