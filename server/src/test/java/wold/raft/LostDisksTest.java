@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -242,6 +243,26 @@ class LostDisksTest {
         cluster.getNode(3).start();
         assertNoLeader(1, WaitReason.LOST_DISKS);
         restartWithOriginalDisks(6);
+        assertConvergesWith(COMMAND_COUNT);
+    }
+
+    @Test
+    void rebootedReplicaForgetsAnUncommittedConfigurationThatOnlyLostDisksHeld() {
+        TestNode leader = cluster.getNode(1);
+        BooleanSupplier isJoint =
+                () -> !leader.getStatus(0).configuration().exchangedVoters().isEmpty();
+        commitWithout();
+        cluster.isLost = envelope -> envelope.type() == RaftMessage.APPEND && isJoint.getAsBoolean();
+        cluster.desiredVoters = new int[] {1, 2, 6};
+        cluster.runUntil(5_000, isJoint);
+        restartWithEmptyDisks(2, 6);
+        restartWithDisk(3, cluster.getNode(3).disk);
+        assertNoLeader(3, WaitReason.LOST_DISKS);
+
+        restartWithEmptyDisks(1);
+        cluster.isLost = _ -> false;
+        cluster.runFor(2_000);
+        restartWithOriginalDisks(2);
         assertConvergesWith(COMMAND_COUNT);
     }
 

@@ -159,12 +159,16 @@ public final class Recovery {
 
     private void observeConfiguration(Configuration observed) {
         if (!hasAdoptedTerm && observed.isNewerThan(configuration)) {
-            configuration = observed;
-            repliesByNodeId.clear();
-            isAwaitingFounding = false;
-            isQuorumLost = false;
-            queryNanos = loop.nowNanos;
+            restartQueries(observed);
         }
+    }
+
+    private void restartQueries(Configuration newConfiguration) {
+        configuration = newConfiguration;
+        repliesByNodeId.clear();
+        isAwaitingFounding = false;
+        isQuorumLost = false;
+        queryNanos = loop.nowNanos;
     }
 
     /** Runs once every other member has replied. */
@@ -200,7 +204,18 @@ public final class Recovery {
         isQuorumLost = configuration.canCommitAlone(incompleteIds, loop.placement::getSite);
         if (!isQuorumLost) {
             adoptTerm();
+        } else if (isConfigurationLost()) {
+            // Its holder has lost its disk since it replied. The members' own configurations decide, as after a
+            // restart.
+            restartQueries(hardState.removalConfiguration());
         }
+    }
+
+    private boolean isConfigurationLost() {
+        return configuration.isNewerThan(group.getConfiguration())
+                && configuration.isNewerThan(group.storage.getHardState().removalConfiguration())
+                && repliesByNodeId.values().stream()
+                        .allMatch(reply -> configuration.isNewerThan(reply.configuration()));
     }
 
     /** Either the reply is old, or its sender has an old disk and learns that now. It is asked again in both cases. */
