@@ -3,6 +3,7 @@ package wold.simulation;
 import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -58,10 +59,8 @@ final class ExpiryWorkload implements HttpWorkload {
         expirySecondsByConfirmedName.forEach((name, expirySeconds) -> {
             if (!storedNames.contains(name)) {
                 scheduler.recordEvent("item.expired", name);
-                long siteCount = cluster.machines.stream()
-                        .filter(machine -> machine.maxWallMillis / 1000 > expirySeconds)
-                        .map(machine -> machine.site)
-                        .distinct()
+                long siteCount = Arrays.stream(cluster.maxWallMillisBySite)
+                        .filter(millis -> millis / 1000 > expirySeconds)
                         .count();
                 if (siteCount < 2) {
                     throw new SimulationFailure("item=%s was deleted, but siteCount=%d reached expirySeconds=%d"

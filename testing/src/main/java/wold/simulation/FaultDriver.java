@@ -231,17 +231,22 @@ final class FaultDriver {
         }
     }
 
-    /** A pause that makes the requests in the sockets stale, a slow resume, and a second pause before all are read. */
+    /** A pause or suspension that makes the requests in the sockets stale, a slow resume, and a second pause before all are read. */
     private void pauseRepeatedly(SimulatedMachine machine, long durationNanos) {
         SimulatedProcess process = machine.getProcess();
         if (process == null || process.getRemainingPauseNanos() > 0) {
             return;
         }
+        // The record of a signed request is kept for two token windows.
         long pauseNanos = durationNanos
                 + (cluster.settings.hasShortTokenWindow()
-                        ? cluster.settings.getTokenWindowNanos() * 3 / 2
+                        ? cluster.settings.getTokenWindowNanos() * 5 / 2
                         : cluster.settings.transaction().getMaxRequestAgeMillis() * MILLISECOND);
-        process.pauseFor(pauseNanos);
+        if (mayLoseMarker(machine) && scheduler.random.nextBoolean()) {
+            process.suspendFor(pauseNanos);
+        } else {
+            process.pauseFor(pauseNanos);
+        }
         machine.maxIterationNanos = scheduler.drawLogUniform(20 * MILLISECOND, 800 * MILLISECOND);
         scheduler.scheduleTask(pauseNanos + scheduler.random.nextLong(durationNanos), () -> {
             if (active) {

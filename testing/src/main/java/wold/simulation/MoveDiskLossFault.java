@@ -9,8 +9,8 @@ import wold.raft.ReplicaStatus;
 import wold.routing.Topology;
 
 /**
- * Isolates a site whose logs end in the joint configuration of a move within it. The other sites finish the move and
- * commit, restart on empty disks while the first site returns, and later get their disks back.
+ * Lets the leader's site and a new node finish a move and commit alone, so that all other logs end in the joint
+ * configuration. They restart on empty disks while the others return, and later get their disks back.
  */
 final class MoveDiskLossFault {
     private static final long MAX_MOVE_NANOS = 10 * SECOND;
@@ -21,13 +21,18 @@ final class MoveDiskLossFault {
     static void injectFault(SimulatedCluster cluster, ClusterInspector inspector) {
         Scheduler scheduler = cluster.scheduler;
         int site = scheduler.random.nextInt(Topology.SITE_COUNT);
+        SimulatedMachine newMachine = cluster.addMachine(site);
+        var quorum = new ArrayList<>(List.of(newMachine));
         var repairs = new ArrayList<Runnable>();
         cluster.faultPoints.armFault(
                 (machine, name, _) -> name.equals("raft.afterConfigurationAppend")
                         && machine.site != site
                         && isLeavingJointConfiguration(cluster, inspector, site),
-                _ -> repairs.add(cluster.isolateSite(site)));
-        cluster.addMachine(site).startProcess();
+                leader -> {
+                    quorum.addAll(cluster.listSite(leader.site));
+                    repairs.add(new NetworkFaults(cluster).cutOff(quorum));
+                });
+        newMachine.startProcess();
         long deadlineNanos = scheduler.getNanos() + MAX_MOVE_NANOS;
         while (repairs.isEmpty() && scheduler.getNanos() < deadlineNanos) {
             scheduler.runFor(10 * MILLISECOND);
@@ -38,7 +43,7 @@ final class MoveDiskLossFault {
         }
         scheduler.recordEvent("fault.DISK_LOSS_IN_MOVE", site);
         scheduler.runFor(scheduler.random.nextLong(2 * SECOND));
-        List<Runnable> mounts = cluster.listMachines(machine -> machine.site != site).stream()
+        List<Runnable> mounts = quorum.stream()
                 .map(machine -> machine.unmountDisk(scheduler.random.nextBoolean(), 100 * MILLISECOND))
                 .toList();
         repairs.forEach(Runnable::run);

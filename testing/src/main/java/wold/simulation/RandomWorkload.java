@@ -155,11 +155,24 @@ final class RandomWorkload {
         if (scheduler.drawChance(duplicateProbability)) {
             resolveWrite(sent, scheduler.drawLogUniform(MILLISECOND, 1000 * MILLISECOND));
         }
+        if (cluster.settings.hasShortTokenWindow() && !write.isPlain() && scheduler.drawChance(0.2)) {
+            describeBeforeExpiry(write.request().token());
+        }
         sendWrite(loop, write, result -> {
             if (!isResolved(result)) {
                 resolveWrite(sent, drawRetryDelay());
             }
             scheduleNextOperation();
+        });
+    }
+
+    private void describeBeforeExpiry(String token) {
+        long delayNanos =
+                cluster.settings.getTokenWindowNanos() - scheduler.drawLogUniform(10 * MILLISECOND, 500 * MILLISECOND);
+        cluster.connectClient(delayNanos, ANY_MACHINE, loop -> {
+            if (active) {
+                client.sendLookup(loop, token, false, _ -> {});
+            }
         });
     }
 

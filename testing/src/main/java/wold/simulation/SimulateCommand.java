@@ -67,6 +67,7 @@ public final class SimulateCommand implements Callable<Integer> {
                     "--seeds, --threads and --max-failures must be positive, and --trace needs --seeds 1");
         }
         System.setProperty("org.slf4j.simpleLogger.log.wold", tracing ? "debug" : "off");
+        System.setProperty("org.slf4j.simpleLogger.log.Audit", "off");
         System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
         long startNanos = System.nanoTime();
         try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {

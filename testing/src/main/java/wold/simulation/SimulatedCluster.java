@@ -53,6 +53,9 @@ final class SimulatedCluster {
     /** The {@code cluster_id} of the configuration. */
     String clusterId = "simulation";
 
+    /** The latest time that a process has read from its wall clock. */
+    final long[] maxWallMillisBySite = new long[Topology.SITE_COUNT];
+
     private final List<Member> founders;
 
     SimulatedCluster(Scheduler scheduler, SimulationSettings settings) {

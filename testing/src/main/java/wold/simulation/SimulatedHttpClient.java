@@ -19,6 +19,7 @@ import wold.gateway.signature.SignatureHeaders;
 final class SimulatedHttpClient {
     private static final String HOST = "simulation";
     private static final long MAX_RETRANSMISSION_DELAY_NANOS = SECOND;
+    private static final double CONNECTION_REUSE_PROBABILITY = 0.7;
 
     /** One call of an SDK. Its JSON {@code body} has single quotes in place of double quotes. */
     record Call(String operation, String body, String invocationId) {}
@@ -114,9 +115,16 @@ final class SimulatedHttpClient {
         Optional<SimulatedSocket> idleSocket = gateway.findIdleSocket();
         long suspensionNanos = loop.process.getRemainingSuspensionNanos();
         if (suspensionNanos == 0) {
-            idleSocket.orElseGet(gateway::openSocket).sendRequest(request, 0, recordReply);
+            idleSocket
+                    .filter(_ -> scheduler.drawChance(CONNECTION_REUSE_PROBABILITY))
+                    .orElseGet(gateway::openSocket)
+                    .sendRequest(request, 0, recordReply);
         } else if (idleSocket.isPresent()) {
-            long delayNanos = suspensionNanos + scheduler.random.nextLong(MAX_RETRANSMISSION_DELAY_NANOS);
+            // DeleteTable has no token, so a copy that the network delays equals a new request.
+            long delayNanos = suspensionNanos
+                    + (call.operation().equals("DeleteTable")
+                            ? 0
+                            : scheduler.random.nextLong(MAX_RETRANSMISSION_DELAY_NANOS));
             idleSocket.get().sendRequest(request, delayNanos, recordReply);
         } else {
             scheduler.scheduleTask(0, () -> recordReply.accept(Reply.NONE));

@@ -28,9 +28,6 @@ final class SimulatedMachine {
     long maxDiskLatencyNanos = NORMAL_DISK_NANOS;
     long wallOffsetMillis;
 
-    /** The latest time that a process has read from the wall clock. */
-    long maxWallMillis;
-
     /** While true, a process may refuse to start. */
     boolean hasForeignDisk;
 

@@ -259,7 +259,8 @@ final class SimulatedProcess {
                 long wallMillis = WALL_EPOCH_MILLIS
                         + machine.wallOffsetMillis
                         + (long) (getUnsuspendedNanos() * rate) / MILLISECOND;
-                machine.maxWallMillis = Math.max(machine.maxWallMillis, wallMillis);
+                cluster.maxWallMillisBySite[machine.site] =
+                        Math.max(cluster.maxWallMillisBySite[machine.site], wallMillis);
                 return wallMillis;
             }
         };
