@@ -487,6 +487,7 @@ public final class RaftGroup implements Replica {
         if (recovery != null) {
             recovery.tick();
         }
+        follower.tick();
         if (leader != null) {
             leader.transfer.tick();
         } else if (leaderId == NO_NODE) {

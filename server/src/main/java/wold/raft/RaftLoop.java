@@ -66,8 +66,8 @@ public final class RaftLoop {
     /** Advances at ticks only, and omits pauses of the loop, so that a pause alone causes no timeout. */
     public long nowNanos;
 
-    /** When a leader last appended an urgent entry, or confirmed its term for a read. */
-    public long lastRequestNanos;
+    /** When a leader last appended an urgent entry. */
+    public long lastWriteNanos;
 
     RaftHost.LeaderListener leaderListener = (_, _) -> {};
     public ByteWriter entryWriter = new ByteWriter(INITIAL_ENTRY_BYTES);

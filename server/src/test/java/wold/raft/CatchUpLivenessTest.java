@@ -3,6 +3,7 @@ package wold.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,30 @@ class CatchUpLivenessTest {
     }
 
     @Test
+    void resendsDroppedEntriesAsSoonAsTheFollowerHasMemory() {
+        TestCluster cluster = TestCluster.startCluster(3, 3, 1, RaftSettings.DEFAULT);
+        cluster.roundTripMillis = 10;
+        cluster.getNode(3).storage.canAcceptEntries = false;
+        cluster.appendCommands(1);
+        cluster.runFor(20);
+        cluster.getNode(3).storage.canAcceptEntries = true;
+        cluster.runFor(30);
+        assertThat(cluster.getNode(3).getStatus(0).lastIndex())
+                .isEqualTo(cluster.getNode(1).getStatus(0).lastIndex());
+    }
+
+    @Test
+    void pacesRetransmissionsToAFollowerThatDropsEveryEntry() {
+        TestCluster cluster = TestCluster.startCluster(3, 3, 1, TestCluster.SMALL_SETTINGS.withMaxLogBytes(1 << 20));
+        cluster.roundTripMillis = 2;
+        cluster.getNode(3).storage.canAcceptEntries = false;
+        cluster.runUnderLoad(4_000);
+        long pacedCount = countAppends(cluster, 4_000);
+        cluster.runFor(10_000);
+        assertThat(countAppends(cluster, 4_000)).isCloseTo(pacedCount, withinPercentage(10));
+    }
+
+    @Test
     void erasesAReplicaThatADelayedAppendCreatesAfterItsRemoval() {
         TestCluster cluster = TestCluster.startCluster(3, 6, 1, RaftSettings.DEFAULT);
         var appends = new ArrayList<TestCluster.Envelope>();
@@ -144,6 +169,12 @@ class CatchUpLivenessTest {
         TestCluster cluster = TestCluster.startCluster(3, 3, 1, settings);
         cluster.roundTripMillis = 10;
         return cluster;
+    }
+
+    private static long countAppends(TestCluster cluster, long durationMillis) {
+        cluster.messageCountByType.clear();
+        cluster.runFor(durationMillis);
+        return cluster.messageCountByType.get(RaftMessage.APPEND);
     }
 
     private static void appendEveryMillisecond(TestCluster cluster, int durationMillis) {

@@ -14,6 +14,8 @@ import wold.runtime.LoopStorage;
 
 /** Accepts the leader's entries and snapshots, acknowledges them once they are durable, and infers commits. */
 public final class Follower {
+    private record DroppedAppend(int epoch, long previousTerm, long previousIndex) {}
+
     private final RaftLoop loop;
     private final RaftGroup group;
     private final RaftLog log;
@@ -37,6 +39,7 @@ public final class Follower {
     private long messageClockNanos;
 
     private long membershipQueryNanos;
+    private @Nullable DroppedAppend droppedAppend;
     private @Nullable SnapshotReceiver snapshotReceiver;
 
     public Follower(RaftGroup group) {
@@ -67,6 +70,7 @@ public final class Follower {
     }
 
     public void resetTermState() {
+        droppedAppend = null;
         sourceId = NO_NODE;
         matchIndex = 0;
         matchLeaderBatch = 0;
@@ -100,8 +104,9 @@ public final class Follower {
             return;
         }
         if (body.hasRemaining() && !hasMemoryForEntries()) {
-            // The other members commit without this disk, so nothing else bounds its queue. The leader sends the
-            // entries again.
+            // The other members commit without this disk, so nothing else bounds its queue.
+            droppedAppend = new DroppedAppend(epoch, previousTerm, previousIndex);
+            group.requestTicks();
             return;
         }
         if (previousIndex < commitIndex
@@ -145,6 +150,16 @@ public final class Follower {
         return index < log.getBaseIndex()
                 ? term > log.getTerm(log.getBaseIndex())
                 : index <= group.getCommitIndex() && term != log.getTerm(index);
+    }
+
+    /** Asks for dropped entries once there is memory. They hold the leader's window, which all shards share. */
+    public void tick() {
+        if (droppedAppend != null && hasMemoryForEntries()) {
+            rejectAppend(droppedAppend.epoch(), droppedAppend.previousTerm(), droppedAppend.previousIndex());
+            droppedAppend = null;
+        } else if (droppedAppend != null) {
+            group.requestTicks();
+        }
     }
 
     private boolean hasMemoryForEntries() {

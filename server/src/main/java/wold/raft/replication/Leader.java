@@ -220,7 +220,7 @@ public final class Leader {
     public long endEntry(int kind, boolean isUrgent) {
         long index = log.appendEntry(group.getTerm(), kind, loop.entryWriter);
         if (isUrgent) {
-            loop.lastRequestNanos = loop.nowNanos;
+            loop.lastWriteNanos = loop.nowNanos;
             expediteEntries();
         } else if (index == writtenIndex + 1) {
             lazyDeadlineNanos = loop.nowNanos + loop.settings.lazyDelayNanos();
@@ -275,7 +275,6 @@ public final class Leader {
     }
 
     public long requestConfirmation() {
-        loop.lastRequestNanos = loop.nowNanos;
         isConfirmationRequested = true;
         markDirty();
         return sentRound + 1;

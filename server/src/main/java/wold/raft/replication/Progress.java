@@ -65,6 +65,9 @@ public final class Progress {
 
     private long retransmissionDeadlineNanos;
 
+    /** The {@code matchIndex} at the last rejection, or -1. */
+    private long stalledIndex = -1;
+
     /** Whether the member counts as caught up until {@code retransmissionDeadlineNanos}. */
     private boolean isKeepingUp;
 
@@ -122,13 +125,16 @@ public final class Progress {
                         >= Math.max(leader.firstIndex, group.getConfiguration().index());
     }
 
-    /** Pacing protects requests. It does not apply if they wait for this catch-up, or if the loop has long had none. */
+    /**
+     * Pacing protects writes. It does not apply if they wait for this catch-up, or if the loop has long had none, unless the
+     * member drops what it is sent.
+     */
     boolean isPaced() {
-        return !(isVoter() && leader.lacksCaughtUpQuorum())
-                && loop.nowNanos - loop.lastRequestNanos < MAX_IDLE_PACING_NANOS;
+        return matchIndex == stalledIndex
+                || (!(isVoter() && leader.lacksCaughtUpQuorum())
+                        && loop.nowNanos - loop.lastWriteNanos < MAX_IDLE_PACING_NANOS);
     }
 
-    /** A full disk still serves reads, which a blocked one does not. */
     public boolean canLead() {
         int ignoredFlags = RaftMessage.LAGGING_FLAG
                 | RaftMessage.WARMING_UP_FLAG
@@ -281,6 +287,7 @@ public final class Progress {
             snapshotSender = new SnapshotSender(group, this);
             loop.snapshots.senders.add(snapshotSender);
             retainedIndex = snapshotSender.lastIndex;
+            stalledIndex = -1;
         }
     }
 
@@ -333,6 +340,7 @@ public final class Progress {
     /** An append that was lost or overtaken delays a member by a round trip, which does not make it fall behind. */
     private void recordRetransmission() {
         loop.retransmissionCount++;
+        stalledIndex = matchIndex;
         if (matchIndex >= retransmissionEndIndex) {
             isKeepingUp = isCaughtUp() || loop.nowNanos < retransmissionDeadlineNanos;
             retransmissionEndIndex = leader.getWrittenIndex();
