@@ -41,14 +41,31 @@ class ProtocolModelsTest {
     @Test
     void findsNoViolationOfReplicaRecovery() {
         var rules = EnumSet.allOf(ReplicaModel.Rule.class);
-        assertThat(ReplicaModel.searchRandomly("all rules", rules, 20_000)).isTrue();
+        assertThat(ReplicaModel.searchEveryOperation("all rules", rules, 20_000))
+                .isTrue();
         assertThat(ReplicaModel.runScenarios("all rules", rules)).isTrue();
     }
 
     @ParameterizedTest
     @EnumSource(names = {"MARKER_CHECK", "INCOMPLETE_QUORUM_WAITS"})
     void findsAViolationWithoutARecoveryRule(ReplicaModel.Rule rule) {
-        assertThat(ReplicaModel.searchRandomly("without " + rule, EnumSet.complementOf(EnumSet.of(rule)), 500))
+        assertThat(ReplicaModel.searchRandomly(
+                        "without " + rule, ReplicaModel.Operation.NONE, EnumSet.complementOf(EnumSet.of(rule)), 500))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"RESET_NEEDS_A_LOST_QUORUM", "RESET_FROM_THE_NEWEST_LOG"})
+    void findsAViolationWithoutAResetRule(ReplicaModel.Rule rule) {
+        assertThat(ReplicaModel.searchRandomly(
+                        "without " + rule, ReplicaModel.Operation.RESETS, EnumSet.complementOf(EnumSet.of(rule)), 500))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"HALF_OF_THE_WEIGHT_IS_LOST", "FOUNDING_NEEDS_AN_ORDER", "RESET_IN_AN_UNUSED_GENERATION"})
+    void failsAScenarioWithoutARecoveryRule(ReplicaModel.Rule rule) {
+        assertThat(ReplicaModel.runScenarios("without " + rule, EnumSet.complementOf(EnumSet.of(rule))))
                 .isFalse();
     }
 }
