@@ -4,7 +4,8 @@
 - **Cause.** Every later attempt was abandoned after 2.8 s, and copies of its `Prepare` filled the link.
 - **Fix.** The timeout doubles with each attempt that it ends, up to 90 s. A large `Prepare` or `Submit` is repeated to the same leader only after 2 s per MB.
 - **Rejected.** No timeout at all: attempts that wait for each other's memory need one.
-- **Test.** `ProgressTest.commitsWhenEachVoteArrivesAfterTheSecondAttemptsTimeout` fails on the old code. The script commits after 23 MB on the link. Only the script covers the resend interval.
+- **Test.** `ProgressTest.commitsWhenEachVoteArrivesAfterTheSecondAttemptsTimeout` fails on the old code. The script commits after 23 MB on the link.
+  `LargeItemTest.sendsNoCopyOfALargePrepareThatMayStillBeInTransit` fails without the longer resend interval.
 - **Cost.** While a participant does not answer, a token that its client keeps resending holds its other items for longer. A dropped large message is repeated later.
   A new coordinator starts again at 2.8 s.
 

@@ -27,5 +27,9 @@ lags as much as the node's. A restore's wait stays at 11 minutes; covering delay
 **Tests.** `ArrivalStampTest`, `DelayEstimatorTest`, `TokenLedgerTest` and `DelayedResendTest`, whose cases with a delay in the network fail without the rule.
 `appliesOnceIfAProxyDelaysTheResendOfAnotherHost` is expected to fail.
 
+`SuspensionTest.refusesHttpRequestThatWasSentBeforeTheResume` now suspends for 22 minutes instead of 12, after which the record would answer the request.
+
+**Scripts.** `clients/delayed_resend_applies_twice` and `core/delayed_resend_applies_twice` pass.
+
 **Cost.** A token takes 64 bytes for 1,270 s, instead of 56 bytes for 615 s in 0.2.0: 2.4 times the memory. Returned items occupy their disk budget twice as
 long, and a full ledger throttles twice as long.

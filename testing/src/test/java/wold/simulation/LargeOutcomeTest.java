@@ -2,6 +2,7 @@ package wold.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -53,6 +54,28 @@ class LargeOutcomeTest {
         simulation.scheduler.runFor(11 * 60 * Scheduler.SECOND);
         var written = (Result.Written) sendWrite(createIncrement(ReturnValues.ALL_OLD), false);
         assertThat(Items.getLong(written.oldItem(), "n")).isEqualTo(27);
+    }
+
+    @Test
+    void keepsOverlappingRenewalsWithinTheBudgetOfLargeOutcomes() {
+        sendWrite(
+                WriteAction.createPut(Items.encode(Map.of("pk", "large", "sk", "0", "t", "x".repeat(20_000)))), false);
+        sendWrite(
+                WriteAction.createConditionCheck(KEY)
+                        .setCondition("attribute_not_exists(t)")
+                        .setReturnOldOnConditionFailure(true),
+                true);
+        Digest token = RecordingClient.computeDigest("request-" + requestCount);
+        List<Class<?>> resultTypes = new ArrayList<>();
+        for (int index = 0; index < 100; index++) {
+            simulation.cluster.connectClient(
+                    index * 10L * Scheduler.MILLISECOND,
+                    Scenario.selectSite(Scenario.SITE_A),
+                    loop -> loop.getDatabase().cancelTransaction(token, result -> resultTypes.add(result.getClass())));
+        }
+        simulation.scheduler.runFor(5 * Scheduler.SECOND);
+        // The budget holds 30 outcomes, and does not count those of the last 200 ms, which may be unapplied.
+        assertThat(resultTypes).filteredOn(Result.Cancelled.class::equals).hasSizeBetween(29, 50);
     }
 
     @Test

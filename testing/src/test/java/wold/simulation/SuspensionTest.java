@@ -22,6 +22,9 @@ import wold.transaction.protocol.Result;
 class SuspensionTest {
     private static final long SUSPENSION_NANOS = 12 * 60 * SECOND;
 
+    /** Outlasts the record of a signed request, which would otherwise answer it. */
+    private static final long LONG_SUSPENSION_NANOS = 22 * 60 * SECOND;
+
     private final Scenario scenario = new Scenario();
     private final Scheduler scheduler = scenario.scheduler;
     private final String key = scenario.createKey(COORDINATOR_SHARD);
@@ -85,7 +88,7 @@ class SuspensionTest {
 
     /** The gateway stamps the request itself. It is in the socket before the suspension, or TCP retransmits it afterwards. */
     @ParameterizedTest
-    @ValueSource(longs = {0, SUSPENSION_NANOS + SECOND})
+    @ValueSource(longs = {0, LONG_SUSPENSION_NANOS + SECOND})
     void refusesHttpRequestThatWasSentBeforeTheResume(long arrivalDelayNanos) {
         var client = new SimulatedHttpClient(scenario.cluster);
         scenario.cluster.awaitTable(ItemModel.createDefinition("counters"));
@@ -99,10 +102,12 @@ class SuspensionTest {
                         + SimulatedHttpClient.formatKey("item")
                         + "},'UpdateExpression':'ADD n :one','ExpressionAttributeValues':{':one':{'N':'1'}}}}]}");
         var replies = new ArrayList<SimulatedHttpClient.Reply>();
-        suspendSite(SITE_C);
+        scenario.cluster
+                .listSite(SITE_C)
+                .forEach(machine -> machine.getProcess().suspendFor(LONG_SUSPENSION_NANOS));
         socket.sendRequest(client.encodeRequest(loop, call, 1), arrivalDelayNanos, replies::add);
         client.awaitSuccess(call.operation(), call.body());
-        scheduler.runFor(SUSPENSION_NANOS + 10 * SECOND);
+        scheduler.runFor(LONG_SUSPENSION_NANOS + 10 * SECOND);
 
         assertThat(replies).singleElement().matches(reply -> reply.status() == 503 || reply.status() == 0);
         assertThat(client.scanTable("counters").get("item").at("/n/N").asString())
