@@ -159,9 +159,9 @@ class SlowNodeTest {
     @Test
     void siteOrderStaysAfterTheFailoverOfAStarvedNode() {
         scheduler.runFor(10 * SECOND);
-        firstLeader.maxIterationNanos = 300 * MILLISECOND;
+        firstLeader.maxIterationNanos = 600 * MILLISECOND;
         secondLeader.maxIterationNanos = 100 * MILLISECOND;
-        firstLeader.getProcess().pauseFor(600 * MILLISECOND);
+        firstLeader.getProcess().pauseFor(1_500 * MILLISECOND);
         scheduler.runFor(20 * SECOND);
 
         assertThat(hasFirstLeaderShedAll()).isTrue();

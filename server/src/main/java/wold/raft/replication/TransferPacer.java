@@ -31,9 +31,13 @@ public final class TransferPacer {
                 ? HEARTBEATS_PER_LAGGING_HANDOVER
                 : isUrgent ? HEARTBEATS_PER_URGENT_HANDOVER : HEARTBEATS_PER_HANDOVER;
         long handoverNanos = (long) (heartbeatCount * loop.settings.heartbeatNanos());
-        // The credit of one retry interval allows several transfers in one tick.
-        nextTransferNanos = Math.max(nextTransferNanos, loop.nowNanos - loop.settings.retryNanos())
-                + handoverNanos / loop.groupCount;
+        // The credit allows several transfers in one tick. An urgent handover also makes up for the long ticks of a
+        // starved loop.
+        boolean isContinued = isUrgent && loop.nowNanos - nextTransferNanos < loop.settings.heartbeatNanos();
+        long startNanos = isContinued
+                ? nextTransferNanos
+                : Math.max(nextTransferNanos, loop.nowNanos - loop.settings.retryNanos());
+        nextTransferNanos = startNanos + handoverNanos / loop.groupCount;
         return true;
     }
 }
