@@ -1,6 +1,6 @@
 # H10: one starved node collapses goodput
 
-**Found by** benchmarks on real machines ([stable-leadership.md](stable-leadership.md)). **Open.** No further fix was attempted.
+**Found by** benchmarks on real machines ([stable-leadership.md](stable-leadership.md)). **Partly fixed.**
 
 **Reproduced** in the simulator, with two nodes per site at 8% of full load. The starved node is also the gateway of a sixth of the clients.
 The cells are the shares within 1 s, by second, from 5 s after the fault.
@@ -15,5 +15,8 @@ The cells are the shares within 1 s, by second, from 5 s after the fault.
 **Cause.** With a site lost, the starved node is in every quorum of its shards, so moving leaders cannot help; its replicas would have to move. A starved
 leader does shed its shards, but takes 7 to 8 s where the target is 5 s. Why it takes that long was not traced.
 
-**Tests.** `RecoveryUnderLoadTest.holdsGoodputWithAStarvedFollowerAndALostSite` and `holdsGoodputWithAStarvedLeader` are expected to fail.
-Their control starves a follower while all sites are up, and passes.
+**Tests.** `RecoveryUnderLoadTest.holdsGoodputWithAStarvedFollowerAndALostSite` is expected to fail.
+Its control starves a follower while all sites are up, and passes.
+
+**The starved leader was fixed later.** It shed in two steps, and the pacer allowed only 25 ms worth of transfers in each of its long ticks, so they took 4 s instead of 0.5 s.
+It now sheds all leaders at once, and an urgent handover keeps its credit. `holdsGoodputWithAStarvedLeader` passes on 80 of 80 seeds.

@@ -6,10 +6,27 @@
 it did not read it. With `ReturnConsumedCapacity` its program now does, by a flag outside its digest.
 `ConsumedCapacityTest.countsItemThatUnconditionalWriteReplaces` failed without that. The cost is one read, from the disk if the item is not cached.
 
-**Open.** Each has a test that is expected to fail. The designs were considered, and none was built.
+## Units of a transaction
 
-| symptom | cause | what a fix needs |
-| --- | --- | --- |
-| A transaction counts 2 units for an update, delete or check, and only the new item of a put | Votes carry no sizes | Sizes in each yes vote, its reports and the ledger entry of a commit, which now takes no bytes. A read by the gateway would race with writers, and differ in a replay |
-| `ItemCount` and `TableSizeBytes` are far off for a few large partitions | They extrapolate the first 1,000 rows | Counters, for which every write must read its old item; or a background scan of every table |
-| Expiry lags by up to 14 hours | A pass reads 5,000 unexpired items per second and loop | An index by expiry time |
+- **Cause.** Votes carried no sizes, so an update, delete or check counted 2 units.
+- **Fix.** With the parameter, each participant stores the units in its vote, and the commit's ledger entry has them. A recovery and a replay therefore report the same.
+- **Rejected.** A read by the gateway races with writers. Reading the old items in the evaluation would count those of blind writes against the 4 MB limit, so the parameter would cancel transactions.
+- **Tests.** `ConsumedCapacityTest.countsStoredItemOfTransaction` was an expected failure. `TableStatisticsTest` covers the protocol.
+- **Cost.** One byte in each vote report. With the parameter, a read for each blind write, and up to two ledger bytes per action if an item exceeds 1 KB.
+
+## `ItemCount` and `TableSizeBytes`
+
+- **Cause.** They extrapolated the first 1,000 rows by partition hash. No sample by hash finds one large partition among many small ones.
+- **Fix.** Each shard samples its files by offset and its write buffers by index, and counts a row only if no newer version exists. Shards with many rows get a second, larger sample.
+- **Rejected.** Counters make every write read its old item, and a background scan reads everything.
+- **Tests.** `AdminApiTest.estimatesSizeOfTableWithOneLargePartition` was an expected failure. `SizeEstimateTest` and `TableStatisticsTest` cover the store and the protocol. On real processes with
+  96 shards and 50,000 items, 40,000 of them in one partition, after 30,000 overwrites and 10,000 deletes, six estimates were within 1.4%, and took 0.4 to 0.5 s.
+- **Cost.** For a large table, one request and a few disk reads per shard, at most every 10 s for each gateway loop. The sizes are absent while any shard is unavailable.
+
+## Expiry
+
+- **Cause.** A pass read 5,000 unexpired items per second and loop, whatever it found.
+- **Partial fix.** While it finds expired items and the loop is under 50% busy, it may read ten times as many, in larger pages.
+  `ItemExpiryTest.deletesExpiredItemsOfALargeTableWithinTwoPassIntervals` was an expected failure. The rate on real processes was not measured.
+- **Open.** A busy loop, or a table with very few expired items, keeps the old lag: `deletesExpiredItemsOfALargeTableOnABusyLoop` is expected to fail. A faster scan would take
+  the capacity of transactions. An index by expiry time would end the lag, at a second row for each write and a backfill. It was not built.
