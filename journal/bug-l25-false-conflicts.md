@@ -58,4 +58,4 @@ has replied to the client, and its `Commit` is lost. In the other, another vote 
 participants, which may be unreachable too. A conflict is false in the first, and a wait is forbidden in the second. The brief lets such marks block writers until the recovery, so they conflict.
 `FalseConflictTest.appliesWriteAfterTheCoordinatorFailedWithAnUndeliveredCommit` is expected to fail.
 
-By the code, a delayed copy of a finished attempt's `Prepare` also marks its items again, and rejects writers until that vote is durable. No test shows that.
+A delayed copy of a finished attempt's `Prepare` marks its items again. The decided watermark shows that, so such a mark is queried too (`appliesWriteAfterADelayedCopyOfThePreviousPrepare`).

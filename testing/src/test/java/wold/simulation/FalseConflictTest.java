@@ -92,6 +92,20 @@ class FalseConflictTest {
     }
 
     @Test
+    void appliesWriteAfterADelayedCopyOfThePreviousPrepare() {
+        scenario.scheduler.scheduleTask(100 * MILLISECOND, scenario.delayPreparesAndAnswers(1_400 * MILLISECOND));
+        Write first = scenario.createTransaction(key);
+        Write second = scenario.createPlainWrite(key);
+        scenario.commitWrite(SITE_A, first);
+        scenario.cluster.faultPoints.armFault(
+                (_, name, _) -> name.equals("participant.afterVoteAppended"),
+                _ -> scenario.startWrite(SITE_A, second, _ -> {}));
+        scenario.scheduler.runFor(2 * SECOND);
+
+        scenario.assertApplied(key, first, second);
+    }
+
+    @Test
     @ExpectedToFail("L25: only the failed coordinator knows whether it has reported the transaction")
     void appliesWriteAfterTheCoordinatorFailedWithAnUndeliveredCommit() {
         scenario.scheduler.scheduleTask(100 * MILLISECOND, scenario.dropMessages(Scenario.RESOLVE));

@@ -169,7 +169,9 @@ final class OutcomeQueries {
 
     /** An outcome needs the durable report of the vote at the coordinator, or a notice with its tentative one at the gateway. */
     private boolean mayBeReportedBy(Vote vote, long sendNanos) {
+        // A new vote for a decided attempt answers a delayed copy of its Prepare.
         return vote.term < vote.leader.term
+                || vote.isAttemptDecided(services.watermarks)
                 || sendNanos - services.router.getSiteDelayNanos(vote.coordinatorId) >= vote.durableReportNanos
                 || (vote.noticeNodeId != PeerStatus.NO_NODE
                         && vote.reportedTentative

@@ -2,8 +2,10 @@ package wold.transaction.participant;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wold.runtime.Generations;
 import wold.runtime.PeerStatus;
 import wold.transaction.contention.ContentionTracker;
+import wold.transaction.loop.Watermarks;
 import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.PayloadSizes;
@@ -91,6 +93,10 @@ public final class Vote extends Mark {
         return attemptShard == prepare.attempt().shard()
                 && (term < leader.term || writerId == prepare.writerId())
                 && (attemptTerm < prepare.attempt().term() || (abandoned != null && attemptIndex < abandoned.index()));
+    }
+
+    boolean isAttemptDecided(Watermarks watermarks) {
+        return Generations.qualifyIndex(attemptTerm, attemptIndex) <= watermarks.getDecidedIndex(attemptShard);
     }
 
     public Position getAttempt() {

@@ -1,7 +1,6 @@
 package wold.transaction.participant;
 
 import org.agrona.collections.LongArrayList;
-import wold.runtime.Generations;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Message;
@@ -60,9 +59,7 @@ public final class VoteSweeper {
         if (vote.dropped) {
             return isApplied;
         }
-        if (isApplied
-                && Generations.qualifyIndex(vote.attemptTerm, vote.attemptIndex)
-                        <= services.watermarks.getDecidedIndex(vote.attemptShard)) {
+        if (isApplied && vote.isAttemptDecided(services.watermarks)) {
             VoteTable.dropVote(vote);
             droppedIndexes.addLong(vote.index);
             return true;
