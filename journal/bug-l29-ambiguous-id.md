@@ -18,3 +18,6 @@ Without either, it leaves a permanent item in every idempotency table.
 
 The model tester of this fix found that `./wold java` under `LC_ALL=C` replaced the non-ASCII bytes of an order id, so that the Java example
 used another key than `cancel`. The launcher now sets a UTF-8 locale there too (`LauncherTest`), and the example refuses a replaced character.
+
+The model tester of the clients later noticed that an id such as `-hX3k` was read as `-h`, so `cancel` printed its help and exited with 0.
+Short options are no longer clustered (`TransactionCommandClusterTest.failsForIdThatStartsLikeTheHelpOption`).

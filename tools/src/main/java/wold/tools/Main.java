@@ -58,6 +58,7 @@ public final class Main {
         CommandLine commandLine = new CommandLine(new Main())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                .setPosixClusteredShortOptionsAllowed(false)
                 .setExecutionExceptionHandler(Main::reportFailure);
         addHelpOption(commandLine);
         commandLine

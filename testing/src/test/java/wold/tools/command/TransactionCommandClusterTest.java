@@ -92,6 +92,11 @@ class TransactionCommandClusterTest {
     }
 
     @Test
+    void failsForIdThatStartsLikeTheHelpOption() {
+        assertThat(runCommand(2, "cancel", "--token", "-hX3k")).contains("ID");
+    }
+
+    @Test
     void cancelsOnlyTheSelectedRefundOfPaidKey() {
         List<TransactWriteItem> items = createCheck("paid", true);
         assertThat(writeTransaction("payments", "paid", items)).isEqualTo(COMMITTED);
