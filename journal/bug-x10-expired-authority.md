@@ -11,3 +11,6 @@
 **Test.** `TlsCheckTest.refusesExpiredAuthority`.
 
 **Cost.** Such a node no longer starts.
+
+`certificate renew` also refused authority files with a byte order mark, as the same tester noticed later. The tools now remove it from every
+text file (`TlsCheckTest.issuesCertificateFromAuthorityWithByteOrderMarkAndCrlf`).

@@ -38,8 +38,7 @@ final class HostsFile {
     }
 
     static List<Host> readHosts(Path file) {
-        List<String> lines =
-                PrivateFiles.readText(file).replaceFirst("^\uFEFF", "").lines().toList();
+        List<String> lines = PrivateFiles.readText(file).lines().toList();
         List<Host> hosts = new ArrayList<>();
         Set<String> names = new HashSet<>();
         for (int i = 0; i < lines.size(); i++) {

@@ -38,7 +38,7 @@ final class PrivateFiles {
 
     static String readText(Path file) {
         try {
-            return Files.readString(file);
+            return Files.readString(file).replaceFirst("^\uFEFF", "");
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot read " + file, exception);
         }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
@@ -111,6 +112,16 @@ class TlsCheckTest {
         String combined = Files.readString(nodeDirectory.resolve("private-key.pem"))
                 + Files.readString(nodeDirectory.resolve("certificate.pem"));
         Files.writeString(nodeDirectory.resolve("certificate.pem"), "\uFEFF" + combined.replace("\n", "\r\n"));
+        assertThat(checkConfig()).isEmpty();
+    }
+
+    @Test
+    void issuesCertificateFromAuthorityWithByteOrderMarkAndCrlf() throws IOException {
+        for (String name : List.of("ca.pem", "ca-key.pem")) {
+            Path file = directory.resolve(name);
+            Files.writeString(file, "\uFEFF" + Files.readString(file).replace("\n", "\r\n"));
+        }
+        CertificateAuthority.issueNodeCertificate(directory, "127.0.0.1", Duration.ofHours(1), nodeDirectory);
         assertThat(checkConfig()).isEmpty();
     }
 
