@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ import wold.runtime.StorageException;
 import wold.runtime.Versions;
 import wold.storage.engine.RowCursor;
 import wold.storage.environment.StorageSettings;
+import wold.storage.file.MappedMarker;
 import wold.storage.format.EngineLayout;
 import wold.storage.format.Envelope;
 
@@ -122,6 +124,26 @@ class DiskFaultTest {
         flipBit("damaged-frame", 0);
         Files.delete(root.resolve("marker"));
         assertTrustedStart(DiskTrust.ROLLED_BACK);
+    }
+
+    @Test
+    void markerOfAnUpgradeContradictsNoDirectoryOfTheEarlierFormat() throws IOException {
+        runNode(node -> node.commitRecords("first"));
+        Path ownerFile = root.resolve("data/state/owner");
+        byte[] owner = Files.readAllBytes(ownerFile);
+        Files.write(
+                ownerFile,
+                Envelope.appendChecksum(Envelope.begin(2).writeRaw(owner, 1, owner.length - 1 - Integer.BYTES)));
+        saveCopy("data");
+        runNode(node -> node.commitRecords("after the upgrade"));
+        restoreCopy("data");
+
+        try (Arena arena = Arena.ofConfined()) {
+            assertThat(MappedMarker.open(root.resolve("marker"), arena).getDiskIdentity())
+                    .as("the identity that an earlier release reads")
+                    .isNotEqualTo(diskIdentity);
+        }
+        runNode(node -> assertThat(node.storage.getDiskTrust()).isEqualTo(DiskTrust.BY_IDENTITY));
     }
 
     @Test

@@ -3,9 +3,11 @@ package wold.node.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wold.runtime.CommitWitness;
@@ -26,6 +28,25 @@ class WitnessFileTest {
         Files.delete(path);
         file.writeChanges(true);
         assertThat(readIndex(path)).isEqualTo(7);
+    }
+
+    @Test
+    void keepsOnlyRecordsThatNoLaterDataFormatHasWritten(@TempDir Path directory) throws IOException {
+        ByteBuffer format2Record = ByteBuffer.allocate(32).putLong(1).putLong(7);
+        var checksum = new CRC32C();
+        checksum.update(format2Record.array(), 0, 28);
+        format2Record.putInt(28, (int) checksum.getValue());
+        Path path = Files.write(directory.resolve("node.witness"), format2Record.array());
+
+        new WitnessFile(path, 1, 2).writeChanges(true);
+        new WitnessFile(path, 1, 3).writeChanges(true);
+        assertThat(readIndex(path)).isEqualTo(7);
+        assertThat(Files.readAllBytes(path))
+                .as("a record that format 2 accepts")
+                .isNotEqualTo(format2Record.array());
+
+        assertThat(new WitnessFile(path, 1, 2).witness.getPosition(0).index()).isZero();
+        assertThat(readIndex(path)).isZero();
     }
 
     private static long readIndex(Path path) throws IOException {
