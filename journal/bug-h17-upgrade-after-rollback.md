@@ -1,11 +1,18 @@
-# H17: the upgrade after a rollback serves no shard
+# H17: a rollback, or the upgrade after it, served no shard
 
-**Found by** the model tester of the operator's tools (`operator/upgrade_after_rollback`). **Open.**
+**Found by** model testers of the operator's tools (`operator/upgrade_after_rollback`, `t2-operator/rollback_serves_no_shard`).
 
-**Symptom.** After a return to 0.1.0 and copies of its data directories, a second upgrade reported that most replicas have empty or old disks.
+**Symptom.** After a return to copies of the data directories, 0.2.0 or the next upgrade reported that most replicas have empty or old disks.
 
-**Cause.** The first upgrade's witness files are outside the data directories, and 0.1.0 neither updates nor deletes them.
+**Cause.** The first upgrade's witness and marker are outside the data directory, and proved that the copy had lost entries.
 
-**Mitigation.** The manual's rollback now includes the witness files. The code is unchanged.
+**Fix.** Both now show the data format that wrote them: format 3 inverts the witness's checksums and negates the marker's identity. Earlier
+releases take them for damaged or foreign, and start as after a reboot. This release reads both forms, and discards its own before it converts a
+directory of an earlier format. Both scripts pass.
 
-**Test.** `UpgradeTest.upgradesAgainAfterARollbackOfTheDataDirectories` is expected to fail.
+**Limit.** The witness no longer exposes a directory from before the upgrade that is restored by mistake. The peers' disk epochs still do ([L2](bug-l2-old-copy.md)).
+
+**Tests.** `UpgradeTest.upgradesAgainAfterARollbackOfTheDataDirectories`, `DiskFaultTest.markerOfAnUpgradeContradictsNoDirectoryOfTheEarlierFormat` and
+`WitnessFileTest.keepsOnlyRecordsThatNoLaterDataFormatHasWritten` fail without the fix.
+
+**Cost.** The first start after a rollback needs every site.

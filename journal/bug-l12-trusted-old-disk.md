@@ -2,19 +2,57 @@
 
 **Found by.** A review.
 
-**Symptom.** `--trust-disk` on an old copy or a damaged last frame loses commits. `cluster recover` leaves partial transactions
-and revives revoked keys.
+## `--trust-disk` on an old copy
 
-**Cause.** The option replaces the marker's proof. A recovery lacks the entries of the lost disks.
+**Cause.** The option replaces the marker's proof. Peers refuse an earlier disk epoch (L2, L20), but a start without the option, while no peer
+was reachable, had already claimed a higher one.
 
-**Fix.** Peers refuse a trusted disk with an earlier disk epoch (L2, L20).
+**Fix.** A trusted replica names the epoch in which it was last current, until it has a leader or a peer has compared that epoch.
+`OldCopyTest.unfinishedRecoveryDoesNotMakeATrustedCopyCurrent` failed before.
 
-**Attempts and limits.** A copy with its witness from after the third site left equals the current disk of an execution without
-further commits. A damaged last frame has the same bytes as one that a power loss tore before its acknowledgement. A revocation
-that only the lost disks held leaves the survivors as if it had never happened. Partial transactions could be avoided only by
-rolling intact shards back to a common point, for which no old versions are stored; that was not attempted.
+**What cannot be fixed.** (1) c stops, a stops, b reboots, and c returns. (2) c stops, b is copied with its witness, a and b commit, a stops, b reboots on
+the copy, and c returns. b and c have the same bytes, and the option exists for the first. `OldCopyTest.trustedOldCopyDoesNotVote` is expected to fail.
 
-**Test.** `OldCopyTest.peerRecognizesACopyFromBeforeItsOwnAbsence`; `trustedOldCopyDoesNotVote` is expected to fail. The other
-variants have no test.
+## `--trust-disk` on a damaged last frame
 
-**Cost.** After a start on an empty directory, the original disk needs two starts with `--trust-disk` ([H37](bug-h37-trust-disk-ignored.md)).
+**Cause.** Only the marker showed that the last frame had been synced, and a reboot removes it.
+
+**Fix.** Before it acknowledges a frame, the log writes its sequence to `state/synced-sequence`, without a sync. A log that ends earlier is
+incomplete, with or without the option. `DiskFaultTest.doesNotTrustADamagedLastFrameAfterAReboot` failed before.
+
+**What remains.** (1) A power loss tears a frame before its acknowledgement. (2) The frame is acknowledged, a power loss discards the new sequence, and
+the frame is then damaged in the same sectors. The disks are equal, and the option must work in the first.
+`doesNotTrustADamagedLastFrameAfterAPowerLoss` is expected to fail. A second sync before each acknowledgement would separate the two, unless the
+damage also reached that write. SECOND_SYNC
+
+## `cluster recover` revives revoked keys
+
+**Cause.** The new generation kept the keys of the newest surviving map. A revocation that only the lost disks held leaves the survivors as
+if it had never happened, so only the operator knows.
+
+**Fix.** The source of the metadata group appends the new map in the same log record as the reset. It derives that map from the newest
+version that any node has, and keeps only the signing key and those of `--keep-key`. A reset data shard starts with a `FenceMap` entry, because it can
+have lost the revocation's own. This replaces the controller's minimum map version. `LostHistoryTest.doesNotReviveAKeyWhoseRevocationIsLost`
+and `fencesTheMapOfARevokedKeyAgain` fail without it; `DisasterRecoveryTest.revokesEveryKeyThatTheOperatorDoesNotKeep` runs the command.
+
+**Limits.** Until the operator recovers, such an admin key can order the recovery itself ([X13](bug-x13-revoked-key-resets-shards.md)). A map that is in
+the surviving log, but that no surviving node had received, is lost too.
+
+## `cluster recover` applies a token twice
+
+**Cause.** A token's ledger entry can be lost while its writes survive on other shards. Items do not name their token, so the resend
+equals a new transaction with the same payload.
+
+**Fix.** The command changes nothing until every node has run for the retention time of a token. The lost disks have recorded no outcome since
+their replacements started, so every forgotten token is then over ten minutes old. `--skip-token-wait` is for disks that are known to be lost for longer.
+`LostHistoryTest.doesNotApplyAForgottenTokenAgainWithinTenMinutes` fails without the wait. The reproduction scripts that complete a recovery were
+rerun as copies that add this option.
+
+## `cluster recover` leaves partial transactions
+
+**What cannot be fixed.** Shard 1 is intact, and shard 2 loses its last entries. (1) A transaction that shard 2 coordinates writes x in shard 1. (2) It also
+writes y in shard 2. Once the vote is dropped, the surviving disks are equal, and x must stay in the first. Undoing both would roll every intact shard back to the
+moment at which the third site left, which loses far more commits and needs old versions without a bound. A restored backup is such a state.
+`LostHistoryTest.keepsAllOrNoneOfATransaction` is expected to fail.
+
+**Cost.** One buffered write of 13 bytes per log sync. A recovery takes up to 11 minutes longer, and one of the metadata group revokes every key that is not named.

@@ -1,24 +1,30 @@
 # An old copy and an empty disk outvote the third site (partly fixed)
 
-**Found by.** A review. A model tester of replication, on real processes: `replication/known_l2_old_copy_and_empty_disk`.
+**Found by.** A review. Model testers of replication, on real processes: `replication/known_l2_old_copy_and_empty_disk` and
+`check-replication/old_copy_of_idle_shard`.
 
 **Symptom.** The shards serve without the commits of the two sites that lost state.
 
-**Cause.** A copy that includes the witness counts as complete.
+**Cause.** A copy that includes the witness counts as complete. The first fix renewed the disk epoch (L20) only while the log grew, so a
+copy of an idle shard never became outdated. It also renewed it at each start, so a copy that was started often enough reached the newest epoch.
 
-**Fix.** A replica whose log grows increments its disk epoch (L20) every 5 s, and the other members store it. The third site now
-recognizes any copy that was made over 5 s before it went away, if the shard had writes since.
+**Fix.** A current replica increments its epoch every 5 s while it has a leader, with or without writes, and the other members store it. The
+third site recognizes any copy after which it served the shard with that node for over 5 s. `old_copy_of_idle_shard` passes.
 
-**Attempts and limits.** The script makes its copy later than that, and still shows the bug. Two executions are indistinguishable:
-(1) c stops, a reboots, b loses its disk; (2) c stops, a is copied, a and b commit, a reboots on the copy, b loses its disk. All
-three nodes start with the same bytes, and the first must serve. Counting a rebooted replica as incomplete whenever another is
-empty closed this case, but failed `lossOfOneSiteHealsAfterEveryMachineRebooted`, `RandomScheduleTest` and six more tests, because
-a returning disk then heals nothing. It would also miss two old copies.
+**What cannot be fixed.** `known_l2_old_copy_and_empty_disk` makes its copy later than that, and still shows the bug. Compare two executions:
 
-**Test.** `OldCopyTest.peerRecognizesACopyFromBeforeItsOwnAbsence`; `oldCopyWithItsWitnessAndAnEmptyDiskElectNoLeader` is expected
-to fail.
+1. c stops. a reboots, and b loses its disk.
+2. c stops, and a is copied with its witness. a and b commit. a reboots on the copy, and b loses its disk and witness.
 
-The model tester of this fix lost commits with a 30 s older copy of an idle shard, whose epoch is never renewed. No fix was tried, and
-`peerRecognizesACopyOfAnIdleShard` is expected to fail.
+All three nodes start with the same bytes. The first must serve, because commits survive the loss of one site's disks and a power loss of
+all sites. Two old copies equal two reboots in the same way.
 
-**Cost.** Per replica with writes, one message to each member and one log record on each, every 5 s.
+**Failed attempt.** Counting a rebooted replica as incomplete whenever another is empty stops both executions. It failed
+`lossOfOneSiteHealsAfterEveryMachineRebooted`, `RandomScheduleTest` and six more tests, and would miss two old copies.
+
+**Limit.** A full disk renews no epoch, so that it does not consume its reserve.
+
+**Tests.** In `OldCopyTest`, `peerRecognizesACopyOfAnIdleShard` and `repeatedStartsDoNotMakeACopyCurrent` failed before this fix.
+`oldCopyWithItsWitnessAndAnEmptyDiskElectNoLeader` is expected to fail.
+
+**Cost.** Per replica, one message to each member and one log record on each, every 5 s. An idle node therefore syncs its log too.

@@ -18,6 +18,7 @@ witness that knew it.
 
 **Test.** `ResetPlanTest`, `LostDisksTest.replicaFromBeforeAResetKeepsItsLogAlthoughItIsNoLongerAMember`,
 `DisasterRecoveryTest.neitherFoundsTheClusterAgainNorReusesAGenerationAfterAllStateIsLost`.
+`ResetPlanTest.exceedsAGenerationThatNoDiskRemembers` fails if the plan ignores the recorded generation.
 
 **Cost.** A recovery also needs the nodes that hold no affected shard.
 

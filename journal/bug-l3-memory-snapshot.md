@@ -1,25 +1,41 @@
 # A resumed memory snapshot applies replaced entries or votes (partly fixed)
 
-**Found by.** The simulator, and a review.
+**Found by.** The simulator, and a review. The tests named here are in `MemorySnapshotTest` unless they name another class.
+
+## A restored replica votes
+
+Clock stamps miss a restore if the node's process was not running in the snapshot, or if the remaining replica has restarted since.
+
+**Fix.** Disk epochs (L2) detect it if the two served the shard together for over 5 s after the snapshot, now also without writes.
+`restartedPeerRecognizesASnapshotOfAnIdleShard` failed before that.
+
+**What cannot be fixed.** (1) c stops, a stops, and c restarts; b is meanwhile stopped or suspended. (2) c stops, b is saved, a and b commit, a stops,
+b is restored, and c restarts. b and c have the same disks and memory in both, and must serve without a in the first.
+`restartedPeerRecognizesASnapshotFromItsOwnAbsence` and `OldCopyTest.machineThatIsRestoredWithItsMarkerDoesNotVote` are expected to fail.
+A hypervisor that advances the clock makes (2) equal a paused process in the same way, and a snapshot under 2 s old equals a live migration.
+
+## A restored leader commits with a follower that was paused
+
+**Cause.** A follower demanded a new echo from its leader only after its election timeout, and that timeout omits the follower's own pauses.
+
+**Fix.** It also demands one when the monotonic clock shows over 2 s since the leader's last message. The stamp that it sends for that
+reveals the restore to the leader. `pausedFollowerRefusesARestoredLeader` failed before.
+
+**What cannot be fixed.** If the follower's machine was suspended, its clock stopped too. (1) b crashes, and a and c continue. (2) a is saved, c is
+suspended, a and b commit, b crashes, a is restored, and c resumes. Neither a nor c observes anything in between, and the first must commit.
+`suspendedFollowerRefusesARestoredLeader` is expected to fail.
+
+## A restored process completes a sync that its crash had prevented
 
 **Symptom.** Without the 50 ms of silence that d9a3f63 had added to `MemorySnapshotFault` (T1), 2 of 900 seeds failed when every
-eligible seed drew the fault: a restored follower synced and applied an entry that the others had replaced, and never left its
-recovery.
-
-**Cause.** The lost execution crashed before that sync, and a committed prefix is never truncated.
+eligible seed drew the fault: a restored follower synced and applied an entry that the others had replaced, and never left its recovery.
 
 **Fix.** The fault has its original form again. A process that has detected its rollback erases and rebuilds a replica whose
-committed entries a leader of the adopted term contradicts. 1,500 such seeds then passed. Disk epochs (L2) detect a snapshot
-without a running process, or after a restart of the remaining replica, if that replica exchanged writes with the node for over 5
-s after the snapshot.
+committed entries a leader of the adopted term contradicts. 1,500 such seeds then passed, as does
+`LostDisksTest.restoredReplicaDiscardsAnAppliedEntryThatTheOthersHaveReplaced`.
 
-**Attempts and limits.** Two pairs of executions remain indistinguishable. (1) c is away, and b restarts; or b is saved, commits
-with a, is restored and restarts. b and c have the same state, and must serve without a in the first. (2) A process completes a
-sync; or it is saved before the sync, crashes, is restored and completes it. It has received nothing in between, so it acts alike,
-and can report the commit. Excluding that needs a round trip after every sync, on leaders too, which ends commits in one round
-trip; it was not implemented.
+**What cannot be fixed.** (1) A process completes a sync. (2) It is saved before the sync, crashes, is restored and completes it. It has received
+nothing in between, so it reports the commit in both. Only a round trip after every sync, on leaders too, could tell them apart, and a commit
+is promised in one round trip. `restoredFollowerDoesNotCommitAReplacedEntry` is expected to fail.
 
-**Test.** `LostDisksTest.restoredReplicaDiscardsAnAppliedEntryThatTheOthersHaveReplaced`;
-`OldCopyTest.machineThatIsRestoredWithItsMarkerDoesNotVote` is expected to fail.
-
-**Cost.** A snapshot transfer for such a replica.
+**Cost.** A snapshot transfer for a diverged replica. One clock read per append, and after a pause of over 2 s a follower drops appends for one round trip.

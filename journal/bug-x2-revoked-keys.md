@@ -11,4 +11,4 @@
 - **Cost.** A key lookup and one to three bytes per request; a new log entry, and version 3 of a shard's state row. A revocation succeeds only
   while every shard serves, and delays requests at gateways without the new map by up to a gossip step. Each page of a backup takes one more
   round trip, and backups wait while the metadata group is down.
-- **Limit.** Status reports, `FoundShards` and `ResetShards` use the cached keys, because they must work without a majority.
+- **Limit.** Status reports use the cached keys, because they must work without a majority. [X13](bug-x13-revoked-key-resets-shards.md) covers `FoundShards` and `ResetShards`.

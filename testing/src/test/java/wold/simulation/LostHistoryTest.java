@@ -89,6 +89,17 @@ class LostHistoryTest {
     }
 
     @Test
+    @ExpectedToFail(value = "X13: no surviving node knows of the revocation", withExceptions = AssertionError.class)
+    void refusesTheOrdersOfAKeyWhoseRevocationIsLost() {
+        addKey();
+        loseHistory(this::revokeKey, 0, 1);
+        List<ResetOrder> orders = List.of(driver.createPlan().orders().getLast());
+
+        assertThat(driver.sendOrders(cluster.listSite(SITE_C).get(1), orders, new ShardReset(KEY, MapReset.DEFAULT)))
+                .containsExactly(ResetResult.KEY_REVOKED);
+    }
+
+    @Test
     void doesNotReuseTheEpochOfALostSnapshot() {
         var lostEpoch = new AtomicInteger();
         loseHistory(() -> lostEpoch.set(createSnapshot()), 0, 1);

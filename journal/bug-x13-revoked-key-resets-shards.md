@@ -1,0 +1,19 @@
+# X13: a revoked key could reset shards
+
+**Found by** a review of the fix of [X2](bug-x2-revoked-keys.md), and confirmed in the simulator.
+
+**Cause.** `ResetShards` checked only the cached map. A site that was away during a revocation is also the one whose replicas survive.
+
+**Fix.** An order for a data shard waits for a strong read of the map, so `cluster recover` resets the metadata group first. The source of any order also
+waits until it has the newest map that a member of the shard reports. The key must be in that map.
+
+**What cannot be fixed.** If the metadata group lost the revocation and no node has it, the survivors equal those of an execution without it, in which
+that key must be able to recover the cluster. `LostHistoryTest.refusesTheOrdersOfAKeyWhoseRevocationIsLost` is expected to fail.
+
+**`FoundShards` is refuted.** A revocation stores a map, and a node with a stored map ignores the call. A node without one accepts only the first key, and
+only if its witness is empty or a peer has no map either. The call then founds only a shard whose members are all empty, have no witness, and
+have heard of no map, which is the state of a new cluster.
+
+**Test.** `LostHistoryTest.refusesTheOrdersOfARevokedKeyThatTheSourceHasCached` fails without the fix.
+
+**Cost.** One read of the map per request.
