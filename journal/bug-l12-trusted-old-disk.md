@@ -17,13 +17,11 @@ the copy, and c returns. b and c have the same bytes, and the option exists for 
 
 **Cause.** Only the marker showed that the last frame had been synced, and a reboot removes it.
 
-**Fix.** Before it acknowledges a frame, the log writes its sequence to `state/synced-sequence`, without a sync. A log that ends earlier is
-incomplete, with or without the option. `DiskFaultTest.doesNotTrustADamagedLastFrameAfterAReboot` failed before.
+**Fix.** After a frame's sync and before its acknowledgement, the log syncs its sequence to `state/synced-sequence`. A log that ends earlier is
+incomplete, with or without the option. `DiskFaultTest.doesNotTrustADamagedLastFrameAfterAReboot` failed before. A disk that loses both writes is an old copy.
 
-**What remains.** (1) A power loss tears a frame before its acknowledgement. (2) The frame is acknowledged, a power loss discards the new sequence, and
-the frame is then damaged in the same sectors. The disks are equal, and the option must work in the first.
-`doesNotTrustADamagedLastFrameAfterAPowerLoss` is expected to fail. A second sync before each acknowledgement would separate the two, unless the
-damage also reached that write. SECOND_SYNC
+**Failed attempt.** Writing the sequence without a sync covers only clean reboots: after a power loss, a damaged frame again equals a torn one.
+`doesNotTrustADamagedLastFrameAfterAPowerLoss` fails with that.
 
 ## `cluster recover` revives revoked keys
 
@@ -55,4 +53,6 @@ writes y in shard 2. Once the vote is dropped, the surviving disks are equal, an
 moment at which the third site left, which loses far more commits and needs old versions without a bound. A restored backup is such a state.
 `LostHistoryTest.keepsAllOrNoneOfATransaction` is expected to fail.
 
-**Cost.** One buffered write of 13 bytes per log sync. A recovery takes up to 11 minutes longer, and one of the metadata group revokes every key that is not named.
+**Cost.** A second sync per log frame, which doubles the log's disk operations. At up to 2,000 transactions per second, on four cores of a busy machine,
+a frame took a mean of 0.9 and 1.0 ms in two runs without it, and 1.7 and 1.0 ms with it. The peak was not measured.
+A recovery takes up to 11 minutes longer, and one of the metadata group revokes every key that is not named.

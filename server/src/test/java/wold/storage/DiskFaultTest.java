@@ -21,7 +21,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.runtime.DecodingException;
 import wold.runtime.DiskTrust;
 import wold.runtime.KeyRange;
@@ -112,15 +111,15 @@ class DiskFaultTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "L12: after a power loss, a damaged last frame equals a torn one",
-            withExceptions = AssertionError.class)
     void doesNotTrustADamagedLastFrameAfterAPowerLoss() throws IOException {
-        // The crash omits the writes after the sync, as a power loss after the acknowledgement can.
+        List<String> unsyncedNames = new ArrayList<>();
         runNode(node -> {
-            node.crashPoint = "storage.frameSynced";
-            assertThatThrownBy(() -> node.commitRecords("damaged-frame")).isInstanceOf(StorageTestNode.Crash.class);
+            node.commitRecords("first", "damaged-frame");
+            unsyncedNames.addAll(node.disk.unsyncedNames);
         });
+        for (String name : unsyncedNames) {
+            Files.write(root.resolve("data/state").resolve(name), new byte[0]);
+        }
         flipBit("damaged-frame", 0);
         Files.delete(root.resolve("marker"));
         assertTrustedStart(DiskTrust.ROLLED_BACK);

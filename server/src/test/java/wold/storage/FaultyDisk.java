@@ -2,8 +2,10 @@ package wold.storage;
 
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import wold.runtime.Disk;
 import wold.runtime.Row;
@@ -33,6 +35,7 @@ final class FaultyDisk implements Disk {
     long capacityBytes = Long.MAX_VALUE;
 
     long deallocatedBytes;
+    final Set<String> unsyncedNames = new HashSet<>();
     private final Map<String, Long> allocatedBytesByName = new HashMap<>();
 
     FaultyDisk(Disk delegate) {
@@ -80,6 +83,7 @@ final class FaultyDisk implements Disk {
                     failIf(getAllocatedBytes() + source.remaining() > capacityBytes, StorageException.Kind.FULL);
                     allocatedBytesByName.merge(name, (long) source.remaining(), Long::sum);
                 }
+                unsyncedNames.add(name);
                 file.write(areFilesFull ? source.slice(source.position(), source.remaining() / 2) : source, offset);
                 failIf(areFilesFull, StorageException.Kind.FULL);
             }
@@ -102,6 +106,7 @@ final class FaultyDisk implements Disk {
             public void sync() {
                 failIf(isSyncFailing, syncFailureKind);
                 file.sync();
+                unsyncedNames.remove(name);
             }
 
             @Override

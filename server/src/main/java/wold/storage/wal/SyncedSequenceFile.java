@@ -9,7 +9,7 @@ import wold.storage.format.Envelope;
 
 /**
  * The sequence of the last synced frame, which tells a damaged last frame from a torn one. Unlike the marker, it survives a
- * reboot. It is never synced, so after a power loss it is only a lower bound.
+ * reboot. It is synced after its frame and before the acknowledgement.
  */
 public final class SyncedSequenceFile {
     public static final String NAME = "synced-sequence";
@@ -52,6 +52,7 @@ public final class SyncedSequenceFile {
                     ByteBuffer.wrap(
                             Envelope.appendChecksum(Envelope.begin(VERSION).writeLong(sequence))),
                     0);
+            file.sync();
         } catch (StorageException e) {
             if (e.getKind() != StorageException.Kind.FULL) {
                 throw e;
