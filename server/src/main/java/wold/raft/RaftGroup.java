@@ -222,7 +222,8 @@ public final class RaftGroup implements Replica {
         return state == ReplicaState.REMOVED;
     }
 
-    boolean isObsolete() {
+    @Override
+    public boolean isObsolete() {
         return state == ReplicaState.OBSOLETE;
     }
 

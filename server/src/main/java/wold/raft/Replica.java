@@ -12,6 +12,9 @@ public interface Replica {
     /** Returns the node that leads in the current term, or {@code PeerStatus.NO_NODE}. */
     int getLeaderId();
 
+    /** Returns whether the shard was reset after this replica's log was written. */
+    boolean isObsolete();
+
     long getLastIndex();
 
     /** Returns the index of the last entry that was applied, commands and Raft's own entries alike. */

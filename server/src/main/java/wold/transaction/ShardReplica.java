@@ -60,6 +60,11 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
     }
 
     @Override
+    public boolean isObsolete() {
+        return replica.isObsolete();
+    }
+
+    @Override
     public int getLeaderId() {
         return replica.getLeaderId();
     }

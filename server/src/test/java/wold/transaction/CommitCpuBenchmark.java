@@ -399,6 +399,11 @@ final class CommitCpuBenchmark {
         }
 
         @Override
+        public boolean isObsolete() {
+            return false;
+        }
+
+        @Override
         public int getLeaderId() {
             return LEADER_ID;
         }

@@ -9,6 +9,7 @@ import static wold.simulation.Scenario.SITE_C;
 import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -39,6 +40,7 @@ class LostHistoryTest {
     private final Scenario scenario = new Scenario();
     private final SimulatedCluster cluster = scenario.cluster;
     private final ResetDriver driver = new ResetDriver(cluster);
+    private final List<Runnable> remountActions = new ArrayList<>();
     private final String lostKey = scenario.createKey(COORDINATOR_SHARD);
     private final String survivingKey = scenario.createKey(REMOTE_SHARD);
 
@@ -114,6 +116,25 @@ class LostHistoryTest {
     }
 
     @Test
+    void obsoleteDiskServesNoSnapshot() {
+        var lostEpoch = new AtomicInteger();
+        loseHistory(
+                () -> {
+                    lostEpoch.set(createSnapshot());
+                    // A checkpoint stores the open snapshot.
+                    scenario.scheduler.runFor(130 * SECOND);
+                },
+                0,
+                1);
+        resetShards();
+
+        remountActions.getFirst().run();
+        scenario.scheduler.runFor(5 * SECOND);
+
+        assertThat(readPage(lostEpoch.get())).isInstanceOf(SnapshotResult.Failure.class);
+    }
+
+    @Test
     void doesNotApplyAForgottenTokenAgainWithinTenMinutes() {
         var write = scenario.createTransaction(survivingKey);
         loseHistory(() -> scenario.commitWrite(SITE_A, write), 0);
@@ -150,7 +171,7 @@ class LostHistoryTest {
         scenario.scheduler.runFor(3 * SECOND);
         for (int nodeIndex : nodeIndexes) {
             for (int site : List.of(SITE_A, SITE_B)) {
-                var _ = cluster.listSite(site).get(nodeIndex).unmountDisk(true, MILLISECOND);
+                remountActions.add(cluster.listSite(site).get(nodeIndex).unmountDisk(true, MILLISECOND));
             }
         }
         scenario.scheduler.runFor(SECOND);
@@ -181,7 +202,7 @@ class LostHistoryTest {
     private int createSnapshot() {
         SnapshotResult result = callLoop((loop, answer) -> loop.getTransactions()
                 .getSnapshots()
-                .createSnapshot(RecordingClient.computeDigest("backup"), 60_000, answer));
+                .createSnapshot(RecordingClient.computeDigest("backup"), 600_000, answer));
         return ((SnapshotResult.Created) result).epoch();
     }
 

@@ -26,6 +26,8 @@ public final class SnapshotHost implements MessageHandler {
 
         /** Returns the node that leads in the current term, or {@code PeerStatus.NO_NODE}. */
         int getLeaderId();
+
+        boolean isObsolete();
     }
 
     private final SnapshotTransport transport;
@@ -59,7 +61,7 @@ public final class SnapshotHost implements MessageHandler {
         SnapshotRequest request = SnapshotCodec.readRequest(body);
         Consumer<SnapshotResult> sendReply = result -> transport.sendReply(senderId, loopIndex, requestId, result);
         LocalReplica replica = findReplica.apply(address);
-        if (replica == null) {
+        if (replica == null || replica.isObsolete()) {
             sendReply.accept(new SnapshotResult.NotLeader(PeerStatus.NO_NODE));
             return;
         }
