@@ -150,6 +150,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L37](bug-l37-backup-cancels-blind-writes.md): A running backup cancelled valid transactions.
 - [L38](bug-l38-replaced-witness.md): A replaced witness file stopped recording.
 - [L39](bug-l39-transient-device-error.md): A transient device error discarded intact data.
+- [L41](bug-l41-snapshot-epoch-after-recovery.md): A snapshot epoch was reused after `cluster recover`.
 - [L42](bug-l42-forked-invocation-ids.md): Forked workers of the C++ SDK lose confirmed plain writes.
 - [L43](bug-l43-in-progress-after-outcome.md): A finished token was reported as in progress.
 
@@ -169,6 +170,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [X10](bug-x10-expired-authority.md): A node starts with an expired authority.
 - [X11](bug-x11-haproxy-host-name.md): The HAProxy example checks no host name.
 - [X12](bug-x12-device-error-selects-old-map.md): A device error at a start selected an older cluster map.
+- [X13](bug-x13-revoked-key-resets-shards.md): A revoked key could reset shards (partly fixed).
 
 ### Hangs, refusals and delays
 
@@ -188,7 +190,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H14](bug-h14-client-failover.md): No failover or retry where it was promised.
 - [H15](bug-h15-restore-cannot-resume.md): An interrupted restore could not resume.
 - [H16](bug-h16-backup-hangs-or-fails.md): A backup hung or failed.
-- [H17](bug-h17-upgrade-after-rollback.md): The upgrade after a rollback serves no shard.
+- [H17](bug-h17-upgrade-after-rollback.md): A rollback, or the upgrade after it, served no shard.
 - [H18](bug-h18-commands-fail.md): Three commands failed.
 - [H19](bug-h19-busy-partition-reads.md): Pages of a busy partition starved, and a Scan never ended.
 - [H20](bug-h20-json-expansion.md): Limits counted stored bytes, not JSON.
@@ -208,12 +210,14 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H34](bug-h34-start-ends-conversion.md): `cluster start` ends a long conversion.
 - [H35](bug-h35-noexec-temporary-directory.md): A `noexec` temporary directory prevents a start.
 - [H36](bug-h36-slow-reader.md): A slow reader loses its response.
-- [H37](bug-h37-trust-disk-ignored.md): The first `--trust-disk` after a start on an empty directory has no effect.
-- [H38](bug-h38-recover-needs-removed-node.md): `cluster recover` needs a removed node.
+- [H37](bug-h37-trust-disk-ignored.md): The first `--trust-disk` after a start on an empty directory had no effect.
+- [H38](bug-h38-recover-needs-removed-node.md): `cluster recover` needed a removed node.
 - [H39](bug-h39-unreadable-cluster-id.md): An unreadable `cluster-id` file prevented a start.
 - [H40](bug-h40-leaders-do-not-return.md): Leaders do not return while messages are reordered.
 - [H41](bug-h41-log-offsets-overflow.md): The offsets of a replayed log overflowed at 2 GiB.
 - [H42](bug-h42-late-open-file-check.md): A refused start had already upgraded the data directory.
+- [H43](bug-h43-swapped-marker.md): Swapping invalidated the marker.
+- [H44](bug-h44-trust-disk-under-systemd.md): The systemd unit had no way to pass `--trust-disk` once.
 - [H45](bug-h45-large-outcome-copies.md): Copies of one large outcome exhausted the heap.
 - [H46](bug-h46-full-ledger-under-failovers.md): A full ledger did not drain under failovers.
 - [H47](bug-h47-late-lease-renewal.md): A backup renewed its lease only after DescribeSnapshot.

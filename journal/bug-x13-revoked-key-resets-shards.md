@@ -1,4 +1,4 @@
-# X13: a revoked key could reset shards
+# X13: a revoked key could reset shards (partly fixed)
 
 **Found by** a review of the fix of [X2](bug-x2-revoked-keys.md), and confirmed in the simulator.
 
