@@ -87,6 +87,11 @@ public final class Forwarder implements Outbox {
         return isPathSuspected(nodeId) || detector.isAlreadySuspected(nodeId);
     }
 
+    /** Returns whether the direct link to {@code nodeId} is suspected, while the node answers through a relay. */
+    public boolean isReachableOnlyByDetour(int nodeId) {
+        return detector.isAlreadySuspected(nodeId) && requestRelay(nodeId) != PeerStatus.NO_NODE;
+    }
+
     /** Pings the destination through the unsuspected relay that {@code attemptIndex} selects. */
     void searchRelay(int destinationId, int attemptIndex) {
         int[] relayIds = routes.listDetourRelays(destinationId);
