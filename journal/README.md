@@ -223,6 +223,8 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H47](bug-h47-late-lease-renewal.md): A backup renewed its lease only after DescribeSnapshot.
 - [H50](bug-h50-idle-nodes-lack-cluster-time.md): Idle gateways never became ready after `cluster found`.
 - [H51](bug-h51-replies-take-no-detour.md): Replies took no detour.
+- [H52](bug-h52-cut-off-follower.md): One failed link between two leaders stopped most transactions.
+- [H53](bug-h53-scan-with-many-shards.md): A Scan of a small table times out with 65,534 shards (partly fixed).
 
 ### Tests
 
