@@ -6,8 +6,10 @@
 
 **Cause.** The HTTP client takes the end of the stream for the end of the headers and an empty body, which the SDK parses as an empty result.
 
-**Fix.** `TruncationCheck` fails every successful response that declares no length, so the call retries. That also covers reads of idempotency items.
+**Fix.** `TruncationCheck` fails every successful response that has no body, so the call retries. That also covers reads of idempotency items.
 
 **Test.** `TruncatedResponseTest` cuts a response at every offset.
 
-**Cost.** Two header lookups per response.
+**Failed attempt.** Requiring a length header refused complete responses of an HTTP client that reports none, as in `KeyOutcomeTest`.
+
+**Cost.** One stream wrapper per response.
